@@ -1,0 +1,66 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.fencepost</groupId>
+    <artifactId>fencepost</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>fencepost-cli</artifactId>
+  <description>The fencepost command, and the tests that run it on real processes.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.fencepost</groupId>
+      <artifactId>fencepost-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.fencepost</groupId>
+      <artifactId>fencepost-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.fencepost</groupId>
+      <artifactId>fencepost-harness</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.fencepost</groupId>
+    <artifactId>fencepost</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>fencepost-client</artifactId>
+  <description>The Java library that applications depend on.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.fencepost</groupId>
+      <artifactId>fencepost-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-netty-shaded</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,40 @@
+package io.fencepost.node.replication;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/** What a {@link ReplicatedLog} tells the state that is built from it. */
+public interface LogListener {
+  /**
+   * The next committed entry. Indexes rise, but may skip. It may block, to hold back a log that
+   * runs ahead of replay. The bytes must not change afterwards.
+   */
+  void committed(long index, ByteBuffer entry);
+
+  /**
+   * This replica leads, and every entry of earlier terms has been passed to {@link #committed}. It
+   * may come again for the same term, after {@link #stoppedLeading}. It does not block.
+   */
+  void beganLeading(long term);
+
+  /**
+   * Proposals and confirmations still open may never be heard of again. If the replica in fact
+   * still leads, {@link #beganLeading} follows. It may come twice in a row. It does not block.
+   */
+  void stoppedLeading();
+
+  /**
+   * Puts the state, as of exactly the entries passed so far, into the folder as plain synced files.
+   * Further entries may be passed as soon as this returns. A file whose name ends in {@code .sst}
+   * or {@code .blob} never changes, and may be a hard link.
+   */
+  CompletableFuture<Void> saveSnapshot(Path folder);
+
+  /**
+   * Replaces the state by the snapshot's, and returns when that is done.
+   *
+   * @throws DamagedDataException if the snapshot cannot be trusted
+   */
+  void loadSnapshot(Path folder);
+}
