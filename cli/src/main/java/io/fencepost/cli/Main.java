@@ -1,0 +1,92 @@
+package io.fencepost.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The {@code fencepost} command.
+ *
+ * <p>A subcommand reports a failure by throwing an exception whose message says what to do. That
+ * message is all that the user sees, unless the exception is of a kind that only a bug can cause.
+ */
+@Command(
+    name = "fencepost",
+    description = "Fenced locks and ordered, exactly-once updates across many databases.",
+    version = "fencepost 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    usageHelpAutoWidth = true,
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Main::reportMisuse)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static int reportMisuse(ParameterException misuse, String[] arguments) {
+    CommandLine command = misuse.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    if (arguments.length == 0) {
+      command.usage(command.getErr());
+    } else {
+      command.getErr().println(name + ": " + misuse.getMessage());
+      UnmatchedArgumentException.printSuggestions(misuse, command.getErr());
+      command.getErr().println("See '" + name + " --help'.");
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception thrown, CommandLine command, ParseResult parsed) {
+    Throwable failure = unwrap(thrown);
+    if (isBug(failure) || System.getenv("FENCEPOST_DEBUG") != null) {
+      thrown.printStackTrace(command.getErr());
+    } else {
+      // The message of a file system's exception is often no more than the path.
+      String message =
+          failure instanceof FileSystemException ? failure.toString() : failure.getMessage();
+      command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+    }
+    return ExitCode.SOFTWARE;
+  }
+
+  private static Throwable unwrap(Throwable failure) {
+    Throwable cause = failure.getCause();
+    boolean isWrapper =
+        failure instanceof CompletionException
+            || failure instanceof ExecutionException
+            || (failure instanceof UncheckedIOException
+                && cause instanceof IOException
+                && cause.toString().equals(failure.getMessage()));
+    return isWrapper && cause != null ? unwrap(cause) : failure;
+  }
+
+  private static boolean isBug(Throwable failure) {
+    return failure.getMessage() == null
+        || failure instanceof Error
+        || failure instanceof NullPointerException
+        || failure instanceof ClassCastException
+        || failure instanceof IndexOutOfBoundsException;
+  }
+}
