@@ -1,0 +1,88 @@
+package io.fencepost.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.fencepost.protocol.Part;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What one update writes: a new part for each database named. Parts not named stay as they are.
+ *
+ * <pre>{@code
+ * Change.put("pharmacy", "{\"dose\": 5}").put("billing", "{\"due\": 12}").delete("lab")
+ * }</pre>
+ */
+public sealed interface Change {
+  /** Writes nothing, and frees the lock. */
+  static Parts none() {
+    return Parts.NONE;
+  }
+
+  static Parts put(String database, String json) {
+    return none().put(database, json);
+  }
+
+  /** Takes JSON in UTF-8 without copying it. The array must not change afterwards. */
+  static Parts put(String database, byte[] json) {
+    return none().put(database, json);
+  }
+
+  static Parts put(String database, ByteString json) {
+    return none().put(database, json);
+  }
+
+  static Parts delete(String database) {
+    return none().delete(database);
+  }
+
+  /**
+   * An immutable change that further ones can be built from. It is a type of its own only because
+   * Java allows no class both a static and an instance {@code put}.
+   */
+  final class Parts implements Change {
+    private static final Parts NONE = new Parts(List.of());
+
+    private final List<Part> parts;
+
+    private Parts(List<Part> parts) {
+      this.parts = parts;
+    }
+
+    public Parts put(String database, String json) {
+      return put(database, ByteString.copyFromUtf8(json));
+    }
+
+    /** Takes JSON in UTF-8 without copying it. The array must not change afterwards. */
+    public Parts put(String database, byte[] json) {
+      return put(database, UnsafeByteOperations.unsafeWrap(json));
+    }
+
+    public Parts put(String database, ByteString json) {
+      if (json.isEmpty()) {
+        throw new IllegalArgumentException(
+            "The part for " + database + " is empty. Give JSON, or call delete.");
+      }
+      return with(database, json);
+    }
+
+    public Parts delete(String database) {
+      return with(database, ByteString.EMPTY);
+    }
+
+    private Parts with(String database, ByteString value) {
+      List<Part> next = new ArrayList<>(parts.size() + 1);
+      for (Part part : parts) {
+        if (!part.getDatabase().equals(database)) {
+          next.add(part);
+        }
+      }
+      next.add(Part.newBuilder().setDatabase(database).setValue(value).build());
+      return new Parts(next);
+    }
+
+    static List<Part> of(Change change) {
+      return ((Parts) change).parts;
+    }
+  }
+}

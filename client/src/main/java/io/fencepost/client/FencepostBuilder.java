@@ -1,0 +1,64 @@
+package io.fencepost.client;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A client's settings. Start from {@link Fencepost#builder}. */
+public final class FencepostBuilder {
+  private final List<String> nodes;
+  private Options options = Options.DEFAULTS;
+  private @Nullable Executor executor;
+  private @Nullable String clusterId;
+  private int maxOpenCalls = 50_000;
+
+  FencepostBuilder(String nodes) {
+    this.nodes = Arrays.stream(nodes.split(",", -1)).map(String::strip).toList();
+    for (String node : this.nodes) {
+      if (!node.matches("\\S+:\\d{1,5}") || node.contains("/")) {
+        throw new IllegalArgumentException(
+            "'" + node + "' is not a node's address. Write host:port, with commas between nodes.");
+      }
+    }
+  }
+
+  /** The options of calls that name none. */
+  public FencepostBuilder options(Options options) {
+    this.options = options;
+    return this;
+  }
+
+  /**
+   * Where the functions of asynchronous updates run and futures complete. By default, a pool of
+   * daemon threads that all clients share.
+   *
+   * <p>{@code Runnable::run} runs them on the client's network thread. That saves every thread hop,
+   * but they must then never block.
+   */
+  public FencepostBuilder executor(Executor executor) {
+    this.executor = executor;
+    return this;
+  }
+
+  /** The only cluster to talk to. By default, that of the first node that answers. */
+  public FencepostBuilder clusterId(String clusterId) {
+    this.clusterId = clusterId;
+    return this;
+  }
+
+  /** Beyond this many unfinished calls, new ones are refused at once with {@code BUSY}. */
+  public FencepostBuilder maxOpenCalls(int maxOpenCalls) {
+    if (maxOpenCalls < 1) {
+      throw new IllegalArgumentException("maxOpenCalls must be at least 1.");
+    }
+    this.maxOpenCalls = maxOpenCalls;
+    return this;
+  }
+
+  /** Returns at once, and connects in the background. */
+  public Fencepost connect() {
+    throw new UnsupportedOperationException(
+        "Cannot connect yet: " + Arrays.asList(nodes, options, executor, clusterId, maxOpenCalls));
+  }
+}

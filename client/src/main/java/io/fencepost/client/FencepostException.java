@@ -1,0 +1,11 @@
+package io.fencepost.client;
+
+/** A call that did not succeed. Its subclass says whether anything may have been written. */
+public abstract sealed class FencepostException extends RuntimeException
+    permits RefusedException, UnknownOutcomeException {
+  private static final long serialVersionUID = 1;
+
+  FencepostException(String message) {
+    super(message);
+  }
+}

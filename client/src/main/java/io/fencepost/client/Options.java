@@ -1,0 +1,41 @@
+package io.fencepost.client;
+
+import io.fencepost.protocol.Limits;
+import java.time.Duration;
+
+/**
+ * How one call behaves.
+ *
+ * @param timeout when the call gives up, retries included
+ * @param lease how long a grant outlives its holder's last sign of life
+ * @param autoRenew whether the library renews the lease for as long as the caller holds the grant
+ */
+public record Options(Duration timeout, Duration lease, boolean autoRenew) {
+  private static final Duration LONGEST_TIMEOUT = Duration.ofDays(365);
+
+  public static final Options DEFAULTS =
+      new Options(Duration.ofSeconds(30), Duration.ofMillis(Limits.DEFAULT_LEASE_MILLIS), true);
+
+  public Options {
+    if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(LONGEST_TIMEOUT) > 0) {
+      throw new IllegalArgumentException("The timeout must be above zero and at most a year.");
+    }
+    if (lease.toMillis() < Limits.MIN_LEASE_MILLIS || lease.toMillis() > Limits.MAX_LEASE_MILLIS) {
+      throw new IllegalArgumentException(
+          "The lease must be from %d to %d ms."
+              .formatted(Limits.MIN_LEASE_MILLIS, Limits.MAX_LEASE_MILLIS));
+    }
+  }
+
+  public Options withTimeout(Duration timeout) {
+    return new Options(timeout, lease, autoRenew);
+  }
+
+  public Options withLease(Duration lease) {
+    return new Options(timeout, lease, autoRenew);
+  }
+
+  public Options withAutoRenew(boolean autoRenew) {
+    return new Options(timeout, lease, autoRenew);
+  }
+}
