@@ -1,0 +1,171 @@
+package io.fencepost.harness.workload;
+
+import io.fencepost.harness.workload.TrafficStream.Op;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Everything that a workload's seed decides about one operation, as pure functions of its id. The
+ * traffic draws with them, and the checker draws again instead of storing the results. Entities and
+ * databases are numbered from 0. Safe for any thread.
+ */
+public final class Draws {
+  static final int HOME_DATABASES = 6;
+
+  private static final String KEY_PREFIX = "patient/";
+
+  /** Far more than a caller manages in a second, so that a convoy outweighs a rate beside it. */
+  private static final double WRITER_RATE = 1_000;
+
+  /** How the caller of an update treats its lock. */
+  public enum Conduct {
+    NORMAL,
+    STALL,
+    ABANDON
+  }
+
+  private final Workload workload;
+  private final double[] weights;
+  private final List<Zipf> ranks;
+
+  public Draws(Workload workload) {
+    this.workload = workload;
+    this.weights = workload.databases().stream().mapToDouble(Workload.Database::weight).toArray();
+    this.ranks =
+        workload.traffic().stream()
+            .map(TrafficStream::keys)
+            .map(
+                keys -> new Zipf(keys.zipf(), keys.firstRank(), keys.lastRank(workload.entities())))
+            .toList();
+  }
+
+  public static String key(int entity) {
+    return KEY_PREFIX + entity;
+  }
+
+  /** The entity that has this key, or -1 if none of the workload's does. */
+  public int entityOf(String key) {
+    if (!key.startsWith(KEY_PREFIX)) {
+      return -1;
+    }
+    try {
+      int entity = Integer.parseInt(key, KEY_PREFIX.length(), key.length(), 10);
+      return entity >= 0 && entity < workload.entities() && key(entity).equals(key) ? entity : -1;
+    } catch (NumberFormatException e) {
+      return -1;
+    }
+  }
+
+  public int rank(long id) {
+    return ranks.get(WriteIds.stream(id)).draw(Seeds.RANK.random(workload.seed(), id));
+  }
+
+  /** The entity that has this rank at this time. */
+  public int entity(Keys keys, int rank, double seconds) {
+    double period = keys.shiftEverySeconds();
+    long shifts = period == 0 ? 0 : (long) Math.floor(seconds / period);
+    long scattering = Seeds.mix(Double.doubleToLongBits(period)) + shifts;
+    long seed = Seeds.SCATTER.derive(workload.seed(), scattering);
+    return Scatter.place(rank - 1, workload.entities(), seed);
+  }
+
+  /** The key of the entity that the streams want most at this time. */
+  public String busiestKey(double seconds) {
+    Keys busiest = workload.traffic().get(0).keys();
+    double highestRate = 0;
+    for (TrafficStream candidate : workload.traffic()) {
+      double rate = rateOfFirstRank(candidate.keys(), seconds);
+      if (rate > highestRate) {
+        highestRate = rate;
+        busiest = candidate.keys();
+      }
+    }
+    return key(entity(busiest, busiest.firstRank(), seconds));
+  }
+
+  /** The databases that a write touches, by weight from the entity's homes. */
+  public int[] targets(long id, int entity) {
+    SplittableRandom homeRandom = Seeds.HOMES.random(workload.seed(), entity);
+    int[] homes = byWeight(weights.clone(), Math.min(HOME_DATABASES, weights.length), homeRandom);
+    double[] homeWeights = new double[homes.length];
+    for (int i = 0; i < homes.length; i++) {
+      homeWeights[i] = weights[homes[i]];
+    }
+    SplittableRandom random = Seeds.TARGETS.random(workload.seed(), id);
+    int[] targets = byWeight(homeWeights, shapeOf(id).touches().drawWhole(random), random);
+    for (int i = 0; i < targets.length; i++) {
+      targets[i] = homes[targets[i]];
+    }
+    return targets;
+  }
+
+  /**
+   * The part that a write gives one database.
+   *
+   * @param run counts from 0 the times that the client called the update's function
+   * @param versionRead 0 for a patch
+   */
+  public byte[] part(long id, int run, long versionRead, int database) {
+    SplittableRandom random = Seeds.PAYLOAD.random(workload.seed(), Seeds.mix(id) + database);
+    return Payload.of(id, run, versionRead, shapeOf(id).bytes().drawWhole(random), random);
+  }
+
+  public Conduct conduct(long id) {
+    TrafficStream stream = workload.traffic().get(WriteIds.stream(id));
+    double drawn = Seeds.CONDUCT.random(workload.seed(), id).nextDouble();
+    if (drawn < stream.stallShare()) {
+      return Conduct.STALL;
+    }
+    return drawn < stream.stallShare() + stream.abandonShare() ? Conduct.ABANDON : Conduct.NORMAL;
+  }
+
+  public long thinkMicros(long id) {
+    Range millis = workload.traffic().get(WriteIds.stream(id)).thinkMillis();
+    return (long) (1000 * millis.draw(Seeds.THINK.random(workload.seed(), id)));
+  }
+
+  private double rateOfFirstRank(Keys keys, double seconds) {
+    double rate = 0;
+    for (int i = 0; i < ranks.size(); i++) {
+      TrafficStream stream = workload.traffic().get(i);
+      if (stream.runsAt(seconds) && stream.keys().shiftEverySeconds() == keys.shiftEverySeconds()) {
+        double streamRate = stream.rate() + WRITER_RATE * stream.writers();
+        rate += streamRate * ranks.get(i).share(keys.firstRank());
+      }
+    }
+    return rate;
+  }
+
+  /** The stream whose touches and bytes a write has. The preload's is the first that writes. */
+  private TrafficStream shapeOf(long id) {
+    int stream = Math.max(0, WriteIds.stream(id));
+    while (workload.traffic().get(stream).op() == Op.READ) {
+      stream++;
+    }
+    return workload.traffic().get(stream);
+  }
+
+  /** Draws indexes without repeats, and uses up {@code remaining} as it goes. */
+  private static int[] byWeight(double[] remaining, int count, SplittableRandom random) {
+    double total = 0;
+    for (double weight : remaining) {
+      total += weight;
+    }
+    int[] drawn = new int[count];
+    for (int i = 0; i < count; i++) {
+      double point = random.nextDouble() * total;
+      for (int index = 0; index < remaining.length; index++) {
+        if (remaining[index] > 0) {
+          drawn[i] = index;
+          point -= remaining[index];
+          if (point < 0) {
+            break;
+          }
+        }
+      }
+      total -= remaining[drawn[i]];
+      remaining[drawn[i]] = 0;
+    }
+    return drawn;
+  }
+}

@@ -1,0 +1,76 @@
+package io.fencepost.harness.workload;
+
+import io.fencepost.harness.fault.Fault;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Who sends what, when, and what breaks meanwhile: see {@code workloads/FORMAT.md}. */
+public record Workload(
+    String name,
+    String about,
+    long seed,
+    int entities,
+    boolean preload,
+    int clients,
+    List<Database> databases,
+    double warmupSeconds,
+    double durationSeconds,
+    List<TrafficStream> traffic,
+    List<Fault> faults) {
+
+  /** One database, after an entry's {@code count} has been spelled out. */
+  public record Database(String name, double weight) {}
+
+  /** Throws {@link IllegalArgumentException}, naming the key, if the file is not a workload. */
+  public static Workload read(Path file) throws IOException {
+    return parse(Files.readString(file));
+  }
+
+  public static Workload parse(String json) {
+    return WorkloadParser.parse(json);
+  }
+
+  public List<String> databaseNames() {
+    return databases.stream().map(Database::name).toList();
+  }
+
+  /** Multiplies rates, entities and clients, but keeps every rank that a stream names. */
+  public Workload scaled(double factor) {
+    if (!(factor > 0) || entities * factor > WorkloadParser.MAX_ENTITIES) {
+      throw new IllegalArgumentException(
+          "The scale must be above 0 and leave at most "
+              + WorkloadParser.MAX_ENTITIES
+              + " entities");
+    }
+    int fewest = traffic.stream().mapToInt(each -> each.keys().fewestEntities()).max().orElse(1);
+    return new Workload(
+        name,
+        about,
+        seed,
+        (int) Math.max(fewest, Math.round(entities * factor)),
+        preload,
+        (int) Math.max(1, Math.round(clients * factor)),
+        databases,
+        warmupSeconds,
+        durationSeconds,
+        traffic.stream().map(stream -> stream.scaled(factor)).toList(),
+        faults);
+  }
+
+  public Workload withFaults(List<Fault> others) {
+    return new Workload(
+        name,
+        about,
+        seed,
+        entities,
+        preload,
+        clients,
+        databases,
+        warmupSeconds,
+        durationSeconds,
+        traffic,
+        List.copyOf(others));
+  }
+}

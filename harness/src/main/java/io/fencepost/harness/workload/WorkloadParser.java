@@ -1,0 +1,233 @@
+package io.fencepost.harness.workload;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.fencepost.harness.fault.Fault;
+import io.fencepost.harness.workload.TrafficStream.Op;
+import io.fencepost.harness.workload.Workload.Database;
+import io.fencepost.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Reads {@code workloads/FORMAT.md}'s format, and refuses anything else by name. */
+final class WorkloadParser {
+  static final int MAX_ENTITIES = 1_000_000_000;
+
+  private static final int MAX_CALLERS = 1_000_000;
+  private static final int MAX_DATABASES = 500;
+  private static final int MAX_SECONDS = 7 * 24 * 3600;
+  private static final int DEFAULT_TIMEOUT_MILLIS = 30_000;
+  private static final String[] STREAM_KEYS = {
+    "name",
+    "op",
+    "rate",
+    "writers",
+    "burst",
+    "keys",
+    "touches",
+    "bytes",
+    "think_ms",
+    "lease_ms",
+    "timeout_ms",
+    "stall",
+    "abandon",
+    "from",
+    "until"
+  };
+
+  private final Fields file;
+  private final int entities;
+  private final double warmupSeconds;
+  private final double durationSeconds;
+  private final List<Database> databases = new ArrayList<>();
+  private final List<TrafficStream> traffic = new ArrayList<>();
+
+  private WorkloadParser(JsonNode root) {
+    file =
+        new Fields(
+            root,
+            "",
+            "name",
+            "about",
+            "seed",
+            "entities",
+            "preload",
+            "clients",
+            "databases",
+            "warmup",
+            "duration",
+            "traffic",
+            "faults");
+    entities = file.whole("entities", 1, MAX_ENTITIES);
+    warmupSeconds = file.number("warmup", 0, MAX_SECONDS, 0);
+    durationSeconds = file.number("duration", 0.1, MAX_SECONDS);
+  }
+
+  static Workload parse(String json) {
+    try {
+      JsonMapper mapper =
+          JsonMapper.builder()
+              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+              .build();
+      return new WorkloadParser(mapper.readTree(json)).workload();
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(
+          "Not valid JSON at line " + e.getLocation().getLineNr() + ": " + e.getOriginalMessage(),
+          e);
+    }
+  }
+
+  private Workload workload() {
+    file.objects("databases", "name", "count", "weight", "kind").forEach(this::addDatabases);
+    file.objects("traffic", STREAM_KEYS).forEach(this::addStream);
+    if (traffic.size() > WriteIds.MAX_STREAMS) {
+      throw file.error("traffic", "may have at most " + WriteIds.MAX_STREAMS + " streams");
+    }
+    if (file.flag("preload") && traffic.stream().allMatch(stream -> stream.op() == Op.READ)) {
+      throw file.error("preload", "needs a stream with touches and bytes");
+    }
+    return new Workload(
+        file.text("name"),
+        file.has("about") ? file.text("about") : "",
+        file.anyWhole("seed"),
+        entities,
+        file.flag("preload"),
+        file.whole("clients", 1, MAX_CALLERS),
+        List.copyOf(databases),
+        warmupSeconds,
+        durationSeconds,
+        List.copyOf(traffic),
+        faults());
+  }
+
+  private void addDatabases(Fields entry) {
+    if (entry.has("kind")) {
+      String kind = entry.text("kind");
+      boolean known = kind.equals("postgres") || kind.equals("mariadb");
+      throw entry.error(
+          "kind",
+          "\"%s\" %s; leave it out to use a stand-in"
+              .formatted(kind, known ? "is not supported yet" : "is not postgres or mariadb"));
+    }
+    int count = entry.whole("count", 1, MAX_DATABASES - databases.size(), 1);
+    double weight = entry.number("weight", 1e-9, 1e9, 1);
+    for (int number = 1; number <= count; number++) {
+      String name = entry.text("name") + (count == 1 ? "" : "-" + number);
+      if (hasDatabase(name)) {
+        throw entry.error("name", "gives a second database named " + name);
+      }
+      databases.add(new Database(name, weight));
+    }
+  }
+
+  private boolean hasDatabase(String name) {
+    return databases.stream().anyMatch(database -> database.name().equals(name));
+  }
+
+  private void addStream(Fields stream) {
+    String name = stream.text("name");
+    if (traffic.stream().anyMatch(other -> other.name().equals(name))) {
+      throw stream.error("name", "gives a second stream named " + name);
+    }
+    if (Stream.of("rate", "writers", "burst").filter(stream::has).count() != 1) {
+      throw stream.error("rate", "or writers or burst is needed, and only one of them");
+    }
+    Op op = op(stream);
+    Fields stall = stream.has("stall") ? stream.object("stall", "share", "seconds") : null;
+    double stallShare = stall == null ? 0 : stall.number("share", 0, 1);
+    // A burst without `from` would fall in the warm-up, where nothing is measured.
+    double earliest = stream.has("burst") ? 0 : -warmupSeconds;
+    double from = stream.number("from", -warmupSeconds, durationSeconds, earliest);
+    traffic.add(
+        new TrafficStream(
+            name,
+            op,
+            stream.number("rate", 1e-6, 1e8, 0),
+            stream.whole("writers", 1, MAX_CALLERS, 0),
+            stream.whole("burst", 1, MAX_CALLERS, 0),
+            keys(stream.object("keys", "zipf", "hot", "skip", "shift_every")),
+            op == Op.READ ? Range.ZERO : touches(stream),
+            op == Op.READ ? Range.ZERO : stream.wholeRange("bytes", 0, Limits.MAX_PART_BYTES),
+            stream.has("think_ms") ? stream.range("think_ms", 0, 1000.0 * MAX_SECONDS) : Range.ZERO,
+            stream.whole("lease_ms", Limits.MIN_LEASE_MILLIS, Limits.MAX_LEASE_MILLIS, 0),
+            stream.whole("timeout_ms", 1, 1000 * MAX_SECONDS, DEFAULT_TIMEOUT_MILLIS),
+            stallShare,
+            stall == null ? 0 : stall.number("seconds", 0, MAX_SECONDS),
+            stream.number("abandon", 0, 1 - stallShare + 1e-9, 0),
+            from,
+            Math.min(durationSeconds, stream.number("until", from, MAX_SECONDS, durationSeconds))));
+  }
+
+  private static Op op(Fields stream) {
+    String word = stream.text("op");
+    Op op =
+        switch (word) {
+          case "update" -> Op.UPDATE;
+          case "patch" -> Op.PATCH;
+          case "read" -> Op.READ;
+          default -> throw stream.error("op", "must be update, patch or read, not " + word);
+        };
+    if (op == Op.READ) {
+      stream.forbid("is not for a read", "touches", "bytes");
+    }
+    if (op != Op.UPDATE) {
+      stream.forbid("is only for an update", "think_ms", "stall", "abandon");
+    }
+    return op;
+  }
+
+  private Range touches(Fields stream) {
+    Range touches = stream.wholeRange("touches", 1, Draws.HOME_DATABASES);
+    if (touches.min() > databases.size()) {
+      throw stream.error("touches", "asks for more databases than there are");
+    }
+    return new Range(touches.min(), Math.min(touches.max(), databases.size()));
+  }
+
+  private Keys keys(Fields keys) {
+    if (keys.has("zipf") == keys.has("hot")) {
+      throw keys.error("zipf", "or hot is needed, and only one of them");
+    }
+    int hot = keys.whole("hot", 1, entities, 0);
+    return new Keys(
+        keys.number("zipf", 0, 20, 0),
+        hot,
+        keys.whole("skip", 0, (hot > 0 ? hot : entities) - 1, 0),
+        keys.number("shift_every", 0.001, MAX_SECONDS, 0));
+  }
+
+  private List<Fault> faults() {
+    List<Fault> faults = new ArrayList<>();
+    if (file.has("faults")) {
+      for (JsonNode entry : file.array("faults")) {
+        faults.add(fault(entry, "faults[" + faults.size() + "]"));
+      }
+    }
+    return List.copyOf(faults);
+  }
+
+  private Fault fault(JsonNode entry, String path) {
+    if (entry.path("do").asText().equals("add_node")) {
+      throw file.error(path, "does \"add_node\", which is not supported yet");
+    }
+    Fault fault;
+    try {
+      fault = Fault.parse(entry);
+    } catch (IllegalArgumentException e) {
+      throw file.error(path, "is wrong: " + e.getMessage());
+    }
+    String database = fault.database();
+    if (database != null && !hasDatabase(database)) {
+      throw file.error(path, "names " + database + ", which is not among the databases");
+    }
+    if (fault.atSeconds() > durationSeconds) {
+      throw file.error(path + ".at", "is after the end of the timed traffic");
+    }
+    return fault;
+  }
+}
