@@ -1,0 +1,94 @@
+package io.fencepost.targets.rocks;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads RocksDB's native library. Left to itself, RocksDB unpacks a copy into the temp folder and
+ * deletes it only at a clean exit, so that each crash leaks one.
+ */
+public final class RocksLibrary {
+  private static final Logger log = LoggerFactory.getLogger(RocksLibrary.class);
+  private static final String PREFIX = "fencepost-rocksdb-";
+  private static final Pattern FOLDER_OF_PROCESS = Pattern.compile(PREFIX + "(\\d{1,18})-.*");
+
+  private static boolean loaded;
+
+  private RocksLibrary() {}
+
+  /**
+   * Call this before touching any RocksDB class. A copy on {@code java.library.path} is preferred,
+   * since that needs no unpacking and processes share its memory.
+   */
+  public static synchronized void load() {
+    if (loaded) {
+      return;
+    }
+    Path temp = Path.of(System.getProperty("java.io.tmpdir"));
+    try {
+      loadThrough(Files.createTempDirectory(temp, PREFIX + ProcessHandle.current().pid() + "-"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "Cannot unpack RocksDB in " + temp + ". Point java.io.tmpdir at a writable folder.", e);
+    }
+    RocksDB.loadLibrary();
+    loaded = true;
+    removeLeftovers(temp);
+  }
+
+  private static void loadThrough(Path folder) throws IOException {
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+      for (Path copy : filesIn(folder)) {
+        // Otherwise the kernel writes it out half a minute later, ahead of somebody's sync.
+        try (FileChannel file = FileChannel.open(copy, StandardOpenOption.READ)) {
+          file.force(false);
+        }
+      }
+    } finally {
+      remove(folder);
+    }
+  }
+
+  /** Cleans up after processes that were killed in the moment between unpacking and unlinking. */
+  private static void removeLeftovers(Path temp) {
+    try (DirectoryStream<Path> folders = Files.newDirectoryStream(temp, PREFIX + "*")) {
+      for (Path folder : folders) {
+        Matcher name = FOLDER_OF_PROCESS.matcher(folder.getFileName().toString());
+        if (name.matches()
+            && !Files.isSymbolicLink(folder)
+            && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty()) {
+          remove(folder);
+        }
+      }
+    } catch (IOException e) {
+      log.debug("A leftover copy of RocksDB is another user's, or was just removed", e);
+    }
+  }
+
+  private static void remove(Path folder) throws IOException {
+    for (Path copy : filesIn(folder)) {
+      Files.deleteIfExists(copy);
+    }
+    Files.deleteIfExists(folder);
+  }
+
+  private static List<Path> filesIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.toList();
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.fencepost.targets.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.net.HostAndPort;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AnswerBatch;
+import io.fencepost.protocol.AppliedWrite;
+import io.fencepost.protocol.HistoryRequest;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.ScanRequest;
+import io.fencepost.protocol.StoreGetRequest;
+import io.fencepost.protocol.StoreGrpc;
+import io.fencepost.protocol.StoreStats;
+import io.fencepost.protocol.StoreStatsRequest;
+import io.fencepost.protocol.StoredEntity;
+import io.fencepost.protocol.Write;
+import io.fencepost.protocol.WriteBatch;
+import io.fencepost.targets.Target;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/**
+ * One connection to a stand-in store. Any thread may call it. Futures complete on a network thread
+ * that other stores share, so what follows them must not block.
+ *
+ * <p>Every method but {@link #apply} blocks, and throws {@link io.grpc.StatusRuntimeException} if
+ * the store cannot be reached.
+ */
+public final class StoreClient implements Target {
+  private static final int DEADLINE_SECONDS = 5;
+  private static final int STREAM_STALL_SECONDS = 30;
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+  private static final int RECONNECT_MILLIS = 100;
+
+  private static final EventLoopGroup LOOPS =
+      new NioEventLoopGroup(2, new DefaultThreadFactory("store-client", /* daemon= */ true));
+
+  private final EventLoop loop = LOOPS.next();
+  private final ManagedChannel channel;
+
+  /** Connects to {@code host:port} on first use. The store need not be up yet. */
+  public StoreClient(String address) {
+    HostAndPort store = StoreAddress.parse(address);
+    channel =
+        NettyChannelBuilder.forAddress(store.getHost(), store.getPort())
+            .eventLoopGroup(loop)
+            .channelType(NioSocketChannel.class)
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .proxyDetector(ignored -> null)
+            .usePlaintext()
+            .directExecutor()
+            .disableRetry()
+            .flowControlWindow(Limits.MAX_MESSAGE_BYTES)
+            .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+            .build();
+    watchConnection();
+  }
+
+  /** The writes together must fit in {@link Limits#MAX_MESSAGE_BYTES}. */
+  @Override
+  public CompletableFuture<List<Answer>> apply(List<Write> writes) {
+    List<Write> batch = List.copyOf(writes);
+    CompletableFuture<List<Answer>> answers = new CompletableFuture<>();
+    // Starting a call serialises it, which is too slow for the caller's thread.
+    loop.execute(() -> send(batch, answers));
+    return answers;
+  }
+
+  /** An entity that was never written has token 0. */
+  public StoredEntity get(String entity) {
+    return blockingStub().get(StoreGetRequest.newBuilder().setEntity(entity).build());
+  }
+
+  public StoreStats stats() {
+    return blockingStub().stats(StoreStatsRequest.getDefaultInstance());
+  }
+
+  /** Visits every entity as of one moment, in key order. */
+  public void scan(boolean withValues, Consumer<StoredEntity> visitor) {
+    ScanRequest request = ScanRequest.newBuilder().setWithValues(withValues).build();
+    readAll(
+        StoreGrpc.newBlockingV2Stub(channel).scan(request),
+        page -> page.getEntitiesList().forEach(visitor));
+  }
+
+  /** Visits every write applied so far but the first {@code from}, in the order applied. */
+  public void history(long from, boolean withValues, Consumer<AppliedWrite> visitor) {
+    HistoryRequest request =
+        HistoryRequest.newBuilder().setFrom(from).setWithValues(withValues).build();
+    readAll(
+        StoreGrpc.newBlockingV2Stub(channel).history(request),
+        page -> page.getWritesList().forEach(visitor));
+  }
+
+  /** Fails the calls in flight. */
+  @Override
+  public void close() {
+    channel.shutdownNow();
+  }
+
+  private void send(List<Write> writes, CompletableFuture<List<Answer>> answers) {
+    StreamObserver<AnswerBatch> observer =
+        new StreamObserver<>() {
+          @Override
+          public void onNext(AnswerBatch batch) {
+            answers.complete(batch.getAnswersList());
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            if (Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+              // After a partition, TCP's own backoff can keep the old connection silent for long.
+              channel.enterIdle();
+            }
+            answers.completeExceptionally(failure);
+          }
+
+          @Override
+          public void onCompleted() {
+            if (!answers.isDone()) {
+              onError(Status.INTERNAL.withDescription("The store gave no answer").asException());
+            }
+          }
+        };
+    StoreGrpc.newStub(channel)
+        .withDeadlineAfter(DEADLINE_SECONDS, SECONDS)
+        .apply(WriteBatch.newBuilder().addAllWrites(writes).build(), observer);
+  }
+
+  /** gRPC would back off for up to two minutes, while the returned store's backlog grows. */
+  private void watchConnection() {
+    ConnectivityState state = channel.getState(/* requestConnection= */ false);
+    if (state == ConnectivityState.TRANSIENT_FAILURE) {
+      loop.schedule(this::reconnect, RECONNECT_MILLIS, MILLISECONDS);
+    } else if (state != ConnectivityState.SHUTDOWN) {
+      channel.notifyWhenStateChanged(state, this::watchConnection);
+    }
+  }
+
+  private void reconnect() {
+    channel.resetConnectBackoff();
+    watchConnection();
+  }
+
+  private StoreGrpc.StoreBlockingStub blockingStub() {
+    return StoreGrpc.newBlockingStub(channel).withDeadlineAfter(DEADLINE_SECONDS, SECONDS);
+  }
+
+  private static <T> void readAll(BlockingClientCall<?, T> call, Consumer<T> visitor) {
+    try {
+      T page;
+      while ((page = call.read(STREAM_STALL_SECONDS, SECONDS)) != null) {
+        visitor.accept(page);
+      }
+    } catch (StatusException e) {
+      throw e.getStatus().asRuntimeException();
+    } catch (TimeoutException e) {
+      throw Status.DEADLINE_EXCEEDED
+          .withDescription("The store sent nothing for " + STREAM_STALL_SECONDS + " s")
+          .asRuntimeException();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Status.CANCELLED.withCause(e).asRuntimeException();
+    } finally {
+      call.cancel("The reader has finished", null);
+    }
+  }
+}
