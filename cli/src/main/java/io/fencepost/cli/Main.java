@@ -28,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,
     subcommands = {
+      ClusterCommand.class,
       HelpCommand.class,
     })
 public final class Main {

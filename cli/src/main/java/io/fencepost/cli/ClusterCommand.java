@@ -1,0 +1,152 @@
+package io.fencepost.cli;
+
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.cluster.LocalCluster;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "cluster",
+    description = "Runs a whole cluster on this machine, for development and tests.",
+    subcommands = {ClusterCommand.Up.class, ClusterCommand.Start.class, ClusterCommand.Down.class})
+final class ClusterCommand {
+  static final class Folder {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "D",
+        description = "The folder for the cluster's data, config files and logs.")
+    Path path;
+  }
+
+  @Command(
+      name = "up",
+      description = {
+        "Starts every node and stand-in store as a process of its own, and returns once they serve.",
+        "If the folder already holds a cluster, starts that one again on its data."
+      },
+      footer = {"", "Example:", "  fencepost cluster up --dir /tmp/fencepost"})
+  static final class Up implements Runnable {
+    private static final int DEFAULT_PORT = 7400;
+
+    @Spec CommandSpec command;
+    @Mixin Folder folder;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "Default: 3.")
+    @Nullable Integer nodes;
+
+    @Option(names = "--shards", paramLabel = "N", description = "Default: as for init.")
+    int shards;
+
+    @Option(
+        names = "--databases",
+        split = ",",
+        paramLabel = "NAME",
+        description = "Default: records,pharmacy,billing,scheduling,lab.")
+    @Nullable List<String> databases;
+
+    @Option(
+        names = "--port",
+        paramLabel = "P",
+        description = "Uses loopback ports from P to P+999; 0 picks free ones. Default: 7400.")
+    @Nullable Integer port;
+
+    @Override
+    public void run() {
+      LocalCluster cluster =
+          LocalCluster.existsIn(folder.path)
+              ? startAgain()
+              : LocalCluster.start(folder.path, spec());
+      PrintWriter out = command.commandLine().getOut();
+      for (ClusterProcess node : cluster.nodes()) {
+        out.printf("%-14s %-24s pid %d%n", node.name(), node.url(), node.pid());
+      }
+      for (ClusterProcess database : cluster.databases()) {
+        out.printf("%-14s %-24s pid %d%n", database.name(), database.address(), database.pid());
+      }
+      out.printf("%nThe cluster is up. It all shares one machine, so it is not for production.%n");
+      out.printf("  Console:   %s/%n", cluster.nodes().get(0).url());
+      out.printf("  Connect:   export FENCEPOST_ENDPOINTS=%s%n", cluster.endpoints());
+      out.printf("  Stop it:   fencepost cluster down --dir %s%n", folder.path);
+    }
+
+    private ClusterSpec spec() {
+      ClusterSpec.Builder spec =
+          ClusterSpec.builder().shards(shards).basePort(port == null ? DEFAULT_PORT : port);
+      if (nodes != null) {
+        spec.nodes(nodes);
+      }
+      if (databases != null) {
+        spec.databases(databases);
+      }
+      return spec.detached().build();
+    }
+
+    private LocalCluster startAgain() {
+      LocalCluster cluster = LocalCluster.open(folder.path);
+      List<String> names = cluster.databases().stream().map(ClusterProcess::name).toList();
+      requireSame("--nodes", nodes == null || nodes == cluster.nodes().size());
+      requireSame(
+          "--databases", databases == null || Set.copyOf(databases).equals(Set.copyOf(names)));
+      requireSame(
+          "--port",
+          port == null || port == 0 || cluster.nodes().get(0).address().endsWith(":" + port));
+      cluster.up();
+      return cluster;
+    }
+
+    private void requireSame(String option, boolean same) {
+      if (!same) {
+        throw new IllegalArgumentException(
+            "the cluster in %s was made with a different %s; leave that out, or use another folder"
+                .formatted(folder.path, option));
+      }
+    }
+  }
+
+  @Command(
+      name = "start",
+      description = {
+        "Starts one node or store again, on whatever its data folder now holds.",
+        "Returns once the process is up, whether or not it may serve yet."
+      })
+  static final class Start implements Runnable {
+    @Spec CommandSpec command;
+    @Mixin Folder folder;
+
+    @Parameters(paramLabel = "NAME", description = "Such as node-2 or pharmacy.")
+    String name;
+
+    @Override
+    public void run() {
+      LocalCluster cluster = LocalCluster.open(folder.path);
+      cluster.start(name);
+      command
+          .commandLine()
+          .getOut()
+          .printf("%s is up, pid %d%n", name, cluster.process(name).pid());
+    }
+  }
+
+  @Command(name = "down", description = "Stops every node and store, and keeps the data.")
+  static final class Down implements Runnable {
+    @Spec CommandSpec command;
+    @Mixin Folder folder;
+
+    @Override
+    public void run() {
+      LocalCluster.open(folder.path).down();
+      command.commandLine().getOut().printf("Stopped. The data stays in %s.%n", folder.path);
+    }
+  }
+}

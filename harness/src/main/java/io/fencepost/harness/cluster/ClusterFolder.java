@@ -1,0 +1,159 @@
+package io.fencepost.harness.cluster;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a local cluster. A data folder holds nothing but data, so that a script may wipe or
+ * replace it.
+ *
+ * <pre>
+ * cluster.json       the processes, for scripts and for later commands
+ * NAME/              a node's or a store's data
+ * config/NAME.args   its command line, as an argument file for java
+ * config/NAME.json   a node's config file
+ * logs/NAME.log      what it printed, over all its starts
+ * </pre>
+ */
+record ClusterFolder(Path root) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int TAIL_BYTES = 4_000;
+
+  ClusterFolder {
+    root = root.toAbsolutePath().normalize();
+  }
+
+  boolean holdsCluster() {
+    return Files.exists(manifest());
+  }
+
+  Path config(String name) {
+    return root.resolve("config").resolve(name + ".json");
+  }
+
+  Path arguments(String name) {
+    return root.resolve("config").resolve(name + ".args");
+  }
+
+  Path log(String name) {
+    return root.resolve("logs").resolve(name + ".log");
+  }
+
+  ClusterProcess newProcess(String name, String address, @Nullable String replicationAddress) {
+    return new ClusterProcess(
+        name, 0, 0, address, replicationAddress, root.resolve(name), log(name));
+  }
+
+  /** The nodes, then the stores. */
+  List<ClusterProcess> read() {
+    try {
+      JsonNode cluster = JSON.readTree(manifest().toFile());
+      List<ClusterProcess> processes = new ArrayList<>();
+      cluster.path("nodes").forEach(node -> processes.add(parse(node)));
+      cluster.path("databases").forEach(database -> processes.add(parse(database)));
+      return processes;
+    } catch (IOException e) {
+      throw new ClusterException("cannot read " + manifest(), e);
+    }
+  }
+
+  void write(List<ClusterProcess> processes) throws IOException {
+    ObjectNode cluster = JSON.createObjectNode();
+    ArrayNode nodes = cluster.putArray("nodes");
+    ArrayNode databases = cluster.putArray("databases");
+    for (ClusterProcess process : processes) {
+      describe(process, (process.isNode() ? nodes : databases).addObject());
+    }
+    Path draft = root.resolve("cluster.json.new");
+    writeJson(draft, cluster);
+    Files.move(draft, manifest(), ATOMIC_MOVE);
+  }
+
+  /** Changes one entry, while other threads and other commands that would do the same wait. */
+  ClusterProcess update(String name, UnaryOperator<ClusterProcess> change) {
+    // A file lock shuts out other processes only.
+    synchronized (ClusterFolder.class) {
+      try (FileChannel lock = FileChannel.open(root.resolve("config/lock"), CREATE, WRITE)) {
+        lock.lock();
+        List<ClusterProcess> processes = read();
+        ClusterProcess before = find(processes, name);
+        ClusterProcess after = change.apply(before);
+        processes.set(processes.indexOf(before), after);
+        write(processes);
+        return after;
+      } catch (IOException e) {
+        throw new ClusterException("cannot update " + manifest(), e);
+      }
+    }
+  }
+
+  static ClusterProcess find(List<ClusterProcess> processes, String name) {
+    for (ClusterProcess process : processes) {
+      if (process.name().equals(name)) {
+        return process;
+      }
+    }
+    String names = processes.stream().map(ClusterProcess::name).collect(Collectors.joining(", "));
+    throw new ClusterException("nothing in this cluster is named '" + name + "'; it has " + names);
+  }
+
+  static void writeJson(Path file, Object value) throws IOException {
+    Files.writeString(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+  }
+
+  /** The end of a log, headed by its path, for an error message. */
+  String logTail(String name) {
+    try (RandomAccessFile file = new RandomAccessFile(log(name).toFile(), "r")) {
+      long length = file.length();
+      byte[] tail = new byte[(int) Math.min(length, TAIL_BYTES)];
+      file.seek(length - tail.length);
+      file.readFully(tail);
+      String text = new String(tail, StandardCharsets.UTF_8);
+      String wholeLines = length > tail.length ? text.substring(text.indexOf('\n') + 1) : text;
+      return "\nThe end of " + log(name) + ":\n" + wholeLines.indent(2).stripTrailing();
+    } catch (IOException e) {
+      return "\nIts log cannot be read: " + e;
+    }
+  }
+
+  private Path manifest() {
+    return root.resolve("cluster.json");
+  }
+
+  private static void describe(ClusterProcess process, ObjectNode entry) {
+    entry.put("name", process.name()).put("pid", process.pid());
+    if (process.isNode()) {
+      entry.put("url", process.url()).put("replication_address", process.replicationAddress());
+    } else {
+      entry.put("address", process.address());
+    }
+    entry.put("data", process.data().toString()).put("start_ticks", process.startTicks());
+  }
+
+  private ClusterProcess parse(JsonNode entry) {
+    String address =
+        entry.has("url")
+            ? entry.path("url").asText().replace("http://", "")
+            : entry.path("address").asText();
+    return newProcess(
+            entry.path("name").asText(), address, entry.path("replication_address").textValue())
+        .startedAs(entry.path("pid").asLong(), entry.path("start_ticks").asLong());
+  }
+}

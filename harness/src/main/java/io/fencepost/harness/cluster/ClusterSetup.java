@@ -1,0 +1,141 @@
+package io.fencepost.harness.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** Writes the files of a new cluster: everything that a later start needs to know. */
+final class ClusterSetup {
+  /** The command that founds the cluster. Its argument file exists until it has succeeded. */
+  static final String INIT = "init";
+
+  private static final String MAIN_CLASS = "io.fencepost.cli.Main";
+  private static final List<String> COMMON_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "-Dsun.misc.unsafe.memory.access=allow",
+          // A pause can stall on the memory-mapped statistics file while the disk is busy.
+          "-XX:-UsePerfData",
+          "-XX:+ExitOnOutOfMemoryError");
+  private static final List<String> NODE_COLLECTOR =
+      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
+  // Dozens of stores share one machine with the nodes.
+  private static final List<String> STORE_OPTIONS =
+      List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC", "-XX:CICompilerCount=2");
+  private static final List<String> INIT_OPTIONS =
+      List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+
+  private final ClusterFolder folder;
+  private final ClusterSpec spec;
+  private final String clusterId = "local-" + UUID.randomUUID().toString().substring(0, 8);
+  private final List<ClusterProcess> nodes = new ArrayList<>();
+  private final List<ClusterProcess> stores = new ArrayList<>();
+
+  ClusterSetup(ClusterFolder folder, ClusterSpec spec, PortBlock ports) {
+    this.folder = folder;
+    this.spec = spec;
+    for (int i = 0; i < spec.nodes(); i++) {
+      nodes.add(
+          folder.newProcess("node-" + (i + 1), ports.nodeAddress(i), ports.replicationAddress(i)));
+    }
+    for (int i = 0; i < spec.databases().size(); i++) {
+      stores.add(folder.newProcess(spec.databases().get(i), ports.storeAddress(i), null));
+    }
+  }
+
+  void write() {
+    List<ClusterProcess> all = new ArrayList<>(nodes);
+    all.addAll(stores);
+    for (ClusterProcess process : all) {
+      Probes.requireFreePorts(process);
+      if (Files.exists(process.data())) {
+        throw new ClusterException(
+            process.data() + " exists but belongs to no cluster here; choose another folder");
+      }
+    }
+    try {
+      Files.createDirectories(folder.config(INIT).getParent());
+      Files.createDirectories(folder.log(INIT).getParent());
+      for (ClusterProcess node : nodes) {
+        writeNode(node);
+      }
+      for (ClusterProcess store : stores) {
+        writeStore(store);
+      }
+      writeInit();
+      folder.write(all);
+    } catch (IOException e) {
+      throw new ClusterException("cannot set up a cluster in " + folder.root(), e);
+    }
+  }
+
+  private void writeNode(ClusterProcess node) throws IOException {
+    Map<String, Object> config = new LinkedHashMap<>();
+    config.put("name", node.name());
+    config.put("data", node.data().toString());
+    config.put("address", node.address());
+    config.put("replication_address", Objects.requireNonNull(node.replicationAddress()));
+    config.put(
+        "peers",
+        nodes.stream().filter(peer -> !peer.equals(node)).map(ClusterProcess::address).toList());
+    config.put("cluster_id", clusterId);
+    config.put("settings", spec.settings());
+    ClusterFolder.writeJson(folder.config(node.name()), config);
+
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + spec.nodeHeapMegabytes() + "m");
+    if (spec.nodeOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.addAll(NODE_COLLECTOR);
+    }
+    options.addAll(spec.nodeOptions());
+    writeArguments(node.name(), options, List.of("node", "--config=" + folder.config(node.name())));
+  }
+
+  private void writeStore(ClusterProcess store) throws IOException {
+    writeArguments(
+        store.name(),
+        STORE_OPTIONS,
+        List.of(
+            "store",
+            "serve",
+            "--data=" + store.data(),
+            "--address=" + store.address(),
+            "--history=" + spec.history().name().toLowerCase(Locale.ROOT)));
+  }
+
+  private void writeInit() throws IOException {
+    List<String> command = new ArrayList<>(List.of(INIT, "--cluster-id=" + clusterId));
+    command.add(
+        nodes.stream()
+            .map(ClusterProcess::address)
+            .collect(Collectors.joining(",", "--nodes=", "")));
+    command.add(
+        stores.stream()
+            .map(store -> store.name() + "=" + store.address())
+            .collect(Collectors.joining(",", "--databases=", "")));
+    if (spec.shards() > 0) {
+      command.add("--shards=" + spec.shards());
+    }
+    writeArguments(INIT, INIT_OPTIONS, command);
+  }
+
+  private void writeArguments(String name, List<String> options, List<String> command)
+      throws IOException {
+    List<String> arguments = new ArrayList<>(COMMON_OPTIONS);
+    arguments.addAll(options);
+    arguments.add(MAIN_CLASS);
+    arguments.addAll(command);
+    Files.write(folder.arguments(name), arguments.stream().map(ClusterSetup::quote).toList());
+  }
+
+  private static String quote(String argument) {
+    return '"' + argument.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+}

@@ -1,0 +1,177 @@
+package io.fencepost.harness.cluster;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/**
+ * What a local cluster is made of.
+ *
+ * @param shards 0 leaves the number to {@code fencepost init}
+ * @param basePort 0 picks a free block of ports
+ * @param nodeOptions further options for each node's JVM
+ * @param settings the {@code settings} of each node's config file
+ * @param environment further environment variables for the named process, asked for at each start
+ * @param detached whether the processes outlive the JVM that started them
+ */
+public record ClusterSpec(
+    int nodes,
+    int shards,
+    List<String> databases,
+    int basePort,
+    History history,
+    int nodeHeapMegabytes,
+    List<String> nodeOptions,
+    Map<String, Object> settings,
+    Function<String, Map<String, String>> environment,
+    boolean detached) {
+
+  public static final List<String> DEFAULT_DATABASES =
+      List.of("records", "pharmacy", "billing", "scheduling", "lab");
+
+  private static final Pattern DATABASE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]*");
+
+  /** Names that the cluster's folder has another use for. */
+  private static final Pattern RESERVED_NAME = Pattern.compile("config|logs|init|node-\\d+");
+
+  /** What the stand-in stores remember of each write. */
+  public enum History {
+    OFF,
+    BRIEF,
+    FULL
+  }
+
+  public ClusterSpec {
+    require(
+        nodes >= 1 && nodes <= PortBlock.MOST_NODES,
+        "a local cluster has 1 to " + PortBlock.MOST_NODES + " nodes");
+    require(shards >= 0, "the number of shards cannot be negative");
+    require(
+        !databases.isEmpty() && databases.size() <= PortBlock.MOST_DATABASES,
+        "a local cluster has 1 to " + PortBlock.MOST_DATABASES + " databases");
+    require(
+        basePort >= 0 && basePort <= PortBlock.HIGHEST_BASE,
+        "the first port must be from 1 to " + PortBlock.HIGHEST_BASE + ", or 0 for any");
+    checkNames(databases);
+    databases = List.copyOf(databases);
+    nodeOptions = List.copyOf(nodeOptions);
+    settings = Map.copyOf(settings);
+  }
+
+  /** Three nodes and the five default databases, on free ports, with full history. */
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  private static void checkNames(List<String> databases) {
+    Set<String> seen = new HashSet<>();
+    for (String database : databases) {
+      // A JDBC address may hold a password, so only the name is repeated.
+      String name = database.split("=", 2)[0];
+      require(
+          !database.contains("=jdbc:"),
+          "database '" + name + "': jdbc databases are not supported yet; give only a name");
+      require(
+          DATABASE_NAME.matcher(database).matches(),
+          "database '" + name + "': use only letters, digits, '-' and '_' in a name");
+      require(
+          !RESERVED_NAME.matcher(name).matches(),
+          "database '" + name + "': the cluster needs that name itself; choose another");
+      require(seen.add(name), "database '" + name + "' is named twice");
+    }
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+
+  public static final class Builder {
+    private int nodes = 3;
+    private int shards;
+    private List<String> databases = DEFAULT_DATABASES;
+    private int basePort;
+    private History history = History.FULL;
+    private int nodeHeapMegabytes = 2048;
+    private final List<String> nodeOptions = new ArrayList<>();
+    private final Map<String, Object> settings = new LinkedHashMap<>();
+    private Function<String, Map<String, String>> environment = name -> Map.of();
+    private boolean detached;
+
+    private Builder() {}
+
+    public Builder nodes(int nodes) {
+      this.nodes = nodes;
+      return this;
+    }
+
+    public Builder shards(int shards) {
+      this.shards = shards;
+      return this;
+    }
+
+    public Builder databases(List<String> databases) {
+      this.databases = databases;
+      return this;
+    }
+
+    public Builder databases(String... databases) {
+      return databases(List.of(databases));
+    }
+
+    public Builder basePort(int basePort) {
+      this.basePort = basePort;
+      return this;
+    }
+
+    public Builder history(History history) {
+      this.history = history;
+      return this;
+    }
+
+    public Builder nodeHeapMegabytes(int nodeHeapMegabytes) {
+      this.nodeHeapMegabytes = nodeHeapMegabytes;
+      return this;
+    }
+
+    public Builder addNodeOptions(List<String> options) {
+      nodeOptions.addAll(options);
+      return this;
+    }
+
+    public Builder setting(String name, Object value) {
+      settings.put(name, value);
+      return this;
+    }
+
+    public Builder environment(Function<String, Map<String, String>> environment) {
+      this.environment = environment;
+      return this;
+    }
+
+    public Builder detached() {
+      detached = true;
+      return this;
+    }
+
+    public ClusterSpec build() {
+      return new ClusterSpec(
+          nodes,
+          shards,
+          databases,
+          basePort,
+          history,
+          nodeHeapMegabytes,
+          nodeOptions,
+          settings,
+          environment,
+          detached);
+    }
+  }
+}

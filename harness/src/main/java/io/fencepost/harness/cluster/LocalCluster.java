@@ -1,0 +1,348 @@
+package io.fencepost.harness.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.KeyHash;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A real cluster on this machine: every node and stand-in store is a process of its own, with its
+ * own sockets and files. Any thread may call any method.
+ *
+ * <p>{@code cluster.json} is the only record of which processes there are, so that several commands
+ * can work on one cluster at once.
+ */
+public final class LocalCluster implements AutoCloseable {
+  // Generous, because dozens of JVMs may be starting on two cores.
+  private static final Duration START_LIMIT = Duration.ofMinutes(3);
+  private static final Duration EXIT_LIMIT = Duration.ofSeconds(20);
+  private static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
+
+  private final ClusterFolder folder;
+  private final Function<String, Map<String, String>> environment;
+  private final boolean detached;
+  private final @Nullable PortBlock ports;
+  private final Map<String, Process> children = new ConcurrentHashMap<>();
+  private final Set<String> paused = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  private LocalCluster(
+      ClusterFolder folder,
+      Function<String, Map<String, String>> environment,
+      boolean detached,
+      @Nullable PortBlock ports) {
+    this.folder = folder;
+    this.environment = environment;
+    this.detached = detached;
+    this.ports = ports;
+  }
+
+  /** Founds a new cluster, and returns once it serves. On failure, nothing is left running. */
+  public static LocalCluster start(Path directory, ClusterSpec spec) {
+    ClusterFolder folder = new ClusterFolder(directory);
+    if (folder.holdsCluster()) {
+      throw new ClusterException(directory + " already holds a cluster; choose another folder");
+    }
+    PortBlock ports = PortBlock.claim(spec.basePort());
+    try {
+      new ClusterSetup(folder, spec, ports).write();
+      LocalCluster cluster = new LocalCluster(folder, spec.environment(), spec.detached(), ports);
+      cluster.up();
+      return cluster;
+    } catch (RuntimeException e) {
+      ports.close();
+      throw e;
+    }
+  }
+
+  public static boolean existsIn(Path directory) {
+    return new ClusterFolder(directory).holdsCluster();
+  }
+
+  /** A cluster that was started earlier, running or not. What this starts outlives this JVM. */
+  public static LocalCluster open(Path directory) {
+    if (!existsIn(directory)) {
+      throw new ClusterException(
+          "there is no cluster in " + directory + "; start one with 'fencepost cluster up'");
+    }
+    return new LocalCluster(new ClusterFolder(directory), name -> Map.of(), true, null);
+  }
+
+  public Path directory() {
+    return folder.root();
+  }
+
+  /** The nodes' addresses, as a client takes them: {@code host:port,host:port}. */
+  public String endpoints() {
+    return nodes().stream().map(ClusterProcess::address).collect(Collectors.joining(","));
+  }
+
+  public List<ClusterProcess> nodes() {
+    return select(ClusterProcess::isNode);
+  }
+
+  public List<ClusterProcess> databases() {
+    return select(process -> !process.isNode());
+  }
+
+  public ClusterProcess process(String name) {
+    return ClusterFolder.find(folder.read(), name);
+  }
+
+  /**
+   * Starts all that is not running, side by side, and returns once the cluster serves. On failure,
+   * it kills what it started.
+   */
+  public void up() {
+    List<ClusterProcess> missing = select(process -> !Processes.isAlive(process));
+    try {
+      missing.forEach(process -> launch(process.name()));
+      for (ClusterProcess process : missing) {
+        awaitUp(process, folder.read());
+      }
+      foundIfNew();
+      awaitReady();
+    } catch (RuntimeException e) {
+      kill(missing.stream().map(process -> process(process.name())).toList());
+      throw e;
+    }
+  }
+
+  /**
+   * Starts a node or store on whatever its data folder now holds. Returns once it listens, which
+   * for a node may be long before it serves.
+   */
+  public void start(String name) {
+    // It may have been signalled a moment ago.
+    awaitExit(List.of(process(name)));
+    ClusterProcess process = launch(name);
+    awaitUp(process, List.of(process));
+  }
+
+  /** Like {@link #start(String)}, but returns as soon as the process exists. */
+  public ClusterProcess launch(String name) {
+    return folder.update(
+        name,
+        process -> {
+          if (closed) {
+            throw new ClusterException("cannot start " + name + ": the cluster is closed");
+          }
+          if (Processes.isAlive(process)) {
+            throw new ClusterException(name + " is already running, as pid " + process.pid());
+          }
+          Probes.requireFreePorts(process);
+          long pid = startChild(name, environment.apply(name), detached).pid();
+          paused.remove(name);
+          return process.startedAs(pid, Processes.startTicks(pid).orElse(0));
+        });
+  }
+
+  /** SIGKILL. Returns once the process is gone. */
+  public void kill(String name) {
+    kill(List.of(process(name)));
+  }
+
+  /** SIGKILL for all of these at the same moment. Returns once they are gone. */
+  public void kill(List<ClusterProcess> processes) {
+    Processes.signal(processes, "KILL");
+    if (!awaitExit(processes)) {
+      throw new ClusterException("a process outlived SIGKILL; look for a disk that hangs");
+    }
+  }
+
+  /** SIGTERM, and SIGKILL if that does not do. Returns once the process is gone. */
+  public void stop(String name) {
+    stop(List.of(process(name)));
+  }
+
+  /** SIGSTOP: the process freezes with its connections open. */
+  public void pause(String name) {
+    paused.add(name);
+    Processes.signal(List.of(process(name)), "STOP");
+  }
+
+  public void resume(String name) {
+    Processes.signal(List.of(process(name)), "CONT");
+    paused.remove(name);
+  }
+
+  /** True also while it is paused. */
+  public boolean isAlive(String name) {
+    return Processes.isAlive(process(name));
+  }
+
+  /** Empty while the process runs, and if something else started it. */
+  public OptionalInt exitCode(String name) {
+    Process child = children.get(name);
+    return child == null || isAlive(name)
+        ? OptionalInt.empty()
+        : OptionalInt.of(child.onExit().join().exitValue());
+  }
+
+  /** The last lines that a process printed, headed by its log's path, for an error message. */
+  public String logTail(String name) {
+    return folder.logTail(name);
+  }
+
+  /** Waits until every running store listens, and every running node can reach every shard. */
+  public void awaitReady() {
+    List<ClusterProcess> running = select(this::isRunning);
+    for (ClusterProcess process : running) {
+      await(process.name(), "become ready", running, () -> Probes.isReady(process));
+    }
+  }
+
+  /** {@code /v1/status}, from the first node that answers. Empty if none does just now. */
+  public Optional<JsonNode> tryStatus() {
+    return askAnyNode(Probes::status);
+  }
+
+  /** {@code /v1/status}, as soon as some node answers. */
+  public JsonNode status() {
+    return Polling.first(ANSWER_LIMIT, this::tryStatus).orElseThrow(LocalCluster::noAnswer);
+  }
+
+  /** The name of the node that leads this entity's shard, as soon as a running one does. */
+  public String leaderOf(String entity) {
+    int shard = shardOf(entity);
+    return Polling.first(ANSWER_LIMIT, () -> tryStatus().flatMap(status -> leader(status, shard)))
+        .orElseThrow(() -> new ClusterException("shard " + shard + " has no leader"));
+  }
+
+  public int shardOf(String entity) {
+    Charter charter =
+        Polling.first(ANSWER_LIMIT, () -> askAnyNode(Probes::charter))
+            .orElseThrow(LocalCluster::noAnswer);
+    return KeyHash.shardOf(charter, entity).getId();
+  }
+
+  /** Stops every process in good order, and keeps the data. */
+  public void down() {
+    stop(nodes());
+    stop(databases());
+  }
+
+  /** Kills every process, and keeps the data. */
+  @Override
+  public void close() {
+    // Under the lock of a launch, so that none is under way.
+    synchronized (ClusterFolder.class) {
+      if (closed) {
+        return;
+      }
+      closed = true;
+    }
+    kill(folder.read());
+    if (ports != null) {
+      ports.close();
+    }
+  }
+
+  private Process startChild(String name, Map<String, String> variables, boolean outlivesUs) {
+    Process child =
+        Processes.startJava(folder.arguments(name), folder.log(name), variables, outlivesUs);
+    children.put(name, child);
+    return child;
+  }
+
+  /** Founding is never repeated, because it would take wiped nodes for a new cluster. */
+  private void foundIfNew() {
+    Path arguments = folder.arguments(ClusterSetup.INIT);
+    if (!Files.exists(arguments)) {
+      return;
+    }
+    Process init = startChild(ClusterSetup.INIT, Map.of(), false);
+    try {
+      await(ClusterSetup.INIT, "finish", folder.read(), () -> !init.isAlive());
+      if (init.exitValue() != 0) {
+        throw new ClusterException("init failed." + folder.logTail(ClusterSetup.INIT));
+      }
+      Files.delete(arguments);
+    } catch (IOException e) {
+      throw new ClusterException("cannot delete " + arguments, e);
+    } finally {
+      init.destroyForcibly();
+    }
+  }
+
+  private void awaitUp(ClusterProcess process, List<ClusterProcess> mustLive) {
+    await(process.name(), "start", mustLive, () -> Probes.isUp(process));
+  }
+
+  private void await(
+      String name, String goal, List<ClusterProcess> mustLive, BooleanSupplier reached) {
+    boolean inTime =
+        Polling.until(
+            START_LIMIT,
+            () -> {
+              mustLive.forEach(this::requireAlive);
+              return reached.getAsBoolean();
+            });
+    if (!inTime) {
+      throw new ClusterException(
+          "%s did not %s within %d s.%s"
+              .formatted(name, goal, START_LIMIT.toSeconds(), folder.logTail(name)));
+    }
+  }
+
+  private void requireAlive(ClusterProcess process) {
+    if (!Processes.isAlive(process)) {
+      throw new ClusterException(process.name() + " has exited." + folder.logTail(process.name()));
+    }
+  }
+
+  private void stop(List<ClusterProcess> processes) {
+    Processes.signal(processes, "TERM");
+    Processes.signal(processes, "CONT");
+    if (!awaitExit(processes)) {
+      kill(processes);
+    }
+  }
+
+  private static boolean awaitExit(List<ClusterProcess> processes) {
+    return Polling.until(EXIT_LIMIT, () -> processes.stream().noneMatch(Processes::isAlive));
+  }
+
+  private Optional<String> leader(JsonNode status, int shard) {
+    return status
+        .path("shards")
+        .valueStream()
+        .filter(entry -> entry.path("id").asInt() == shard)
+        .map(entry -> entry.path("leader").asText(""))
+        .filter(leader -> !leader.isEmpty() && isRunning(process(leader)))
+        .findFirst();
+  }
+
+  private <T> Optional<T> askAnyNode(Function<ClusterProcess, Optional<T>> question) {
+    return nodes().stream()
+        .filter(this::isRunning)
+        .flatMap(node -> question.apply(node).stream())
+        .findFirst();
+  }
+
+  private boolean isRunning(ClusterProcess process) {
+    return Processes.isAlive(process) && !paused.contains(process.name());
+  }
+
+  private List<ClusterProcess> select(Predicate<ClusterProcess> wanted) {
+    return folder.read().stream().filter(wanted).toList();
+  }
+
+  private static ClusterException noAnswer() {
+    return new ClusterException("no node answered within " + ANSWER_LIMIT.toSeconds() + " s");
+  }
+}

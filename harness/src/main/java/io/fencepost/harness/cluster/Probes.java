@@ -1,0 +1,94 @@
+package io.fencepost.harness.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.CoordinatorGrpc;
+import io.fencepost.protocol.DescribeRequest;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Questions put to one process from outside. Each gives up soon, since it may be frozen. */
+final class Probes {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int TIMEOUT_MILLIS = 4_000;
+
+  private Probes() {}
+
+  static void requireFreePorts(ClusterProcess process) {
+    PortBlock.requireFree(process.address());
+    if (process.replicationAddress() != null) {
+      PortBlock.requireFree(process.replicationAddress());
+    }
+  }
+
+  static boolean isUp(ClusterProcess process) {
+    return process.isNode() ? get(process, "/healthz").isPresent() : listens(process);
+  }
+
+  static boolean isReady(ClusterProcess process) {
+    return process.isNode() ? get(process, "/readyz").isPresent() : listens(process);
+  }
+
+  static Optional<JsonNode> status(ClusterProcess node) {
+    Optional<byte[]> body = get(node, "/v1/status");
+    try {
+      return body.isPresent() ? Optional.of(JSON.readTree(body.get())) : Optional.empty();
+    } catch (IOException e) {
+      throw new ClusterException("the status of " + node.name() + " is not JSON", e);
+    }
+  }
+
+  static Optional<Charter> charter(ClusterProcess node) {
+    ManagedChannel channel =
+        Grpc.newChannelBuilder(node.address(), InsecureChannelCredentials.create()).build();
+    try {
+      return Optional.of(
+              CoordinatorGrpc.newBlockingStub(channel)
+                  .withDeadlineAfter(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                  .describe(DescribeRequest.getDefaultInstance())
+                  .getCharter())
+          .filter(charter -> charter.getShardsCount() > 0);
+    } catch (StatusRuntimeException unavailable) {
+      return Optional.empty();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private static boolean listens(ClusterProcess process) {
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(PortBlock.socketAddress(process.address()), TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException refused) {
+      return false;
+    }
+  }
+
+  /** The body of a 200 answer. */
+  private static Optional<byte[]> get(ClusterProcess node, String path) {
+    try {
+      HttpURLConnection connection =
+          (HttpURLConnection) URI.create(node.url() + path).toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(TIMEOUT_MILLIS);
+      connection.setReadTimeout(TIMEOUT_MILLIS);
+      try (InputStream body = connection.getInputStream()) {
+        return Optional.of(body.readAllBytes());
+      } finally {
+        connection.disconnect();
+      }
+    } catch (IOException unavailable) {
+      return Optional.empty();
+    }
+  }
+}
