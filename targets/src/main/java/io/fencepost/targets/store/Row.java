@@ -1,0 +1,50 @@
+package io.fencepost.targets.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.fencepost.protocol.RunningHash;
+import io.fencepost.protocol.StoredEntity;
+import io.fencepost.protocol.Write;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** What the store holds for one entity. On disk: the three numbers, and then the value. */
+record Row(long token, long count, long runningHash, ByteString value) {
+  static final Row NEVER_WRITTEN = new Row(0, 0, 0, ByteString.EMPTY);
+
+  private static final int NUMBERS_BYTES = 3 * Long.BYTES;
+
+  /** Takes ownership of the array. */
+  static Row decode(byte @Nullable [] stored) {
+    if (stored == null) {
+      return NEVER_WRITTEN;
+    }
+    ByteBuffer numbers = ByteBuffer.wrap(stored);
+    return new Row(
+        numbers.getLong(),
+        numbers.getLong(),
+        numbers.getLong(),
+        UnsafeByteOperations.unsafeWrap(stored, NUMBERS_BYTES, stored.length - NUMBERS_BYTES));
+  }
+
+  byte[] encode() {
+    ByteBuffer stored = ByteBuffer.allocate(NUMBERS_BYTES + value.size());
+    value.copyTo(stored.putLong(token).putLong(count).putLong(runningHash));
+    return stored.array();
+  }
+
+  Row after(Write write, long valueHash) {
+    long hash = RunningHash.next(runningHash, write.getToken(), valueHash);
+    return new Row(write.getToken(), count + 1, hash, write.getValue());
+  }
+
+  StoredEntity describe(String entity, boolean withValue) {
+    return StoredEntity.newBuilder()
+        .setEntity(entity)
+        .setToken(token)
+        .setCount(count)
+        .setRunningHash(runningHash)
+        .setValue(withValue ? value : ByteString.EMPTY)
+        .build();
+  }
+}

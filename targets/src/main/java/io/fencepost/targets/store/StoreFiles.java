@@ -1,0 +1,220 @@
+package io.fencepost.targets.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import io.fencepost.protocol.AppliedWrite;
+import io.fencepost.protocol.AppliedWrites;
+import io.fencepost.protocol.StoredEntity;
+import io.fencepost.targets.rocks.RocksLibrary;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The store's data in RocksDB. One thread commits, and any may read. RocksDB shows a synced write
+ * only after its sync, so whatever is read is durable.
+ *
+ * <pre>
+ * rows      entity                        → {@link Row}
+ *           the empty key                 → format, history mode, writes applied
+ * history   writes applied after a group  → that group's {@link AppliedWrites}
+ * </pre>
+ */
+final class StoreFiles implements AutoCloseable {
+  private static final byte FORMAT = 1;
+  private static final byte[] HEADER_KEY = {};
+  private static final byte[] FIRST_ENTITY_KEY = {0};
+  private static final byte[] HISTORY_FAMILY = "history".getBytes(UTF_8);
+
+  /** Reads cost more than all the rest, so a catch-up's large groups spread them over the cores. */
+  private static final int KEYS_PER_READER = 1_000;
+
+  private final Tuning tuning;
+  private final RocksDB rocks;
+  private final ColumnFamilyHandle rows;
+  private final ColumnFamilyHandle history;
+  private final HistoryMode mode;
+  private final WriteOptions synced = new WriteOptions().setSync(true);
+  private volatile long applied;
+
+  private StoreFiles(Path folder, HistoryMode mode, Tuning tuning) throws RocksDBException {
+    List<ColumnFamilyHandle> families = new ArrayList<>();
+    this.tuning = tuning;
+    this.mode = mode;
+    this.rocks =
+        RocksDB.open(
+            tuning.database,
+            folder.toString(),
+            List.of(
+                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.rows),
+                new ColumnFamilyDescriptor(HISTORY_FAMILY, tuning.history)),
+            families);
+    this.rows = families.get(0);
+    this.history = families.get(1);
+  }
+
+  static StoreFiles open(Path data, HistoryMode mode) throws IOException {
+    RocksLibrary.load();
+    Path folder = data.resolve("store");
+    try {
+      Files.createDirectories(folder);
+    } catch (IOException e) {
+      throw new IOException("Cannot create " + folder + ". Choose a writable data folder.", e);
+    }
+    Tuning tuning = new Tuning();
+    StoreFiles files;
+    try {
+      files = new StoreFiles(folder, mode, tuning);
+    } catch (RocksDBException e) {
+      tuning.close();
+      throw explain(data, e);
+    }
+    try {
+      files.readHeader(data);
+      return files;
+    } catch (IOException e) {
+      files.close();
+      throw e;
+    }
+  }
+
+  HistoryMode historyMode() {
+    return mode;
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  /** The rows of these entities, none of which may be empty. */
+  Map<String, Row> read(List<String> entities) {
+    List<Row> found =
+        Lists.partition(entities, KEYS_PER_READER).parallelStream()
+            .flatMap(some -> readStored(some).stream().map(Row::decode))
+            .toList();
+    Map<String, Row> byEntity = Maps.newHashMapWithExpectedSize(entities.size());
+    for (int i = 0; i < entities.size(); i++) {
+      byEntity.put(entities.get(i), found.get(i));
+    }
+    return byEntity;
+  }
+
+  /** Returns once the group's rows, history and count are synced, all or none. */
+  void commit(Group group) throws RocksDBException {
+    if (group.applied().isEmpty()) {
+      return;
+    }
+    long appliedAfter = applied + group.applied().size();
+    try (WriteBatch batch = new WriteBatch()) {
+      batch.put(rows, HEADER_KEY, header(appliedAfter));
+      for (Map.Entry<String, Row> row : group.changed().entrySet()) {
+        batch.put(rows, row.getKey().getBytes(UTF_8), row.getValue().encode());
+      }
+      if (mode != HistoryMode.OFF) {
+        AppliedWrites writes =
+            AppliedWrites.newBuilder()
+                .addAllWrites(withValuesIf(mode == HistoryMode.FULL, group.applied()))
+                .build();
+        batch.put(history, Longs.toByteArray(appliedAfter), writes.toByteArray());
+      }
+      rocks.write(synced, batch);
+      applied = appliedAfter;
+      tuning.follow(batch.getDataSize(), rocks, rows);
+    }
+  }
+
+  Cursor<StoredEntity> scan(boolean withValues) {
+    return new Cursor<>(
+        rocks.newIterator(rows),
+        FIRST_ENTITY_KEY,
+        (key, value) -> List.of(Row.decode(value).describe(new String(key, UTF_8), withValues)));
+  }
+
+  Cursor<AppliedWrite> history(long from, boolean withValues) {
+    return new Cursor<>(
+        rocks.newIterator(history),
+        Longs.toByteArray(from),
+        (key, value) -> {
+          List<AppliedWrite> writes = AppliedWrites.parseFrom(value).getWritesList();
+          long earlierWrites = Longs.fromByteArray(key) - writes.size();
+          int skipped = (int) Math.max(0, from - earlierWrites);
+          return withValuesIf(withValues, writes.subList(skipped, writes.size()));
+        });
+  }
+
+  @Override
+  public void close() {
+    rocks.close();
+    synced.close();
+    tuning.close();
+  }
+
+  private List<byte[]> readStored(List<String> entities) {
+    try {
+      return rocks.multiGetAsList(entities.stream().map(key -> key.getBytes(UTF_8)).toList());
+    } catch (RocksDBException e) {
+      throw new IllegalStateException("Cannot read the store's files: " + e.getMessage(), e);
+    }
+  }
+
+  private byte[] header(long appliedAfter) {
+    return ByteBuffer.allocate(2 + Long.BYTES)
+        .put(FORMAT)
+        .put((byte) mode.ordinal())
+        .putLong(appliedAfter)
+        .array();
+  }
+
+  private void readHeader(Path data) throws IOException {
+    byte[] stored;
+    try {
+      stored = rocks.get(rows, HEADER_KEY);
+    } catch (RocksDBException e) {
+      throw explain(data, e);
+    }
+    if (stored == null) {
+      return;
+    }
+    ByteBuffer header = ByteBuffer.wrap(stored);
+    if (header.get() != FORMAT) {
+      throw new IOException("Another version of the store wrote " + data + ". Use that version.");
+    }
+    HistoryMode kept = HistoryMode.values()[header.get()];
+    if (kept != mode) {
+      throw new IOException(
+          "The store in %s keeps another kind of history. Start it with --history %s."
+              .formatted(data, kept.name().toLowerCase(Locale.ROOT)));
+    }
+    applied = header.getLong();
+  }
+
+  private static List<AppliedWrite> withValuesIf(boolean wanted, List<AppliedWrite> writes) {
+    return wanted ? writes : Lists.transform(writes, StoreFiles::withoutValue);
+  }
+
+  private static AppliedWrite withoutValue(AppliedWrite write) {
+    return write.getValue().isEmpty() ? write : write.toBuilder().clearValue().build();
+  }
+
+  private static IOException explain(Path data, RocksDBException cause) {
+    if (String.valueOf(cause.getMessage()).contains("/LOCK:")) {
+      return new IOException(
+          "Another store is using " + data + ". Stop it, or choose another data folder.", cause);
+    }
+    return new IOException("Cannot open the store in " + data + ": " + cause.getMessage(), cause);
+  }
+}

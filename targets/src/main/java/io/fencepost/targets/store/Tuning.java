@@ -1,0 +1,126 @@
+package io.fencepost.targets.store;
+
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * RocksDB's settings for a store that shares one disk with dozens of others and with the nodes,
+ * whose syncs wait behind whatever it writes. They follow the load, so that one set suits a quiet
+ * department and the busiest database's catch-up. See journal/stand-in-store.md.
+ */
+final class Tuning implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+  private static final long FIRST_MEMTABLE_BYTES = 8 * MIB;
+  private static final long LAST_MEMTABLE_BYTES = 64 * MIB;
+  private static final long MEMTABLE_SECONDS = 4;
+  private static final long MIN_BACKGROUND_BYTES_PER_SECOND = 8 * MIB;
+  private static final long BACKGROUND_BYTES_PER_LOGGED_BYTE = 6;
+  private static final long REFILL_MICROS = 20_000;
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final RateLimiter background =
+      new RateLimiter(MIN_BACKGROUND_BYTES_PER_SECOND, REFILL_MICROS);
+  private final BloomFilter filter = new BloomFilter(10);
+  private final CompactionOptionsUniversal universal =
+      new CompactionOptionsUniversal().setSizeRatio(20).setMinMergeWidth(4);
+
+  // Stores under equal load would otherwise all flush in the same moment.
+  private long memtableBytes =
+      FIRST_MEMTABLE_BYTES + ThreadLocalRandom.current().nextLong(FIRST_MEMTABLE_BYTES / 2);
+  private long periodStartNanos = System.nanoTime();
+  private long periodBytes;
+
+  final DBOptions database =
+      new DBOptions()
+          .setCreateIfMissing(true)
+          .setCreateMissingColumnFamilies(true)
+          // Overwriting an old log file changes no metadata, so its sync needs no journal commit.
+          .setRecycleLogFileNum(4)
+          // A log file is free only once both column families have been flushed.
+          .setAtomicFlush(true)
+          .setBytesPerSync(MIB)
+          .setRateLimiter(background)
+          .setMaxBackgroundJobs(3)
+          .setAvoidUnnecessaryBlockingIO(true)
+          .setMaxOpenFiles(1_000)
+          .setMaxFileOpeningThreads(1)
+          .setTableCacheNumshardbits(2)
+          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+          .setKeepLogFileNum(2)
+          .setStatsDumpPeriodSec(0)
+          .setStatsPersistPeriodSec(0);
+
+  final ColumnFamilyOptions rows =
+      family(new BlockBasedTableConfig().setFilterPolicy(filter))
+          .setWriteBufferSize(memtableBytes)
+          .setMemtablePrefixBloomSizeRatio(0.02)
+          .setMemtableWholeKeyFiltering(true)
+          .setCompactionStyle(CompactionStyle.UNIVERSAL)
+          .setCompactionOptionsUniversal(universal)
+          .setLevel0FileNumCompactionTrigger(10);
+
+  /** Keys only ever rise, so levelled compaction moves these files without rewriting them. */
+  final ColumnFamilyOptions history =
+      family(new BlockBasedTableConfig()).setWriteBufferSize(LAST_MEMTABLE_BYTES);
+
+  Tuning() {
+    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+  }
+
+  /** Spreads flushes and compactions thinly, and gives a busy store larger memtables. */
+  void follow(long loggedBytes, RocksDB rocks, ColumnFamilyHandle rowFamily)
+      throws RocksDBException {
+    periodBytes += loggedBytes;
+    long elapsedNanos = System.nanoTime() - periodStartNanos;
+    if (elapsedNanos < PERIOD_NANOS) {
+      return;
+    }
+    long bytesPerSecond = (long) (periodBytes * 1e9 / elapsedNanos);
+    periodStartNanos += elapsedNanos;
+    periodBytes = 0;
+    background.setBytesPerSecond(
+        Math.max(
+            MIN_BACKGROUND_BYTES_PER_SECOND, bytesPerSecond * BACKGROUND_BYTES_PER_LOGGED_BYTE));
+    if (memtableBytes < LAST_MEMTABLE_BYTES && memtableBytes < bytesPerSecond * MEMTABLE_SECONDS) {
+      memtableBytes = Math.min(LAST_MEMTABLE_BYTES, 2 * memtableBytes);
+      rocks.setOptions(
+          rowFamily,
+          MutableColumnFamilyOptions.builder().setWriteBufferSize(memtableBytes).build());
+    }
+  }
+
+  @Override
+  public void close() {
+    history.close();
+    rows.close();
+    database.close();
+    universal.close();
+    filter.close();
+    background.close();
+  }
+
+  /** The operating system's page cache is the only cache, since reads are spread evenly. */
+  private static ColumnFamilyOptions family(BlockBasedTableConfig table) {
+    return new ColumnFamilyOptions()
+        .setTableFormatConfig(table.setNoBlockCache(true))
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setMaxWriteBufferNumber(4)
+        .setLevel0SlowdownWritesTrigger(40)
+        .setLevel0StopWritesTrigger(60);
+  }
+}
