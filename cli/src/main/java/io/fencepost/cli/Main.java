@@ -29,6 +29,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpAutoWidth = true,
     subcommands = {
       ClusterCommand.class,
+      StoreCommand.class,
       HelpCommand.class,
     })
 public final class Main {
