@@ -3,6 +3,7 @@ package io.fencepost.harness.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ShardLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -224,10 +225,19 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public int shardOf(String entity) {
+    return layoutOf(entity).getId();
+  }
+
+  /** The names of the nodes that hold this entity's shard. */
+  public List<String> replicasOf(String entity) {
+    return layoutOf(entity).getReplicasList();
+  }
+
+  private ShardLayout layoutOf(String entity) {
     Charter charter =
         Polling.first(ANSWER_LIMIT, () -> askAnyNode(Probes::charter))
             .orElseThrow(LocalCluster::noAnswer);
-    return KeyHash.shardOf(charter, entity).getId();
+    return KeyHash.shardOf(charter, entity);
   }
 
   /** Stops every process in good order, and keeps the data. */

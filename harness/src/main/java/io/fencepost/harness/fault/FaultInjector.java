@@ -1,9 +1,23 @@
 package io.fencepost.harness.fault;
 
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.fault.Fault.Kind;
+import io.fencepost.harness.fault.Machine.Tampering;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does a workload's faults to a local cluster, each at its time.
@@ -14,31 +28,157 @@ import java.util.function.Supplier;
  *   injector.start(cluster, () -> busiestEntity, endOfWarmUpNanos); // As the warm-up begins.
  *   ...
  *   List<InjectedFault> happened = injector.finish(); // As the timed traffic ends.
+ *   ... // Drain and check here: the cluster's connections may run through the injector.
  * }
  * }</pre>
  */
 public final class FaultInjector implements AutoCloseable {
+  private static final Set<Kind> KILLING =
+      Set.of(Kind.KILL, Kind.POWER_LOSS, Kind.WIPE, Kind.ROLLBACK);
+
+  private final List<Fault> faults;
+  private final RiggedCluster rigged;
+  private final Map<Integer, InjectedFault> happened = new ConcurrentSkipListMap<>();
+  private @Nullable Timeline timeline;
+
   /** Keeps its own files under {@code folder}, which is the cluster's folder. */
-  public FaultInjector(Path folder, List<Fault> faults) {}
+  public FaultInjector(Path folder, List<Fault> faults) {
+    this.faults = List.copyOf(faults);
+    this.rigged = new RiggedCluster(folder, this::riggingOf, name -> 100);
+  }
 
   /** What to add to the environment of the named node or store. Empty if no fault needs it. */
   public Map<String, String> environment(String process) {
-    return Map.of();
+    return faults.isEmpty() ? Map.of() : rigged.environment(process);
   }
 
   /**
    * Returns at once. The faults' times count from {@code zeroNanos}, a {@link System#nanoTime} that
    * may lie in the future.
    */
-  public void start(Object cluster, Supplier<String> busiestEntity, long zeroNanos) {
-    throw new UnsupportedOperationException("faults cannot be injected yet");
+  public void start(LocalCluster cluster, Supplier<String> busiestEntity, long zeroNanos) {
+    rigged.attach(cluster);
+    for (Fault fault : faults) {
+      candidates(fault).forEach(cluster::process);
+    }
+    Timeline started = new Timeline(zeroNanos);
+    timeline = started;
+    for (int i = 0; i < faults.size(); i++) {
+      int index = i;
+      started.run("fault-" + index, () -> play(index, started, busiestEntity));
+    }
   }
 
   /** Undoes whatever is still in force, and tells what happened, in the order of the faults. */
   public List<InjectedFault> finish() {
-    return List.of();
+    if (timeline != null) {
+      timeline.finish();
+    }
+    return List.copyOf(happened.values());
+  }
+
+  private Set<Rigging> riggingOf(ClusterProcess process) {
+    Set<Rigging> rigging = EnumSet.noneOf(Rigging.class);
+    for (Fault fault : faults) {
+      String named = namedBy(fault);
+      boolean mayBeHit = named == null ? process.isNode() : named.equals(process.name());
+      if (fault.kind() == Kind.ISOLATE && process.isNode()) {
+        rigging.add(Rigging.PARTITIONS);
+      } else if (fault.kind() == Kind.SLOW && mayBeHit) {
+        rigging.add(Rigging.DELAYS);
+      } else if (fault.kind() == Kind.POWER_LOSS && mayBeHit) {
+        rigging.add(Rigging.DISK);
+      }
+    }
+    return rigging;
+  }
+
+  /** Returns whether the fault's time came. */
+  private boolean play(int index, Timeline clock, Supplier<String> busiestEntity)
+      throws IOException, InterruptedException {
+    Fault fault = faults.get(index);
+    Path copies = rigged.scratch(".copies-" + index);
+    Map<String, Tampering> rollbacks = new HashMap<>();
+    if (fault.kind() == Kind.ROLLBACK && clock.reach(fault.atSeconds() - fault.ageSeconds())) {
+      // Who will lead by then is not known yet.
+      for (String name : candidates(fault)) {
+        rollbacks.put(name, rigged.machine(name).copyData(copies.resolve(name)));
+      }
+    }
+    if (!clock.reach(fault.atSeconds())) {
+      return false;
+    }
+    List<String> victims = resolve(fault, busiestEntity);
+    long beganNanos = System.nanoTime();
+    List<Undo> undos = new ArrayList<>();
+    undos.add(KILLING.contains(fault.kind()) ? rigged.killTogether(victims) : Undo.NOTHING);
+    for (String victim : victims) {
+      undos.add(strike(fault, rigged.machine(victim), rollbacks));
+    }
+    long inForceNanos = System.nanoTime();
+    Folders.delete(copies);
+    clock.reach(fault.atSeconds() + Objects.requireNonNullElse(fault.forSeconds(), 1e9));
+    happened.put(
+        index, new InjectedFault(fault, victims, beganNanos, inForceNanos, System.nanoTime()));
+    Undo.all(undos).run();
+    return true;
+  }
+
+  private Undo strike(Fault fault, Machine victim, Map<String, Tampering> rollbacks)
+      throws IOException {
+    return switch (fault.kind()) {
+      case KILL -> victim.kill();
+      case RESTART -> victim.stop();
+      case POWER_LOSS -> victim.losePower(0, new Random(0));
+      case PAUSE -> victim.pause();
+      case ISOLATE -> rigged.isolate(victim.name(), fault.oneWay());
+      case SLOW -> rigged.network().slow(victim.name(), fault.delayMillis());
+      case WIPE -> victim.wipe();
+      case ROLLBACK -> victim.tamper(Objects.requireNonNull(rollbacks.get(victim.name())));
+    };
+  }
+
+  private List<String> resolve(Fault fault, Supplier<String> busiestEntity) {
+    return switch (fault.target()) {
+      case "leader" -> List.of(rigged.cluster().leaderOf(busiestEntity.get()));
+      case "follower" -> List.of(followerOf(busiestEntity.get()));
+      default -> candidates(fault);
+    };
+  }
+
+  /** One that runs, if there is one. */
+  private String followerOf(String entity) {
+    LocalCluster cluster = rigged.cluster();
+    List<String> followers = new ArrayList<>(cluster.replicasOf(entity));
+    followers.remove(cluster.leaderOf(entity));
+    if (followers.isEmpty()) {
+      throw new IllegalArgumentException("a fault names a follower, but the shard has none");
+    }
+    return followers.stream().filter(cluster::isAlive).findFirst().orElse(followers.get(0));
+  }
+
+  private List<String> candidates(Fault fault) {
+    String named = namedBy(fault);
+    return named != null
+        ? List.of(named)
+        : rigged.cluster().nodes().stream().map(ClusterProcess::name).toList();
+  }
+
+  private static @Nullable String namedBy(Fault fault) {
+    return fault.target().startsWith(Fault.NODE_PREFIX)
+        ? fault.target().replace(':', '-')
+        : fault.database();
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    if (timeline != null) {
+      timeline.end();
+    }
+    try {
+      rigged.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 }

@@ -1,0 +1,225 @@
+package io.fencepost.harness.fault;
+
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.fault.ControlFile.Dial;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+
+/**
+ * One node or store with its disk and clocks, and what can be done to it. Faults may overlap, from
+ * any threads: the process runs only while no fault holds it down, and is frozen while any pauses
+ * it.
+ */
+public final class Machine {
+  /** Changes a data folder while its process is down. */
+  @FunctionalInterface
+  public interface Tampering {
+    void apply(Path data) throws IOException;
+  }
+
+  /**
+   * A process ended although nobody stopped it.
+   *
+   * @param explained whether a fault gave it a reason
+   */
+  public record Halt(String process, int exitCode, boolean explained, String logTail) {}
+
+  private final String name;
+  private final Path data;
+  private final Supplier<LocalCluster> cluster;
+  private final ControlFile control;
+  private final VolatileDisk disk;
+  private final List<Front> fronts;
+  private final List<Halt> halts = new ArrayList<>();
+  private int holds;
+  private int pauses;
+  private int excuses;
+  private boolean excusedSinceStart;
+
+  Machine(
+      ClusterProcess process,
+      Supplier<LocalCluster> cluster,
+      ControlFile control,
+      VolatileDisk disk,
+      List<Front> fronts) {
+    this.name = process.name();
+    this.data = process.data();
+    this.cluster = cluster;
+    this.control = control;
+    this.disk = disk;
+    this.fronts = fronts;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public synchronized Undo kill() {
+    Undo release = holdDown();
+    cluster.get().kill(name);
+    closeFronts();
+    return release;
+  }
+
+  /** SIGTERM. Other faults can strike while it shuts down. */
+  public Undo stop() {
+    Undo release = holdDown();
+    cluster.get().stop(name);
+    closeFronts();
+    return release;
+  }
+
+  public synchronized Undo pause() {
+    pauses++;
+    cluster.get().pause(name);
+    return this::resume;
+  }
+
+  /**
+   * Needs {@link Rigging#DISK}.
+   *
+   * @param keptShare how much of what was not synced happens to have reached the disk
+   */
+  public synchronized Undo losePower(double keptShare, Random random) throws IOException {
+    Undo release = kill();
+    disk.losePower(keptShare, random);
+    return release;
+  }
+
+  public Undo wipe() throws IOException {
+    return tamper(Folders::delete);
+  }
+
+  /** Kills the process and changes its data. */
+  public synchronized Undo tamper(Tampering tampering) throws IOException {
+    Undo release = kill();
+    tampering.apply(data);
+    disk.settle();
+    return release;
+  }
+
+  /** Copies the data as of one moment, and returns what rolls it back to that. */
+  public Tampering copyData(Path folder) throws IOException {
+    FolderCopy copy = new FolderCopy(data, folder);
+    copy.refresh();
+    copy.refresh();
+    synchronized (this) {
+      Undo resume = pause();
+      try {
+        copy.refresh();
+      } finally {
+        resume.run();
+      }
+    }
+    return unused -> copy.replaceSource();
+  }
+
+  /** No file can grow. Needs {@link Rigging#DISK}. */
+  public Undo fillDisk() {
+    return Undo.all(List.of(excuseHalts(), turn(Dial.DISK_FULL, 1)));
+  }
+
+  /** Needs {@link Rigging#DISK}. */
+  public Undo failSyncs() {
+    return Undo.all(List.of(excuseHalts(), turn(Dial.SYNCS_FAIL, 1)));
+  }
+
+  /** Needs {@link Rigging#DISK}. */
+  public Undo slowSyncs(int delayMillis) {
+    return turn(Dial.SYNC_DELAY_MILLIS, delayMillis);
+  }
+
+  /**
+   * Kills the process at its n-th write or sync from now on a path that matches. Needs {@link
+   * Rigging#DISK}.
+   */
+  public synchronized Undo crashAt(String glob, int count) {
+    Undo excuse = excuseHalts();
+    control.setCrashPattern(glob);
+    control.set(Dial.CRASH_COUNTDOWN, count);
+    return Undo.all(List.of(() -> control.set(Dial.CRASH_COUNTDOWN, 0), excuse));
+  }
+
+  /** Needs any rigging. */
+  public Undo shiftWallClock(Duration shift) {
+    return turn(Dial.WALL_OFFSET_NANOS, shift.toNanos());
+  }
+
+  /** Lets the process halt, in any of its runs from now until this is undone. */
+  public synchronized Undo excuseHalts() {
+    excuses++;
+    excusedSinceStart = true;
+    return this::withdrawExcuse;
+  }
+
+  /** Does what a service manager would. */
+  public synchronized void restartIfHalted() throws IOException {
+    if (noticeHalt()) {
+      launch();
+    }
+  }
+
+  public synchronized List<Halt> halts() {
+    return List.copyOf(halts);
+  }
+
+  synchronized Undo holdDown() {
+    noticeHalt();
+    holds++;
+    return this::release;
+  }
+
+  void openFronts() {
+    fronts.forEach(Front::openOnceProcessListens);
+  }
+
+  void closeFronts() {
+    fronts.forEach(Front::close);
+  }
+
+  private boolean noticeHalt() {
+    if (holds > 0 || cluster.get().isAlive(name)) {
+      return false;
+    }
+    int exitCode = cluster.get().exitCode(name).orElse(-1);
+    halts.add(new Halt(name, exitCode, excusedSinceStart, cluster.get().logTail(name)));
+    return true;
+  }
+
+  private synchronized void release() throws IOException {
+    if (--holds == 0) {
+      launch();
+    }
+  }
+
+  private void launch() throws IOException {
+    closeFronts();
+    disk.mend();
+    excusedSinceStart = excuses > 0;
+    cluster.get().launch(name);
+    if (pauses > 0) {
+      cluster.get().pause(name);
+    }
+  }
+
+  private synchronized void resume() {
+    if (--pauses == 0) {
+      cluster.get().resume(name);
+    }
+  }
+
+  private synchronized void withdrawExcuse() {
+    excuses--;
+  }
+
+  private Undo turn(Dial dial, long amount) {
+    control.add(dial, amount);
+    return () -> control.add(dial, -amount);
+  }
+}

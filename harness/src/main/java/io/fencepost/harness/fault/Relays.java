@@ -1,0 +1,70 @@
+package io.fencepost.harness.fault;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+
+/** TCP relays that can cut and delay each direction by itself. */
+final class Relays implements AutoCloseable {
+  private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          THREADS, new DefaultThreadFactory("relay", true), NioIoHandler.newFactory());
+
+  /** Returns the listener. Closing it leaves the connections alone. */
+  Channel open(InetSocketAddress listen, InetSocketAddress server, Pump.Way there, Pump.Way back) {
+    return new ServerBootstrap()
+        .group(loops)
+        .channel(NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.AUTO_READ, false)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel caller) {
+                relay(caller, server, there, back);
+              }
+            })
+        .bind(listen)
+        .syncUninterruptibly()
+        .channel();
+  }
+
+  private static void relay(Channel caller, InetSocketAddress to, Pump.Way there, Pump.Way back) {
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(caller.eventLoop())
+            .channel(NioSocketChannel.class)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(to);
+    Channel server = connecting.channel();
+    connecting.addListener(
+        connected -> {
+          if (connected.isSuccess()) {
+            server.pipeline().addLast(new Pump(server, caller, back));
+            caller.pipeline().addLast(new Pump(caller, server, there));
+            caller.config().setAutoRead(true);
+          } else {
+            caller.close();
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}
