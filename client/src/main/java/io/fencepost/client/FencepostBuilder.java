@@ -1,25 +1,45 @@
 package io.fencepost.client;
 
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** A client's settings. Start from {@link Fencepost#builder}. */
 public final class FencepostBuilder {
+  /** It grows as needed, because a function that blocks must not hold up another's. */
+  private static final Executor SHARED_POOL =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("fencepost-callback", true));
+
   private final List<String> nodes;
   private Options options = Options.DEFAULTS;
-  private @Nullable Executor executor;
+  private Executor executor = SHARED_POOL;
   private @Nullable String clusterId;
   private int maxOpenCalls = 50_000;
 
   FencepostBuilder(String nodes) {
     this.nodes = Arrays.stream(nodes.split(",", -1)).map(String::strip).toList();
     for (String node : this.nodes) {
-      if (!node.matches("\\S+:\\d{1,5}") || node.contains("/")) {
+      if (!isAddress(node)) {
         throw new IllegalArgumentException(
             "'" + node + "' is not a node's address. Write host:port, with commas between nodes.");
       }
+    }
+  }
+
+  private static boolean isAddress(String text) {
+    try {
+      URI uri = new URI("//" + text);
+      return uri.getHost() != null
+          && uri.getPort() > 0
+          && uri.getPort() <= 0xFFFF
+          && text.equals(uri.getHost() + ":" + uri.getPort());
+    } catch (URISyntaxException e) {
+      return false;
     }
   }
 
@@ -58,7 +78,13 @@ public final class FencepostBuilder {
 
   /** Returns at once, and connects in the background. */
   public Fencepost connect() {
-    throw new UnsupportedOperationException(
-        "Cannot connect yet: " + Arrays.asList(nodes, options, executor, clusterId, maxOpenCalls));
+    NettyLoop loop = new NettyLoop();
+    return connect(loop, (address, listener) -> new GrpcStream(loop, address, listener));
+  }
+
+  Fencepost connect(Loop loop, Transport transport) {
+    Session session = new Session(loop, transport, clusterId, maxOpenCalls);
+    session.connect(nodes);
+    return new Client(session, options, executor);
   }
 }

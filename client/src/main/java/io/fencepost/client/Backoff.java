@@ -1,0 +1,22 @@
+package io.fencepost.client;
+
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Pauses that grow, with jitter, so that clients which failed together do not retry together. */
+final class Backoff {
+  private static final long FIRST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private long ceilingNanos = FIRST_NANOS;
+
+  long nextNanos() {
+    long pause = ThreadLocalRandom.current().nextLong(ceilingNanos / 2, ceilingNanos);
+    ceilingNanos = Math.min(2 * ceilingNanos, LONGEST_NANOS);
+    return pause;
+  }
+
+  void reset() {
+    ceilingNanos = FIRST_NANOS;
+  }
+}

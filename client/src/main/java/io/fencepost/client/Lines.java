@@ -1,0 +1,127 @@
+package io.fencepost.client;
+
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The callers that wait for a grant, in one line for each entity.
+ *
+ * <p>A line exists only while someone waits in it, and then has exactly one Lock open. So however
+ * many callers a client has, it takes one place in the leader's queue, and after each turn it goes
+ * to the back.
+ */
+final class Lines {
+  private final Router router;
+  private final Map<Key, Line> lines = new HashMap<>();
+
+  /** Callers can share a grant only if they want the same lease. */
+  private record Key(String entity, Duration lease, boolean autoRenew) {
+    static Key of(Caller caller) {
+      return new Key(caller.entity, caller.options.lease(), caller.options.autoRenew());
+    }
+  }
+
+  Lines(Router router) {
+    this.router = router;
+  }
+
+  void join(Caller caller) {
+    Line line = lines.computeIfAbsent(Key.of(caller), Line::new);
+    line.waiting.addLast(caller);
+    line.requestLock();
+  }
+
+  /** Puts callers from one turn back in order, ahead of those who came after them. */
+  void rejoin(List<Caller> callers) {
+    Line line = null;
+    for (int i = callers.size() - 1; i >= 0; i--) {
+      Caller caller = callers.get(i);
+      caller.setTurn(null);
+      if (caller.isOpen()) {
+        line = lines.computeIfAbsent(Key.of(caller), Line::new);
+        line.waiting.addFirst(caller);
+      }
+    }
+    if (line != null) {
+      line.requestLock();
+    }
+  }
+
+  FencepostException leave(Caller caller) {
+    Line line = lines.get(Key.of(caller));
+    if (line == null || line.lock == null || !line.waiting.remove(caller)) {
+      return Turn.unfinished();
+    }
+    if (!line.waiting.isEmpty()) {
+      return line.lock.outcomeSoFar();
+    }
+    lines.remove(line.key);
+    return line.lock.abandon();
+  }
+
+  private final class Line {
+    private final Key key;
+    private final Deque<Caller> waiting = new ArrayDeque<>(2);
+    private @Nullable Call lock;
+
+    Line(Key key) {
+      this.key = key;
+    }
+
+    void requestLock() {
+      if (waiting.isEmpty()) {
+        lines.remove(key);
+      } else if (lock == null) {
+        lock = new Call(router, key.entity(), route -> nextCopy(), this::granted, this::failed);
+        lock.dispatch();
+      }
+    }
+
+    private Request.Builder nextCopy() {
+      Caller first = waiting.getFirst();
+      long remainingNanos = Math.max(first.remainingNanos(), waiting.getLast().remainingNanos());
+      int callers = Math.min(waiting.size(), Limits.MAX_TURN_UPDATES);
+      return Tenure.lock(first.options, remainingNanos, callers);
+    }
+
+    private void granted(Response response) {
+      lock = null;
+      Granted granted = response.getGranted();
+      Deque<Caller> callers = takeTurn(granted.getTokens());
+      new Turn(router, Lines.this, granted, callers).start();
+      requestLock();
+    }
+
+    private Deque<Caller> takeTurn(int tokens) {
+      Deque<Caller> callers = new ArrayDeque<>(Math.min(tokens, waiting.size()));
+      callers.add(waiting.removeFirst());
+      if (!callers.getFirst().runsAlone()) {
+        while (callers.size() < tokens && !waiting.isEmpty() && !waiting.getFirst().runsAlone()) {
+          callers.add(waiting.removeFirst());
+        }
+      }
+      return callers;
+    }
+
+    private void failed(FencepostException failure) {
+      lock = null;
+      if (failure.isRefusal(Code.LOCK_TIMEOUT)) {
+        // Each caller has a timeout of its own, and those who are still here have time left.
+        requestLock();
+      } else {
+        lines.remove(key);
+        waiting.forEach(caller -> caller.fail(failure));
+      }
+    }
+  }
+}

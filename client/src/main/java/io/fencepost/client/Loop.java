@@ -1,0 +1,24 @@
+package io.fencepost.client;
+
+import java.util.concurrent.Executor;
+
+/**
+ * The one thread that owns a client's state, and its clock. Everything in this package that is not
+ * public runs on it, unless it says otherwise.
+ */
+interface Loop extends Executor {
+  /** Any thread. Always queues the task, so that no caller is ever re-entered. */
+  @Override
+  void execute(Runnable task);
+
+  void schedule(long delayNanos, Runnable task);
+
+  /** Any thread. Monotonic, and never negative. */
+  long nanos();
+
+  /** Any thread. */
+  boolean isCurrentThread();
+
+  /** Gives the thread up, once the client's last messages have had time to leave. */
+  void close();
+}

@@ -1,0 +1,30 @@
+package io.fencepost.client;
+
+import io.fencepost.protocol.ClusterMap;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+
+/** The network, as the client's logic sees it. */
+interface Transport {
+  /** Makes one attempt to connect. The listener is called on the loop, never from within a call. */
+  Stream open(String address, Listener listener);
+
+  /** One Exchange stream. */
+  interface Stream {
+    void send(Request request);
+
+    /** Asks for the node's map. If it does not come in good time, the stream breaks. */
+    void describe();
+
+    /** The listener hears nothing more. */
+    void close();
+  }
+
+  interface Listener {
+    void described(ClusterMap map);
+
+    void received(Response response);
+
+    void broken(String reason);
+  }
+}
