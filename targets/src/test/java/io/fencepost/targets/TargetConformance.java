@@ -1,0 +1,233 @@
+package io.fencepost.targets;
+
+import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.GAP;
+import static io.fencepost.protocol.Answer.Verdict.REJECTED;
+import static io.fencepost.protocol.Answer.Verdict.STALE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Answer.Verdict;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What every {@link Target} must do. Each kind of database extends this. */
+@Timeout(120)
+public abstract class TargetConformance {
+  private static final int COURIERS = 4;
+  private static final int ENTITIES = 50;
+  private static final int ROUNDS = 40;
+
+  private Target target;
+
+  /** Empty at a test's first call; later calls bring it back at the same address. */
+  protected abstract void startDatabase() throws Exception;
+
+  protected abstract void stopDatabase() throws Exception;
+
+  protected abstract Target connect();
+
+  /** The entity's JSON as the database's own users see it, or "" if it has none. */
+  protected abstract String valueOf(String entity);
+
+  @BeforeEach
+  void start() throws Exception {
+    startDatabase();
+    target = connect();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    target.close();
+    stopDatabase();
+  }
+
+  @Test
+  void appliesEachWriteThatFollowsTheLast() {
+    assertThat(offer(write("a", 5, 0))).containsExactly(answer(APPLIED, 5));
+    assertThat(offer(write("a", 9, 5))).containsExactly(answer(APPLIED, 9));
+    assertThat(valueOf("a")).isEqualTo("9");
+  }
+
+  @Test
+  void refusesARepeatAndAnOlderToken() {
+    offer(write("a", 5, 0));
+    assertThat(offer(write("a", 5, 0, "\"repeat\""), write("a", 4, 5), write("a", 5, 5)))
+        .containsExactly(answer(STALE, 5), answer(STALE, 5), answer(STALE, 5));
+    assertThat(valueOf("a")).isEqualTo("5");
+  }
+
+  @Test
+  void aNewerWriteCannotOvertakeItsPredecessor() {
+    assertThat(offer(write("a", 7, 5))).containsExactly(answer(GAP, 0));
+    assertThat(valueOf("a")).isEmpty();
+    assertThat(offer(write("a", 5, 0), write("a", 7, 5)))
+        .containsExactly(answer(APPLIED, 5), answer(APPLIED, 7));
+  }
+
+  @Test
+  void aNewerWriteThatMissedAnUpdateIsAGap() {
+    offer(write("a", 5, 0), write("a", 7, 5));
+    assertThat(offer(write("a", 9, 5))).containsExactly(answer(GAP, 7));
+  }
+
+  @Test
+  void takesABatchInOrderAndReportsTheTokenAfterEachWrite() {
+    assertThat(
+            offer(
+                write("a", 1, 0),
+                write("b", 2, 0),
+                write("a", 4, 3),
+                write("a", 3, 1),
+                write("a", 1, 0),
+                write("a", 4, 3)))
+        .containsExactly(
+            answer(APPLIED, 1),
+            answer(APPLIED, 2),
+            answer(GAP, 1),
+            answer(APPLIED, 3),
+            answer(STALE, 3),
+            answer(APPLIED, 4));
+    assertThat(offer()).isEmpty();
+  }
+
+  @Test
+  void deletingAValueKeepsItsToken() {
+    offer(write("a", 5, 0), write("a", 6, 5, ""));
+    assertThat(valueOf("a")).isEmpty();
+    assertThat(offer(write("a", 5, 0), write("a", 7, 6)))
+        .containsExactly(answer(STALE, 6), answer(APPLIED, 7));
+  }
+
+  @Test
+  void keysThatLookAlikeAreDifferentEntities() {
+    assertThat(offer(write("e", 1, 0), write("E", 1, 0), write("é", 1, 0), write("e ", 1, 0)))
+        .containsOnly(answer(APPLIED, 1));
+  }
+
+  @Test
+  void aRejectedWriteHarmsNoOtherInItsBatch() {
+    List<Answer> answers = offer(write("a", 0, 0), write("", 1, 0), write("a", 1, 0));
+    assertThat(answers).extracting(Answer::getVerdict).containsExactly(REJECTED, REJECTED, APPLIED);
+    assertThat(answers.get(0).getMessage()).isNotEmpty();
+  }
+
+  @Test
+  void takesTheLargestKeysTokensAndValues() {
+    String value = '"' + "v".repeat(Limits.MAX_PART_BYTES - 2) + '"';
+    String prefix = "k".repeat(Limits.MAX_KEY_BYTES - 1);
+    long token = Limits.TOKEN_LIMIT - 1;
+    Write[] batch =
+        IntStream.range(0, 9)
+            .mapToObj(i -> write(prefix + i, token, 0, value))
+            .toArray(Write[]::new);
+    assertThat(offer(batch)).hasSize(9).containsOnly(answer(APPLIED, token));
+    assertThat(valueOf(prefix + 8)).isEqualTo(value);
+  }
+
+  @Test
+  void couriersThatRaceWithTheSameWritesApplyEachExactlyOnce() {
+    Multiset<Write> applied = ConcurrentHashMultiset.create();
+    ExecutorService couriers = Executors.newFixedThreadPool(COURIERS);
+    try {
+      IntStream.range(0, COURIERS)
+          .mapToObj(seed -> CompletableFuture.runAsync(() -> deliverAll(seed, applied), couriers))
+          .toList()
+          .forEach(CompletableFuture::join);
+    } finally {
+      couriers.shutdownNow();
+    }
+    assertThat(applied.size()).isEqualTo(ENTITIES * ROUNDS);
+    assertThat(applied.elementSet()).hasSize(ENTITIES * ROUNDS);
+    for (int entity = 0; entity < ENTITIES; entity++) {
+      assertThat(valueOf("e" + entity)).isEqualTo(Integer.toString(ROUNDS));
+    }
+  }
+
+  @Test
+  void ofRivalSuccessorsInFlightTogetherExactlyOneIsApplied() {
+    List<CompletableFuture<List<Answer>>> calls =
+        IntStream.rangeClosed(1, 100)
+            .mapToObj(token -> target.apply(List.of(write("a", token, 0))))
+            .toList();
+    List<Answer> answers = calls.stream().map(call -> call.join().get(0)).toList();
+    long winner = Long.parseLong(valueOf("a"));
+    assertThat(answers).filteredOn(answer -> answer.getVerdict() == APPLIED).hasSize(1);
+    assertThat(answers).extracting(Answer::getToken).containsOnly(winner);
+  }
+
+  @Test
+  void anOutageFailsTheCallAndARestartForgetsNothing() throws Exception {
+    offer(write("a", 5, 0), write("deleted", 6, 0, ""));
+    stopDatabase();
+    assertThatThrownBy(() -> offer(write("a", 7, 5))).isInstanceOf(CompletionException.class);
+    startDatabase();
+    await().atMost(Duration.ofSeconds(60)).ignoreExceptions().until(() -> offer().isEmpty());
+    assertThat(valueOf("a")).isEqualTo("5");
+    assertThat(offer(write("a", 5, 0), write("deleted", 3, 0), write("a", 7, 5)))
+        .containsExactly(answer(STALE, 5), answer(STALE, 6), answer(APPLIED, 7));
+  }
+
+  /** Shuffles each round, so that a database that locks rows must cope with any order. */
+  private void deliverAll(int seed, Multiset<Write> applied) {
+    Random random = new Random(seed);
+    try (Target own = connect()) {
+      for (int token = 1; token <= ROUNDS; token++) {
+        List<Write> batch = new ArrayList<>();
+        for (int entity = 0; entity < ENTITIES; entity++) {
+          batch.add(write("e" + entity, token, token - 1));
+        }
+        Collections.shuffle(batch, random);
+        List<Answer> answers = own.apply(batch).join();
+        for (int i = 0; i < batch.size(); i++) {
+          assertThat(answers.get(i).getVerdict()).isIn(APPLIED, STALE);
+          assertThat(answers.get(i).getToken()).isGreaterThanOrEqualTo(token);
+          if (answers.get(i).getVerdict() == APPLIED) {
+            applied.add(batch.get(i));
+          }
+        }
+      }
+    }
+  }
+
+  private List<Answer> offer(Write... writes) {
+    return target.apply(List.of(writes)).join();
+  }
+
+  /** A write whose value is its own token. */
+  public static Write write(String entity, long token, long previous) {
+    return write(entity, token, previous, Long.toString(token));
+  }
+
+  public static Write write(String entity, long token, long previous, String value) {
+    return Write.newBuilder()
+        .setEntity(entity)
+        .setToken(token)
+        .setPrevious(previous)
+        .setValue(ByteString.copyFromUtf8(value))
+        .build();
+  }
+
+  private static Answer answer(Verdict verdict, long token) {
+    return Answer.newBuilder().setVerdict(verdict).setToken(token).build();
+  }
+}
