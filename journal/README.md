@@ -1,0 +1,19 @@
+# Journal
+
+One file for each key decision: what the problem was, every option tried with its numbers, why one
+was chosen, what failed, and what we guessed wrong. Every figure was measured, unless the text says
+that it is arithmetic or somebody else's.
+
+| decision | in one line |
+| --- | --- |
+| [The job and the target](job-and-target.md) | One patient update, 40,000 times a second. The best existing choice stops at 24,400 |
+| [Fencing tokens](fencing-tokens.md) | Rising tokens are not enough: the grant carries the record, and only a saved commit frees the lock |
+| [Asynchronous apply](asynchronous-apply.md) | A durable queue for each database, and writes that name their predecessor |
+| [The engine](engine.md) | SOFAJRaft, of four libraries. The favourite gave stale reads |
+| [The restart guard](restart-guard.md) | An old disk loses acknowledged writes in plain Raft, so every start distrusts the disk |
+| [The wire](wire.md) | A gRPC stream, for a fifth of a core more than a protocol of our own |
+| [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |
+
+The experiments behind the first decisions are kept in the history, with their raw output:
+
+    git worktree add ../experiments f5bc3f7    # then see ../experiments/journal/spikes
