@@ -104,9 +104,13 @@ final class Link implements Transport.Listener {
       broken(objection);
       return;
     }
-    up = true;
-    backoff.reset();
-    router.described(this, map);
+    if (up) {
+      router.described(map);
+    } else {
+      up = true;
+      backoff.reset();
+      router.connected(this, map);
+    }
   }
 
   @Override
@@ -115,7 +119,7 @@ final class Link implements Transport.Listener {
       return;
     }
     if (response.hasLeaderChanged()) {
-      router.learn(this, response.getLeaderChanged());
+      router.announced(this, response.getLeaderChanged());
       return;
     }
     heardSinceCheck = true;

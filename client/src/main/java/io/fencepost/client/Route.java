@@ -94,7 +94,7 @@ final class Route {
   }
 
   /** A node that says it now serves the known term is believed too: it may not have, before. */
-  void learn(Link from, ShardLeader claim) {
+  void announced(Link from, ShardLeader claim) {
     if (claim.getTerm() == term && from.equals(replicasByName.get(claim.getNode()))) {
       follow(from);
     } else {
@@ -120,7 +120,7 @@ final class Route {
     }
   }
 
-  private void followIfNewer(ShardLeader claim) {
+  void followIfNewer(ShardLeader claim) {
     Link claimed = replicasByName.get(claim.getNode());
     if (claimed != null && claim.getTerm() > term) {
       term = claim.getTerm();

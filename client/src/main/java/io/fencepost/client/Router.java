@@ -78,21 +78,33 @@ final class Router {
     return null;
   }
 
-  void described(Link from, ClusterMap map) {
+  void connected(Link link, ClusterMap map) {
     if (routesByShard.isEmpty()) {
       adopt(map.getCharter());
     }
-    map.getLeadersList().forEach(claim -> learn(from, claim));
+    map.getLeadersList().forEach(claim -> announced(link, claim));
     routesByShard.values().forEach(Route::flush);
     List<Call> calls = List.copyOf(awaitingMap);
     awaitingMap.clear();
     calls.forEach(Call::dispatch);
   }
 
-  void learn(Link from, ShardLeader claim) {
+  /**
+   * A node that is cut off goes on describing itself as the leader, so only a later term counts.
+   */
+  void described(ClusterMap map) {
+    for (ShardLeader claim : map.getLeadersList()) {
+      Route route = routesByShard.get(claim.getShard());
+      if (route != null) {
+        route.followIfNewer(claim);
+      }
+    }
+  }
+
+  void announced(Link from, ShardLeader claim) {
     Route route = routesByShard.get(claim.getShard());
     if (route != null) {
-      route.learn(from, claim);
+      route.announced(from, claim);
     }
   }
 

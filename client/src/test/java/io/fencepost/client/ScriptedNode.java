@@ -1,0 +1,157 @@
+package io.fencepost.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.ClusterMap;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Request.OperationCase;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.Saved;
+import io.fencepost.protocol.ShardLeader;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The far end of one link. It answers as a test tells it to, in orders no real node can be made to.
+ */
+final class ScriptedNode implements Transport.Stream {
+  static final long VERSION = 7;
+
+  private final String name;
+  private final ManualLoop loop;
+  private final Deque<Request> received = new ArrayDeque<>();
+  private Transport.@Nullable Listener listener;
+  private ClusterMap map;
+  private boolean frozen;
+
+  ScriptedNode(String name, ManualLoop loop, ClusterMap map) {
+    this.name = name;
+    this.loop = loop;
+    this.map = map;
+  }
+
+  String address() {
+    return name + ":7400";
+  }
+
+  ShardLeader leading(long term) {
+    return ShardLeader.newBuilder().setShard(1).setNode(name).setTerm(term).build();
+  }
+
+  Transport.Stream accept(Transport.Listener listener) {
+    this.listener = listener;
+    return this;
+  }
+
+  void believes(ShardLeader leader) {
+    map = map.toBuilder().clearLeaders().addLeaders(leader).build();
+  }
+
+  void belongsTo(String clusterId) {
+    map = map.toBuilder().setCharter(map.getCharter().toBuilder().setClusterId(clusterId)).build();
+  }
+
+  void freeze() {
+    frozen = true;
+  }
+
+  /** Takes the oldest request, which must be of this kind. */
+  Request expect(OperationCase kind) {
+    loop.runDueTasks();
+    assertThat(received).as("requests at %s", name).isNotEmpty();
+    assertThat(received.getFirst().getOperationCase()).isEqualTo(kind);
+    return received.removeFirst();
+  }
+
+  void expectNothing() {
+    assertThat(takeAll()).as("requests at %s", name).isEmpty();
+  }
+
+  List<Request> takeAll() {
+    loop.runDueTasks();
+    List<Request> all = List.copyOf(received);
+    received.clear();
+    return all;
+  }
+
+  void answer(Request request, Response.Builder response) {
+    Objects.requireNonNull(listener).received(response.setId(request.getId()).build());
+    loop.runDueTasks();
+  }
+
+  /** Grants an empty record at {@link #VERSION}. */
+  void grant(Request lock, long token, int tokens) {
+    Granted.Builder granted =
+        Granted.newBuilder()
+            .setToken(token)
+            .setTokens(tokens)
+            .setLeaseMs(lock.getLock().getLeaseMs());
+    granted.getRecordBuilder().setVersion(VERSION);
+    answer(lock, Response.newBuilder().setGranted(granted));
+  }
+
+  void grantNext(long token) {
+    grant(expect(OperationCase.LOCK), token, 64);
+  }
+
+  void save(Request write) {
+    answer(write, Response.newBuilder().setSaved(Saved.getDefaultInstance()));
+  }
+
+  void read(Request read) {
+    answer(
+        read,
+        Response.newBuilder().setRecord(io.fencepost.protocol.EntityRecord.getDefaultInstance()));
+  }
+
+  void failCopy(Request request, Code code) {
+    fail(request, Failure.newBuilder().setCode(code));
+  }
+
+  void refuseForGood(Request request, Code code) {
+    fail(request, Failure.newBuilder().setCode(code).setSettled(true));
+  }
+
+  void redirect(Request request, ShardLeader hint) {
+    fail(request, Failure.newBuilder().setCode(Code.NOT_LEADER).setLeader(hint));
+  }
+
+  void announceLeading(long term) {
+    answer(Request.getDefaultInstance(), Response.newBuilder().setLeaderChanged(leading(term)));
+  }
+
+  void breakStream() {
+    Objects.requireNonNull(listener).broken("reset");
+    loop.runDueTasks();
+  }
+
+  private void fail(Request request, Failure.Builder failure) {
+    answer(request, Response.newBuilder().setFailure(failure));
+  }
+
+  @Override
+  public void send(Request request) {
+    received.add(request);
+  }
+
+  @Override
+  public void describe() {
+    loop.execute(
+        () -> {
+          if (listener != null && !frozen) {
+            listener.described(map);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    listener = null;
+  }
+}
