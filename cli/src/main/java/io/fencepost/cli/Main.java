@@ -28,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       StoreCommand.class,
       HelpCommand.class,

@@ -83,6 +83,14 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(new ClusterFolder(directory), name -> Map.of(), true, null);
   }
 
+  /**
+   * For a shutdown hook that is about to delete clusters' folders: kills what would otherwise die a
+   * moment later with this JVM, and lets nothing more start.
+   */
+  public static void killAllBeforeExit() {
+    Processes.killOwned();
+  }
+
   public Path directory() {
     return folder.root();
   }

@@ -30,6 +30,10 @@ final class Processes {
             return thread;
           });
 
+  // These two belong to the parent thread.
+  private static final List<Process> OWNED = new ArrayList<>();
+  private static boolean exiting;
+
   private Processes() {}
 
   /**
@@ -54,7 +58,18 @@ final class Processes {
             .redirectOutput(Redirect.appendTo(log.toFile()))
             .redirectErrorStream(true);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    return CompletableFuture.supplyAsync(() -> start(builder), PARENT_THREAD).join();
+    return CompletableFuture.supplyAsync(() -> startChild(builder, detached), PARENT_THREAD).join();
+  }
+
+  static void killOwned() {
+    CompletableFuture.runAsync(
+            () -> {
+              exiting = true;
+              OWNED.forEach(Process::destroyForcibly);
+              OWNED.forEach(child -> child.onExit().join());
+            },
+            PARENT_THREAD)
+        .join();
   }
 
   /** Empty once the process has ended and let go of its files and ports. */
@@ -83,6 +98,18 @@ final class Processes {
       alive.forEach(process -> command.add(Long.toString(process.pid())));
       start(new ProcessBuilder(command).redirectError(Redirect.DISCARD)).onExit().join();
     }
+  }
+
+  private static Process startChild(ProcessBuilder builder, boolean detached) {
+    if (exiting) {
+      throw new ClusterException("nothing more can start, because this JVM is exiting");
+    }
+    Process child = start(builder);
+    OWNED.removeIf(earlier -> !earlier.isAlive());
+    if (!detached) {
+      OWNED.add(child);
+    }
+    return child;
   }
 
   private static Process start(ProcessBuilder builder) {
