@@ -125,6 +125,7 @@ public final class LocalCluster implements AutoCloseable {
       }
       foundIfNew();
       awaitReady();
+      awaitCaughtUp();
     } catch (RuntimeException e) {
       kill(missing.stream().map(process -> process(process.name())).toList());
       throw e;
@@ -212,6 +213,13 @@ public final class LocalCluster implements AutoCloseable {
     List<ClusterProcess> running = select(this::isRunning);
     for (ClusterProcess process : running) {
       await(process.name(), "become ready", running, () -> Probes.isReady(process));
+    }
+  }
+
+  /** Waits until every running node has caught up, so that the cluster can spare any one again. */
+  public void awaitCaughtUp() {
+    for (ClusterProcess node : select(process -> process.isNode() && isRunning(process))) {
+      await(node.name(), "catch up", List.of(node), () -> Probes.hasCaughtUp(node));
     }
   }
 

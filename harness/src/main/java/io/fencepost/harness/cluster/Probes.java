@@ -2,9 +2,14 @@ package io.fencepost.harness.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.CoordinatorGrpc;
 import io.fencepost.protocol.DescribeRequest;
+import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReplicaReport.Role;
+import io.fencepost.protocol.ReportRequest;
+import io.grpc.Channel;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -15,8 +20,10 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Questions put to one process from outside. Each gives up soon, since it may be frozen. */
 final class Probes {
@@ -50,15 +57,40 @@ final class Probes {
   }
 
   static Optional<Charter> charter(ClusterProcess node) {
+    return call(
+            node,
+            channel ->
+                CoordinatorGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .describe(DescribeRequest.getDefaultInstance())
+                    .getCharter())
+        .filter(charter -> charter.getShardsCount() > 0);
+  }
+
+  /** Whether the node has replicas, and each of them leads or follows. */
+  static boolean hasCaughtUp(ClusterProcess node) {
+    List<ReplicaReport> replicas =
+        call(
+                node,
+                channel ->
+                    AdminGrpc.newBlockingStub(channel)
+                        .withDeadlineAfter(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                        .report(ReportRequest.getDefaultInstance())
+                        .getReplicasList())
+            .orElse(List.of());
+    return !replicas.isEmpty()
+        && replicas.stream()
+            .map(ReplicaReport::getRole)
+            .allMatch(role -> role == Role.LEADER || role == Role.FOLLOWER);
+  }
+
+  private static <T> Optional<T> call(ClusterProcess node, Function<Channel, T> call) {
     ManagedChannel channel =
-        Grpc.newChannelBuilder(node.address(), InsecureChannelCredentials.create()).build();
+        Grpc.newChannelBuilder(node.address(), InsecureChannelCredentials.create())
+            .proxyDetector(address -> null)
+            .build();
     try {
-      return Optional.of(
-              CoordinatorGrpc.newBlockingStub(channel)
-                  .withDeadlineAfter(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                  .describe(DescribeRequest.getDefaultInstance())
-                  .getCharter())
-          .filter(charter -> charter.getShardsCount() > 0);
+      return Optional.of(call.apply(channel));
     } catch (StatusRuntimeException unavailable) {
       return Optional.empty();
     } finally {

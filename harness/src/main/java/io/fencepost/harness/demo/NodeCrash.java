@@ -32,8 +32,8 @@ final class NodeCrash implements Act {
         wards.awaitMore(2_000);
         narrator.event("wards", "save %,d updates on two nodes", wards.saved() - savedBefore);
         cluster.start(victim);
-        cluster.awaitReady();
-        narrator.event(victim, "is started again, and catches up before it may vote");
+        cluster.awaitCaughtUp();
+        narrator.event(victim, "is started again, and has caught up");
       }
       narrator.blankLine();
       narrator.check(

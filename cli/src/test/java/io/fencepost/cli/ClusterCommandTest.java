@@ -1,0 +1,94 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fencepost.client.Change;
+import io.fencepost.client.Fencepost;
+import io.fencepost.client.Options;
+import io.fencepost.harness.cluster.ClusterException;
+import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandTest {
+  @TempDir Path folder;
+
+  @AfterEach
+  void killWhatIsLeft() {
+    if (LocalCluster.existsIn(folder)) {
+      LocalCluster.open(folder).close();
+    }
+  }
+
+  @Test
+  void aClusterOutlivesItsCommandsAndKeepsItsDataAcrossDownAndUp() throws Exception {
+    cluster("up", "--port=0", "--databases=lab").assertSucceeded();
+    LocalCluster cluster = LocalCluster.open(folder);
+    Options patient = Options.DEFAULTS.withTimeout(PATIENCE);
+    try (Fencepost client = Fencepost.builder(cluster.endpoints()).options(patient).connect()) {
+      long version = client.update("patient/1", record -> Change.put("lab", "1")).version();
+
+      long killedPid = manifest().at("/nodes/1/pid").asLong();
+      ProcessHandle.of(killedPid).orElseThrow().destroyForcibly();
+      cluster("start", "node-2").assertSucceeded();
+      assertThat(manifest().at("/nodes/1/pid").asLong()).isNotEqualTo(killedPid);
+      assertThat(cluster.isAlive("node-2")).isTrue();
+
+      cluster("down").assertSucceeded();
+      assertThat(List.of("node-1", "node-2", "node-3", "lab")).noneMatch(cluster::isAlive);
+
+      cluster("up").assertSucceeded();
+      assertThat(client.get("patient/1").version()).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void aPortInUseIsNamedAndNothingIsCreated() throws Exception {
+    try (ServerSocket squatter = new ServerSocket(0)) {
+      CommandRun up = cluster("up", "--port=" + squatter.getLocalPort());
+
+      assertThat(up.exitCode()).isNotZero();
+      assertThat(up.err()).hasLineCount(1).contains("is in use");
+      assertThat(folder).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aJdbcDatabaseIsRefusedByNameWithoutRepeatingItsPassword() throws Exception {
+    CommandRun up = cluster("up", "--databases=lab=jdbc:postgresql://db/lab?password=secret");
+
+    assertThat(up.exitCode()).isNotZero();
+    assertThat(up.err()).hasLineCount(1).contains("'lab'", "jdbc").doesNotContain("secret");
+  }
+
+  @Test
+  void aNodeThatCannotStartIsQuotedAndNothingIsLeftRunning() {
+    ClusterSpec spec = ClusterSpec.builder().databases("lab").setting("no_such_setting", 1).build();
+
+    assertThatThrownBy(() -> LocalCluster.start(folder, spec))
+        .isInstanceOf(ClusterException.class)
+        .hasMessageContaining("no_such_setting");
+    assertThat(List.of("node-1", "node-2", "node-3", "lab"))
+        .noneMatch(LocalCluster.open(folder)::isAlive);
+  }
+
+  private CommandRun cluster(String verb, String... more) throws Exception {
+    Stream<String> command = Stream.of("cluster", verb, "--dir=" + folder);
+    return CommandRun.of(Stream.concat(command, Stream.of(more)).toArray());
+  }
+
+  private JsonNode manifest() throws IOException {
+    return new ObjectMapper().readTree(folder.resolve("cluster.json").toFile());
+  }
+}

@@ -1,0 +1,54 @@
+package io.fencepost.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** What the fencepost command did, run to its end in a process of its own. */
+public record CommandRun(int exitCode, String out, String err) {
+  private static final int LIMIT_MINUTES = 5;
+
+  public static CommandRun of(Object... arguments) throws IOException, InterruptedException {
+    Path out = Files.createTempFile("fencepost-", ".out");
+    Path err = Files.createTempFile("fencepost-", ".err");
+    Process process =
+        builder(arguments).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+    try {
+      assertThat(process.waitFor(LIMIT_MINUTES, TimeUnit.MINUTES))
+          .as("the command ends; so far it printed:%n%s", Files.readString(out))
+          .isTrue();
+      return new CommandRun(process.exitValue(), Files.readString(out), Files.readString(err));
+    } finally {
+      process.destroyForcibly();
+      Files.delete(out);
+      Files.delete(err);
+    }
+  }
+
+  /** For a test that needs the process while it runs. */
+  public static ProcessBuilder builder(Object... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("-Dsun.misc.unsafe.memory.access=allow");
+    command.add("-XX:+UseSerialGC");
+    command.add(Main.class.getName());
+    for (Object argument : arguments) {
+      command.add(argument.toString());
+    }
+    ProcessBuilder builder = new ProcessBuilder(command).redirectInput(new File("/dev/null"));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder;
+  }
+
+  public CommandRun assertSucceeded() {
+    assertThat(exitCode).as("the exit code, after:%n%s%s", out, err).isZero();
+    return this;
+  }
+}

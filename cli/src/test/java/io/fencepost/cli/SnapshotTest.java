@@ -1,0 +1,83 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.patients;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.harness.audit.Writers;
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * Each test rebuilds all three nodes in turn while pharmacy is down. Whatever the cluster knows at
+ * the end, pharmacy's backlog included, has therefore come through a snapshot.
+ */
+class SnapshotTest {
+  private static final String ENGINE_LOG =
+      "-Dorg.slf4j.simpleLogger.log.com.alipay.sofa.jraft.core.NodeImpl=info";
+  private static final int SNAPSHOT_BYTES = 32 << 10;
+
+  /** Enough log for several snapshots. */
+  private static final int MANY_UPDATES = 4_000;
+
+  @RegisterExtension
+  final TestCluster cluster =
+      new TestCluster(
+          spec ->
+              spec.shards(1)
+                  .setting("snapshot_bytes", SNAPSHOT_BYTES)
+                  .addNodeOptions(List.of(ENGINE_LOG)));
+
+  @Test
+  void aWipedNodeComesBackThroughASnapshot() throws IOException {
+    LocalCluster processes = cluster.processes();
+    processes.kill("pharmacy");
+    try (Writers writers = cluster.writers(patients(200)).add(16, cluster.connect())) {
+      writers.awaitMore(MANY_UPDATES);
+      for (ClusterProcess node : processes.nodes()) {
+        processes.kill(node.name());
+        cluster.wipe(node.name());
+        assertComesBackThroughASnapshot(node);
+        writers.awaitMore(100);
+      }
+    }
+    processes.start("pharmacy");
+    cluster.assertEveryUpdateArrivedOnceAndInOrder();
+  }
+
+  @Test
+  void aNodeThatIsFarBehindComesBackThroughASnapshot() throws IOException {
+    LocalCluster processes = cluster.processes();
+    processes.kill("pharmacy");
+    try (Writers writers = cluster.writers(patients(200)).add(16, cluster.connect())) {
+      for (ClusterProcess node : processes.nodes()) {
+        writers.awaitMore(100);
+        processes.kill(node.name());
+        writers.awaitMore(MANY_UPDATES);
+        assertComesBackThroughASnapshot(node);
+      }
+    }
+    processes.start("pharmacy");
+    cluster.assertEveryUpdateArrivedOnceAndInOrder();
+  }
+
+  private void assertComesBackThroughASnapshot(ClusterProcess node) throws IOException {
+    long before = snapshotsReceived(node);
+    cluster.processes().start(node.name());
+    cluster.processes().awaitCaughtUp();
+    assertThat(snapshotsReceived(node))
+        .as("snapshots sent to " + node.name())
+        .isGreaterThan(before);
+  }
+
+  private static long snapshotsReceived(ClusterProcess node) throws IOException {
+    try (Stream<String> lines = Files.lines(node.log())) {
+      return lines.filter(line -> line.contains("received InstallSnapshotRequest")).count();
+    }
+  }
+}

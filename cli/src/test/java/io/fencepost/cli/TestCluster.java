@@ -1,0 +1,186 @@
+package io.fencepost.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.fencepost.client.Fencepost;
+import io.fencepost.client.Options;
+import io.fencepost.harness.audit.Audit;
+import io.fencepost.harness.audit.Writers;
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.targets.store.StoreClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Gives a test three real nodes and the databases records and pharmacy. In a static field, a
+ * class's tests share one cluster; in an instance field, each gets its own. A failed test leaves
+ * the logs in {@code target/cluster-logs}.
+ *
+ * <pre>{@code
+ * @RegisterExtension final TestCluster cluster = new TestCluster(spec -> spec.shards(1));
+ * }</pre>
+ */
+public final class TestCluster
+    implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+  /** For what must happen in the end. No test asserts on speed. */
+  public static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final int NODE_HEAP_MEGABYTES = 512;
+
+  private final Consumer<ClusterSpec.Builder> adjustment;
+  private final Audit audit = new Audit();
+  private final List<AutoCloseable> connections = new CopyOnWriteArrayList<>();
+  private @Nullable Path folder;
+  private @Nullable LocalCluster processes;
+  private boolean shared;
+
+  public TestCluster() {
+    this(spec -> {});
+  }
+
+  public TestCluster(Consumer<ClusterSpec.Builder> adjustment) {
+    this.adjustment = adjustment;
+  }
+
+  public static ConditionFactory eventually() {
+    return Awaitility.await().atMost(PATIENCE).pollInSameThread();
+  }
+
+  public static List<String> patients(int count) {
+    return IntStream.range(0, count).mapToObj(number -> "patient/" + number).toList();
+  }
+
+  public LocalCluster processes() {
+    return requireNonNull(processes, "register the cluster with @RegisterExtension");
+  }
+
+  /** A new client, which is closed with the cluster. */
+  public Fencepost connect() {
+    Options patient = Options.DEFAULTS.withTimeout(PATIENCE);
+    return closeLater(Fencepost.builder(processes().endpoints()).options(patient).connect());
+  }
+
+  /** A connection straight to one database, which is closed with the cluster. */
+  public StoreClient store(String database) {
+    return closeLater(new StoreClient(processes().process(database).address()));
+  }
+
+  public Audit audit() {
+    return audit;
+  }
+
+  /** A crowd, as yet empty, that writes these entities to every database. */
+  public Writers writers(List<String> entities) {
+    List<String> databases = processes().databases().stream().map(ClusterProcess::name).toList();
+    return new Writers(audit, entities, databases);
+  }
+
+  /** For a test that made all its updates through the {@link #audit}. */
+  public void assertEveryUpdateArrivedOnceAndInOrder() {
+    assertThat(audit.savedUpdates()).isPositive();
+    assertThat(audit.checkNoUpdateWasLost()).isEmpty();
+    assertThat(audit.checkReads(connect())).isEmpty();
+    for (ClusterProcess database : processes().databases()) {
+      assertThat(audit.checkHistory(database)).isEmpty();
+    }
+  }
+
+  /** Deletes the data folder of a node or store that is not running. */
+  public void wipe(String name) throws IOException {
+    delete(processes().process(name).data());
+  }
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException {
+    shared = true;
+    start();
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) throws IOException {
+    if (!shared) {
+      start();
+    }
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) throws Exception {
+    keepLogsIfFailed(context);
+    if (!shared) {
+      stop();
+    }
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws Exception {
+    keepLogsIfFailed(context);
+    stop();
+  }
+
+  private void start() throws IOException {
+    ClusterSpec.Builder spec =
+        ClusterSpec.builder()
+            .databases("records", "pharmacy")
+            .nodeHeapMegabytes(NODE_HEAP_MEGABYTES);
+    adjustment.accept(spec);
+    folder = Files.createTempDirectory("fencepost-test-");
+    processes = LocalCluster.start(folder, spec.build());
+  }
+
+  private void stop() throws Exception {
+    for (AutoCloseable connection : connections) {
+      connection.close();
+    }
+    if (processes != null) {
+      processes.close();
+    }
+    if (folder != null) {
+      delete(folder);
+    }
+  }
+
+  private void keepLogsIfFailed(ExtensionContext context) throws IOException {
+    if (context.getExecutionException().isEmpty() || folder == null) {
+      return;
+    }
+    String test =
+        context.getRequiredTestClass().getSimpleName()
+            + context.getTestMethod().map(method -> "." + method.getName()).orElse("");
+    Path kept = Files.createDirectories(Path.of("target", "cluster-logs", test));
+    try (Stream<Path> logs = Files.list(Files.createDirectories(folder.resolve("logs")))) {
+      for (Path log : logs.toList()) {
+        Files.copy(log, kept.resolve(log.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+
+  private <T extends AutoCloseable> T closeLater(T connection) {
+    connections.add(connection);
+    return connection;
+  }
+
+  private static void delete(Path tree) throws IOException {
+    MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+}
