@@ -1,0 +1,105 @@
+package io.fencepost.harness.check;
+
+import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/**
+ * Checks Fencepost's promises by comparing what callers were told with what the databases
+ * themselves applied. No promise spans two entities, so it checks each by itself, in parallel.
+ *
+ * <p>The cluster and the stores must have started empty, and the history must hold every client.
+ */
+public final class Checker {
+  /** The verdict, and the true backlog of each of the workload's databases. */
+  public record Result(Verdict verdict, List<Backlog> backlogs) {}
+
+  private final Draws draws;
+  private final List<String> databases;
+  private final Circumstances circumstances;
+  private final List<Backlog> backlogs = new ArrayList<>();
+  private final Findings findings = new Findings();
+  private final LongAdder checkedUpdates = new LongAdder();
+  private final LongAdder checkedOperations = new LongAdder();
+
+  private Checker(Workload workload, Circumstances circumstances) {
+    this.draws = new Draws(workload);
+    this.databases = workload.databaseNames();
+    this.circumstances = circumstances;
+    for (int database = 0; database < databases.size(); database++) {
+      backlogs.add(new Backlog(circumstances.fromMicros(), circumstances.untilMicros()));
+    }
+  }
+
+  public static Result check(
+      Workload workload, History history, StoreContents stores, Circumstances circumstances) {
+    Checker checker = new Checker(workload, circumstances);
+    checker.checkEntities(workload.entities(), history, stores);
+    return checker.checkWhole(stores);
+  }
+
+  private void checkEntities(int entities, History history, StoreContents stores) {
+    var operations = CompletableFuture.supplyAsync(() -> history.index(entities));
+    var held = CompletableFuture.supplyAsync(() -> stores.indexHeld(entities));
+    EntityIndex applied = stores.indexApplied(entities);
+    IntStream.range(0, entities)
+        .parallel()
+        .forEach(
+            entity ->
+                checkEntity(
+                    entity,
+                    operations.join().rowsOf(entity, history::operation),
+                    applied.rowsOf(entity, stores::applied),
+                    held.join().rowsOf(entity, stores::held)));
+  }
+
+  private void checkEntity(
+      int entity,
+      List<Operation> operations,
+      List<StoreContents.Applied> applied,
+      List<StoreContents.Held> held) {
+    if (operations.isEmpty() && applied.isEmpty() && held.isEmpty()) {
+      return;
+    }
+    List<Write> writes = new ArrayList<>();
+    for (Operation operation : operations) {
+      if (operation.sentMicros() != 0) {
+        writes.add(new Write(operation, draws));
+      }
+    }
+    new DeliveryCheck(entity, databases, findings).run(writes, applied, held);
+    Chain chain = new Chain(writes);
+    new ViewCheck(entity, chain, circumstances.skewMicros(), findings).run(operations);
+    new TokenCheck(entity, circumstances.skewMicros(), findings).run(operations, writes);
+    chain.writes().forEach(this::count);
+    checkedOperations.add(operations.size());
+  }
+
+  private void count(Write write) {
+    long acknowledgedMicros = write.acknowledgedMicros();
+    if (acknowledgedMicros != 0) {
+      checkedUpdates.increment();
+    }
+    for (int i = 0; i < write.targets.length; i++) {
+      backlogs
+          .get(write.targets[i])
+          .add(write.operation.sentMicros(), acknowledgedMicros, write.appliedMicros[i]);
+    }
+  }
+
+  private Result checkWhole(StoreContents stores) {
+    if (stores.foreignKey() != null) {
+      findings.add(Rule.NEVER_SENT, "a database has the entity " + stores.foreignKey());
+    }
+    if (!circumstances.drained()) {
+      findings.add(Rule.NOT_DRAINED, "the apply queues stopped draining before they were empty");
+    }
+    backlogs.forEach(Backlog::total);
+    new LagCheck(databases, backlogs, circumstances, findings).run(stores);
+    return new Result(findings.verdict(checkedUpdates.sum(), checkedOperations.sum()), backlogs);
+  }
+}

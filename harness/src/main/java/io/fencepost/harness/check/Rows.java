@@ -1,0 +1,78 @@
+package io.fencepost.harness.check;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
+
+/**
+ * A table of fixed-size rows outside the heap, where hundreds of millions of them cost the garbage
+ * collector nothing. Any thread may add a row, which starts as zeros.
+ */
+final class Rows {
+  static final int ROWS_PER_CHUNK = 1 << 15;
+
+  private final int rowBytes;
+  private final IntFunction<ByteBuffer> allocator;
+  private final AtomicReferenceArray<ByteBuffer> chunks =
+      new AtomicReferenceArray<>(Integer.MAX_VALUE / ROWS_PER_CHUNK);
+  private final AtomicInteger size = new AtomicInteger();
+
+  /** The allocator gives the chunk with a number, from 0. */
+  Rows(int rowBytes, IntFunction<ByteBuffer> allocator) {
+    this.rowBytes = rowBytes;
+    this.allocator = allocator;
+  }
+
+  static Rows inMemory(int rowBytes) {
+    return new Rows(rowBytes, number -> ByteBuffer.allocateDirect(rowBytes * ROWS_PER_CHUNK));
+  }
+
+  /** A table of chunks that already exist, every row of which counts. */
+  static Rows of(int rowBytes, List<ByteBuffer> full) {
+    Rows rows = new Rows(rowBytes, full::get);
+    rows.size.set(full.size() * ROWS_PER_CHUNK);
+    return rows;
+  }
+
+  int add() {
+    int row = size.getAndIncrement();
+    if (row % ROWS_PER_CHUNK == ROWS_PER_CHUNK / 2) {
+      // Zeroing a chunk takes a millisecond, which would show in the wait of whoever needed it.
+      var unused = CompletableFuture.runAsync(() -> chunk(row + ROWS_PER_CHUNK));
+    }
+    return row;
+  }
+
+  int size() {
+    return size.get();
+  }
+
+  ByteBuffer chunk(int row) {
+    ByteBuffer chunk = chunks.get(row / ROWS_PER_CHUNK);
+    return chunk != null ? chunk : allocate(row / ROWS_PER_CHUNK);
+  }
+
+  int offset(int row) {
+    return row % ROWS_PER_CHUNK * rowBytes;
+  }
+
+  List<ByteBuffer> chunks() {
+    List<ByteBuffer> used = new ArrayList<>();
+    for (int row = 0; row < size(); row += ROWS_PER_CHUNK) {
+      used.add(chunk(row));
+    }
+    return used;
+  }
+
+  private synchronized ByteBuffer allocate(int number) {
+    if (chunks.get(number) == null) {
+      chunks.set(number, allocator.apply(number).order(ByteOrder.LITTLE_ENDIAN));
+    }
+    return chunks.get(number);
+  }
+}
