@@ -4,6 +4,10 @@ package io.fencepost.node.replication;
 public final class DamagedDataException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
+  public DamagedDataException(String message) {
+    super(message);
+  }
+
   public DamagedDataException(String message, Throwable cause) {
     super(message, cause);
   }

@@ -1,0 +1,197 @@
+package io.fencepost.node.replication;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.impl.AbstractClientService;
+import com.google.protobuf.Message;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** JRaft's replica, with the {@link RestartGuard} in front of everything that makes a promise. */
+final class GuardedNode extends NodeImpl {
+  /** The latest message from a leader that this replica follows. */
+  record Heard(String address, long term, long committedIndex, long atNanos) {}
+
+  private static final ErrorResponse NOT_NOW =
+      ErrorResponse.newBuilder()
+          .setErrorCode(RaftError.EBUSY.getNumber())
+          .setErrorMsg("Held back by the restart guard.")
+          .build();
+  private static final long SYNC_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Engine.STEP_DOWN_MS);
+
+  private final RestartGuard guard;
+  private final ReplicaFolder folder;
+  private final ReplicaStorage storage;
+  private volatile @Nullable Heard heard;
+  private volatile long snapshotTargetIndex;
+
+  GuardedNode(Group group, RestartGuard guard, ReplicaFolder folder, ReplicaStorage storage) {
+    super(group.id(), group.peer(group.self()));
+    this.guard = guard;
+    this.folder = folder;
+    this.storage = storage;
+  }
+
+  PeerClient client() {
+    if (((AbstractClientService) getRpcService()).getRpcClient() instanceof PeerClient client) {
+      return client;
+    }
+    throw new IllegalStateException(
+        "META-INF/services of fencepost-node is missing from the class path.");
+  }
+
+  /** Runs the action with the replica's role and term held still, if it leads. */
+  void whileLeading(Runnable action) {
+    writeLock.lock();
+    try {
+      if (isLeader(false)) {
+        action.run();
+      }
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  boolean hasEverFollowed() {
+    return heard != null;
+  }
+
+  /** Empty if no leader of the current term has been heard lately. */
+  Optional<Heard> heardLately() {
+    return Optional.ofNullable(heard)
+        .filter(
+            last ->
+                last.term() >= storage.term()
+                    && System.nanoTime() - last.atNanos() < SILENCE_NANOS);
+  }
+
+  boolean isReceivingSnapshot() {
+    return snapshotTargetIndex > storage.snapshotIndex();
+  }
+
+  /**
+   * A mark that covers all that is in memory now, or none if the disk is too slow. A leader sends
+   * entries before it has stored them, so the one who asks may have acknowledged those.
+   */
+  Optional<Mark> awaitSyncedMark() {
+    long acceptedIndex = getLastLogIndex();
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < SYNC_WAIT_NANOS) {
+      Mark synced = storage.syncedMark();
+      if (synced.logIndex() >= Math.min(acceptedIndex, getLastLogIndex())) {
+        return Optional.of(synced);
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+    return Optional.empty();
+  }
+
+  /** A pre-vote binds nobody, and its answers teach the term, so only its log has to pass. */
+  boolean guardLetsStand(RequestVoteRequest own) {
+    return own.getPreVote() ? guard.acceptsLogOf(markOf(own)) : guard.mayVoteFor(markOf(own));
+  }
+
+  @Override
+  public Message handlePreVoteRequest(RequestVoteRequest request) {
+    return guard.mayVoteFor(markOf(request)) ? super.handlePreVoteRequest(request) : noVote();
+  }
+
+  @Override
+  public Message handleRequestVoteRequest(RequestVoteRequest request) {
+    return guard.mayVoteFor(markOf(request)) ? super.handleRequestVoteRequest(request) : noVote();
+  }
+
+  @Override
+  public Message handleTimeoutNowRequest(TimeoutNowRequest request, RpcRequestClosure done) {
+    return guard.mayFollow(request.getTerm())
+        ? super.handleTimeoutNowRequest(request, done)
+        : NOT_NOW;
+  }
+
+  @Override
+  public Message handleInstallSnapshot(InstallSnapshotRequest request, RpcRequestClosure done) {
+    if (!guard.mayFollow(request.getTerm())) {
+      return NOT_NOW;
+    }
+    snapshotTargetIndex = request.getMeta().getLastIncludedIndex();
+    try {
+      return super.handleInstallSnapshot(request, done);
+    } finally {
+      snapshotTargetIndex = 0;
+    }
+  }
+
+  @Override
+  public Message handleAppendEntriesRequest(AppendEntriesRequest request, RpcRequestClosure done) {
+    if (!guard.mayFollow(request.getTerm())) {
+      long floorTerm = guard.floor().term();
+      // The higher term makes a deposed leader step down.
+      return floorTerm > request.getTerm()
+          ? AppendEntriesResponse.newBuilder().setSuccess(false).setTerm(floorTerm).build()
+          : NOT_NOW;
+    }
+    if (request.getTerm() >= storage.term()) {
+      heard =
+          new Heard(
+              request.getServerId(),
+              request.getTerm(),
+              request.getCommittedIndex(),
+              System.nanoTime());
+      stopIfReplayedEntriesDiffer(request, done);
+    }
+    return super.handleAppendEntriesRequest(request, done);
+  }
+
+  /**
+   * After an override, a leader may lack entries that this replica has replayed. JRaft would only
+   * log "Can't truncate logs before appliedId", and acknowledge. A probe for the last entry that
+   * both have finds that out first.
+   */
+  private void stopIfReplayedEntriesDiffer(AppendEntriesRequest request, RpcRequestClosure done) {
+    if (request.getEntriesCount() == 0 || !getNodeState().isActive()) {
+      return;
+    }
+    long overlap =
+        Math.min(request.getEntriesCount(), getLastAppliedLogIndex() - request.getPrevLogIndex());
+    if (overlap <= 0) {
+      return;
+    }
+    long index = request.getPrevLogIndex() + overlap;
+    AppendEntriesRequest probe =
+        request.toBuilder()
+            .clearEntries()
+            .clearData()
+            .setCommittedIndex(0)
+            .setPrevLogIndex(index)
+            .setPrevLogTerm(request.getEntries((int) overlap - 1).getTerm())
+            .build();
+    if (super.handleAppendEntriesRequest(probe, done) instanceof AppendEntriesResponse answer
+        && !answer.getSuccess()
+        && answer.hasLastLogIndex()
+        && index >= storage.snapshotIndex()) {
+      throw folder.stop(
+          "Could not follow the leader",
+          new DamagedDataException(
+              "it has replayed entry " + index + ", which differs from the leader's"));
+    }
+  }
+
+  private Message noVote() {
+    return RequestVoteResponse.newBuilder().setGranted(false).setTerm(guard.floor().term()).build();
+  }
+
+  private static Mark markOf(RequestVoteRequest request) {
+    return new Mark(request.getTerm(), request.getLastLogTerm(), request.getLastLogIndex());
+  }
+}

@@ -1,0 +1,194 @@
+package io.fencepost.node.replication;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes what JRaft commits on to the listener, on JRaft's replay thread. Every error halts the
+ * process: JRaft would leave a dead replica in a live node, which its peers might wait for.
+ */
+final class ListenerMachine extends StateMachineAdapter {
+  private enum Phase {
+    STARTING,
+    RUNNING,
+    CLOSING
+  }
+
+  private final LogListener listener;
+  private final Leadership leadership;
+  private final ReplicaFolder folder;
+  private final ReplicaStorage storage;
+  private volatile Phase phase = Phase.STARTING;
+  private volatile @Nullable DamagedDataException damageAtStart;
+  private volatile boolean loading;
+  private volatile long passedIndex;
+  private volatile Mark lastSaved = Mark.ORIGIN;
+
+  ListenerMachine(
+      LogListener listener, Leadership leadership, ReplicaFolder folder, ReplicaStorage storage) {
+    this.listener = listener;
+    this.leadership = leadership;
+    this.folder = folder;
+    this.storage = storage;
+  }
+
+  void started() {
+    phase = Phase.RUNNING;
+  }
+
+  void closing() {
+    phase = Phase.CLOSING;
+  }
+
+  @Nullable DamagedDataException damageAtStart() {
+    return damageAtStart;
+  }
+
+  boolean isLoading() {
+    return loading;
+  }
+
+  long passedIndex() {
+    return passedIndex;
+  }
+
+  /** The last entry of the latest snapshot that the listener was asked for. */
+  Mark lastSaved() {
+    return lastSaved;
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    try {
+      for (; entries.hasNext(); entries.next()) {
+        ByteBuffer entry = entries.getData();
+        passedIndex = entries.getIndex();
+        // The replicators read the same buffer, so the listener gets a position of its own.
+        listener.committed(
+            entries.getIndex(), entry == null ? ByteBuffer.allocate(0) : entry.slice());
+      }
+    } catch (RuntimeException | Error e) {
+      fail("Could not replay entry " + entries.getIndex(), e);
+      throw e;
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    runOrFail(() -> leadership.elected(term));
+  }
+
+  @Override
+  public void onLeaderStop(Status status) {
+    runOrFail(leadership::deposed);
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    lastSaved = CheckedSnapshots.endOf(writer.getCurrentMeta());
+    try {
+      listener
+          .saveSnapshot(Path.of(writer.getPath()))
+          .whenComplete((saved, error) -> finishSaving(writer, done, error));
+    } catch (RuntimeException | Error e) {
+      finishSaving(writer, done, e);
+    }
+  }
+
+  private void finishSaving(
+      SnapshotWriter writer, Closure done, @Nullable Throwable listenerError) {
+    Throwable error = listenerError;
+    if (error == null) {
+      try {
+        CheckedSnapshots.addFiles(writer);
+        done.run(Status.OK());
+        return;
+      } catch (IOException | RuntimeException e) {
+        error = e;
+      }
+    }
+    fail("Could not save a snapshot", error);
+    done.run(new Status(RaftError.ECANCELED, "The replica is closing."));
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    loading = true;
+    try {
+      if (phase == Phase.STARTING) {
+        loadOwn(reader);
+      } else {
+        loadReceived(reader);
+      }
+      return true;
+    } catch (IOException | RuntimeException | Error e) {
+      if (phase == Phase.STARTING && e instanceof DamagedDataException damage) {
+        damageAtStart = damage;
+      } else {
+        fail("Could not load a snapshot", e);
+      }
+      return false;
+    } finally {
+      loading = false;
+    }
+  }
+
+  private void loadOwn(SnapshotReader reader) {
+    if (!storage.isWhole()) {
+      throw new DamagedDataException("the snapshot, the log and the vote do not fit together");
+    }
+    listener.loadSnapshot(Path.of(reader.getPath()));
+  }
+
+  /** JRaft never closes this reader, and so would never delete the snapshot. */
+  private void loadReceived(SnapshotReader reader) throws IOException {
+    try (reader) {
+      // JRaft syncs each file as it closes it, but ignores a failure.
+      for (String name : reader.listFiles()) {
+        ReplicaFolder.sync(Path.of(reader.getPath(), name));
+      }
+      storage.snapshotStored(CheckedSnapshots.endOf(reader.load()));
+      listener.loadSnapshot(Path.of(reader.getPath()));
+    }
+  }
+
+  @Override
+  public void onError(RaftException error) {
+    if (damageAtStart != null) {
+      return;
+    }
+    String message = String.valueOf(error.getStatus().getErrorMsg());
+    // JRaft reports a bad entry and a failed write with the same code.
+    boolean badEntry =
+        message.contains("Corrupted entry")
+            || message.contains("entry is corrupted")
+            || message.contains("Fail to get entry");
+    fail(
+        "Replication failed (" + message + ")",
+        badEntry ? new DamagedDataException(message, error) : error);
+  }
+
+  void runOrFail(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | Error e) {
+      fail("Replication failed", e);
+    }
+  }
+
+  private void fail(String what, Throwable cause) {
+    if (phase != Phase.CLOSING) {
+      throw folder.stop(what, cause);
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package io.fencepost.node.replication;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.storage.SnapshotThrottle;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.replication.Leadership.Spell;
+import io.fencepost.protocol.ReplicaCall;
+import io.fencepost.protocol.ReplicaMark;
+import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ShardLeader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One shard's log on this node, on JRaft. */
+final class Replica implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final Duration SHUTDOWN_WAIT = Duration.ofSeconds(10);
+  private static final byte[] NO_CONTEXT = {};
+  private static final long NO_TIMEOUT = -1;
+  private static final int CONFIRM_ROUNDS = 3;
+  private static final long CONFIRM_PAUSE_MS = 20;
+
+  private final Group group;
+  private final ReplicaFolder folder;
+  private final ReplicaStorage storage;
+  private final RestartGuard guard;
+  private final Leadership leadership;
+  private final ListenerMachine machine;
+  private final GuardedNode node;
+  private final Followers followers;
+  private final Snapshotter snapshotter;
+  private final Upkeep upkeep;
+  private volatile boolean founder;
+
+  /**
+   * Starts the replica. The listener may hear from it before this returns.
+   *
+   * @throws DamagedDataException if its files cannot be trusted; none of them is left open
+   */
+  Replica(Group group, ReplicaFolder folder, LogListener listener, SnapshotThrottle throttle)
+      throws IOException {
+    this.group = group;
+    this.folder = folder;
+    NodeOptions options = Engine.options(group, folder, throttle);
+    storage = new ReplicaStorage(folder, options.getRaftOptions());
+    guard = new RestartGuard(group.others());
+    leadership = new Leadership(listener);
+    machine = new ListenerMachine(listener, leadership, folder, storage);
+    node = new GuardedNode(group, guard, folder, storage);
+    options.setServiceFactory(storage);
+    options.setFsm(machine);
+    start(options);
+    followers = new Followers(group, node);
+    snapshotter = new Snapshotter(node, followers, storage, machine);
+    upkeep = new Upkeep(group, node, guard, storage, machine);
+    node.client().standOnlyIf(upkeep::mayStand);
+    founder = folder.isFounder();
+    guard.hear(group.self(), storage.syncedMark(), founder);
+  }
+
+  private void start(NodeOptions options) throws IOException {
+    boolean started = node.init(options);
+    if (!storage.isLogOpen()) {
+      throw new IOException(
+          "The log will not open. Is the disk full, or does another process use the folder?");
+    }
+    DamagedDataException damage = machine.damageAtStart();
+    if (damage == null && !storage.isWhole()) {
+      damage = new DamagedDataException("the snapshot, the log and the vote do not fit together");
+    }
+    if (damage != null) {
+      close();
+      throw damage;
+    }
+    if (!started) {
+      close();
+      throw new IOException("The replica will not start; the lines logged before this say why.");
+    }
+    machine.started();
+  }
+
+  @Override
+  public void propose(long term, byte[] entry) {
+    Spell spell = leadership.spellIn(term);
+    if (spell == null) {
+      return;
+    }
+    // JRaft runs the closure only on failure, because ListenerMachine leaves it alone.
+    Task task = new Task(ByteBuffer.wrap(entry), status -> failed(spell, "A proposal", status));
+    task.setExpectedTerm(term);
+    submit(() -> node.apply(task));
+  }
+
+  @Override
+  public void confirm(long term, Runnable confirmed) {
+    Spell spell = leadership.spellIn(term);
+    if (spell != null) {
+      new Confirmation(spell, term, confirmed, CONFIRM_ROUNDS).begin();
+    }
+  }
+
+  /** JRaft throws only while it shuts down, and the listener then hears that it has stopped. */
+  private void submit(Runnable call) {
+    try {
+      call.run();
+    } catch (IllegalStateException shuttingDown) {
+      LOG.debug("Shard {} is closing", group.shard(), shuttingDown);
+    }
+  }
+
+  private void failed(Spell spell, String what, Status status) {
+    if (leadership.isCurrent(spell)) {
+      LOG.info("Shard {}: {} failed, so the reign ends: {}", group.shard(), what, status);
+      machine.runOrFail(() -> leadership.callFailed(spell));
+    }
+  }
+
+  /** One round of heartbeats. A short pause fails a round, and is no reason to void every grant. */
+  private final class Confirmation extends ReadIndexClosure {
+    private final Spell spell;
+    private final long term;
+    private final Runnable confirmed;
+    private final int roundsLeft;
+
+    Confirmation(Spell spell, long term, Runnable confirmed, int roundsLeft) {
+      super(NO_TIMEOUT); // Each heartbeat has one of its own.
+      this.spell = spell;
+      this.term = term;
+      this.confirmed = confirmed;
+      this.roundsLeft = roundsLeft;
+    }
+
+    void begin() {
+      submit(() -> node.readIndex(NO_CONTEXT, this));
+    }
+
+    @Override
+    public void run(Status status, long index, byte[] context) {
+      // Terms only rise. This was the term before the round, so if it still is, it was the round's.
+      boolean sameTerm = storage.term() == term;
+      if (status.isOk() && sameTerm) {
+        machine.runOrFail(confirmed);
+      } else if (sameTerm && roundsLeft > 1 && node.isLeader(false)) {
+        Confirmation next = new Confirmation(spell, term, confirmed, roundsLeft - 1);
+        node.getTimerManager().schedule(next::begin, CONFIRM_PAUSE_MS, TimeUnit.MILLISECONDS);
+      } else {
+        failed(spell, "A confirmation", status);
+      }
+    }
+  }
+
+  @Override
+  public void snapshot() {
+    snapshotter.request();
+  }
+
+  @Override
+  public Optional<ShardLeader> leader() {
+    if (node.isLeader(false)) {
+      return Optional.of(leader(group.self(), storage.term()));
+    }
+    return node.heardLately()
+        .flatMap(heard -> group.nodeAt(heard.address()).map(name -> leader(name, heard.term())));
+  }
+
+  private ShardLeader leader(String name, long term) {
+    return ShardLeader.newBuilder().setShard(group.shard()).setNode(name).setTerm(term).build();
+  }
+
+  @Override
+  public ReplicaReport report() {
+    return upkeep
+        .report()
+        .setShard(group.shard())
+        .setTerm(storage.term())
+        .setLeader(leader().map(ShardLeader::getNode).orElse(""))
+        .build();
+  }
+
+  /** Called by one thread, every few heartbeats. */
+  void tick() {
+    machine.runOrFail(
+        () -> {
+          long nowNanos = System.nanoTime();
+          followers.connect();
+          upkeep.tick(nowNanos);
+          snapshotter.tick(nowNanos);
+          if (node.isLeader(false)) {
+            leadership.resume(storage.term());
+          }
+          forgetFoundingOnceWritten();
+        });
+  }
+
+  private void forgetFoundingOnceWritten() {
+    if (founder && storage.syncedMark().logIndex() > 0) {
+      try {
+        folder.forgetFounder();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      founder = false;
+    }
+  }
+
+  Optional<ReplicaMark> answer(ReplicaCall call) {
+    if (!group.others().contains(call.getSender()) || !node.getNodeState().isActive()) {
+      return Optional.empty();
+    }
+    switch (call.getPurpose()) {
+      case TAKE_OVER -> followers.handTo(call.getSender());
+      case RESUME_SENDING -> followers.restartSending(call.getSender());
+      default -> {}
+    }
+    boolean wasFounder = founder; // Read first: it is cleared only after the log has an entry.
+    return node.awaitSyncedMark().map(mark -> mark.toMessage(wasFounder));
+  }
+
+  int shard() {
+    return group.shard();
+  }
+
+  boolean overrideGuard() {
+    return guard.override();
+  }
+
+  /** Stops seeking to lead. Says whether it began to hand leadership over. */
+  boolean leave() {
+    upkeep.leave();
+    return followers.handToBest();
+  }
+
+  boolean follows() {
+    return node.heardLately().isPresent();
+  }
+
+  void close() {
+    machine.closing();
+    CountDownLatch closed = new CountDownLatch(1);
+    node.shutdown(status -> closed.countDown());
+    if (!Uninterruptibles.awaitUninterruptibly(closed, SHUTDOWN_WAIT)) {
+      LOG.warn("Shard {} did not close within {} s", group.shard(), SHUTDOWN_WAIT.toSeconds());
+    }
+  }
+}

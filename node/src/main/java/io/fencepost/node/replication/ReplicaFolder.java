@@ -1,0 +1,140 @@
+package io.fencepost.node.replication;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.fencepost.node.Fatal;
+import java.io.IOException;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Where one replica keeps its files, and the two markers that say how to treat them. */
+final class ReplicaFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaFolder.class);
+  private static final String FOUNDER = "FOUNDER";
+  private static final String DAMAGED = "DAMAGED";
+
+  private final Path root;
+
+  ReplicaFolder(Path root) {
+    this.root = root.toAbsolutePath();
+  }
+
+  Path log() {
+    return root.resolve("log");
+  }
+
+  Path vote() {
+    return root.resolve("vote");
+  }
+
+  Path snapshots() {
+    return root.resolve("snapshots");
+  }
+
+  void create() throws IOException {
+    createSynced(log());
+    createSynced(snapshots());
+  }
+
+  boolean isFounder() {
+    return Files.exists(root.resolve(FOUNDER));
+  }
+
+  void markFounder() throws IOException {
+    mark(FOUNDER);
+  }
+
+  /** Once the log has an entry, an empty log can only mean that it was lost. */
+  void forgetFounder() throws IOException {
+    Files.deleteIfExists(root.resolve(FOUNDER));
+    sync(root);
+  }
+
+  boolean isMarkedDamaged() {
+    return Files.exists(root.resolve(DAMAGED));
+  }
+
+  /** Never fails: the caller is about to halt, and damage that is not marked is found again. */
+  void markDamaged() {
+    try {
+      mark(DAMAGED);
+    } catch (IOException e) {
+      LOG.error("Could not mark {} as damaged", root, e);
+    }
+  }
+
+  /** Halts the process. After damage, the next start rebuilds the replica. */
+  Error stop(String what, Throwable cause) {
+    for (Throwable each = cause; each != null; each = each.getCause()) {
+      if (each instanceof DamagedDataException) {
+        return stopDamaged(each.getMessage(), cause);
+      }
+    }
+    return Fatal.stop(
+        what
+            + " in "
+            + root
+            + ". If the disk is full or failing, see to that; then start the node again.",
+        cause);
+  }
+
+  private Error stopDamaged(@Nullable String why, Throwable cause) {
+    markDamaged();
+    return Fatal.stop(
+        root + " is damaged: " + why + ". Start the node again, and it rebuilds from its peers.",
+        cause);
+  }
+
+  /** Keeps the files for inspection, in place of any kept before, and leaves an empty folder. */
+  Path moveAside() throws IOException {
+    Path aside = root.resolveSibling(root.getFileName() + ".damaged");
+    if (Files.exists(aside)) {
+      MoreFiles.deleteRecursively(aside, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    Files.move(root, aside, StandardCopyOption.ATOMIC_MOVE);
+    create();
+    return aside;
+  }
+
+  private void mark(String name) throws IOException {
+    try (FileChannel marker = FileChannel.open(root.resolve(name), CREATE, WRITE)) {
+      marker.force(true);
+    }
+    sync(root);
+  }
+
+  private static void createSynced(Path folder) throws IOException {
+    Path parent = folder.getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      createSynced(parent);
+      Files.createDirectories(folder);
+      sync(parent);
+    }
+  }
+
+  void syncNames() throws IOException {
+    sync(root);
+  }
+
+  /** JRaft interrupts its threads. That closes a plain channel, which would pass for a bad disk. */
+  static void sync(Path fileOrFolder) throws IOException {
+    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(fileOrFolder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
+  }
+}

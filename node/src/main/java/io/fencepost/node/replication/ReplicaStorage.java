@@ -1,0 +1,81 @@
+package io.fencepost.node.replication;
+
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import java.io.IOException;
+
+/** One replica's vote, log and snapshots: checked, and then handed to JRaft. */
+final class ReplicaStorage extends DefaultJRaftServiceFactory {
+  private final VoteFile vote;
+  private final RocksLog log;
+  private final CheckedSnapshots snapshots;
+  private volatile Mark snapshotEnd;
+
+  /**
+   * @throws DamagedDataException if the files are not what was written
+   */
+  ReplicaStorage(ReplicaFolder folder, RaftOptions options) throws IOException {
+    if (folder.isMarkedDamaged()) {
+      throw new DamagedDataException("damage was found before the last stop");
+    }
+    vote = new VoteFile(folder);
+    snapshots = new CheckedSnapshots(folder, options);
+    snapshotEnd = snapshots.verifyLatest();
+    RocksLog.verify(folder);
+    log = new RocksLog(folder, options);
+  }
+
+  boolean isLogOpen() {
+    return log.isOpen();
+  }
+
+  /** Whether the three parts fit together. The log must be open. */
+  boolean isWhole() {
+    return log.getFirstLogIndex() <= snapshotIndex() + 1 && syncedMark().logTerm() <= term();
+  }
+
+  long term() {
+    return vote.getTerm();
+  }
+
+  Mark syncedMark() {
+    LogEntry last = log.getEntry(log.getLastLogIndex());
+    Mark logEnd =
+        last == null ? Mark.ORIGIN : new Mark(0, last.getId().getTerm(), last.getId().getIndex());
+    // The term is read last, so that it is never below the log's.
+    return logEnd.merge(snapshotEnd).merge(new Mark(term(), 0, 0));
+  }
+
+  long snapshotIndex() {
+    return snapshotEnd.logIndex();
+  }
+
+  /** Called once the snapshot is synced. */
+  synchronized void snapshotStored(Mark end) {
+    snapshotEnd = snapshotEnd.merge(end);
+  }
+
+  long copiedBytes() {
+    return snapshots.copiedBytes();
+  }
+
+  @Override
+  public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+    return vote;
+  }
+
+  @Override
+  public LogStorage createLogStorage(String uri, RaftOptions options) {
+    return log;
+  }
+
+  @Override
+  public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+    return snapshots;
+  }
+}

@@ -1,0 +1,112 @@
+package io.fencepost.node.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.zip.CRC32C;
+
+/**
+ * The term and the vote. It replaces JRaft's own file, which has no checksum.
+ *
+ * <p>Layout: CRC-32C of the rest (4 bytes), format (1), term (8), the address voted for (UTF-8).
+ */
+final class VoteFile implements RaftMetaStorage {
+  private static final byte FORMAT = 1;
+  private static final int HEADER_BYTES = Integer.BYTES + 1 + Long.BYTES;
+
+  private final ReplicaFolder folder;
+  private volatile long term;
+  private volatile PeerId votedFor = PeerId.emptyPeer();
+
+  /**
+   * @throws DamagedDataException if the file is not what was written
+   */
+  VoteFile(ReplicaFolder folder) throws IOException {
+    this.folder = folder;
+    if (Files.exists(folder.vote())) {
+      decode(Files.readAllBytes(folder.vote()));
+    }
+  }
+
+  private void decode(byte[] bytes) throws IOException {
+    ByteBuffer fields = ByteBuffer.wrap(bytes);
+    if (bytes.length < HEADER_BYTES || fields.getInt() != checksum(bytes)) {
+      throw new DamagedDataException("the vote file fails its checksum");
+    }
+    if (fields.get() != FORMAT) {
+      throw new IOException(folder.vote() + " was written by a newer version of Fencepost.");
+    }
+    term = fields.getLong();
+    if (fields.hasRemaining()) {
+      votedFor = PeerId.parsePeer(UTF_8.decode(fields).toString());
+    }
+  }
+
+  private static byte[] encode(long term, PeerId vote) {
+    byte[] address = (vote.isEmpty() ? "" : vote.toString()).getBytes(UTF_8);
+    ByteBuffer fields = ByteBuffer.allocate(HEADER_BYTES + address.length);
+    fields.putInt(0).put(FORMAT).putLong(term).put(address);
+    return fields.putInt(0, checksum(fields.array())).array();
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+
+  @Override
+  public boolean setTermAndVotedFor(long newTerm, PeerId vote) {
+    Path draft = folder.vote().resolveSibling("vote.new");
+    try {
+      try (FileOutputStream out = new FileOutputStream(draft.toFile())) {
+        out.write(encode(newTerm, vote));
+        out.getFD().sync();
+      }
+      Files.move(draft, folder.vote(), StandardCopyOption.ATOMIC_MOVE);
+      folder.syncNames();
+    } catch (IOException e) {
+      throw folder.stop("Could not store a vote", e);
+    }
+    term = newTerm;
+    votedFor = vote.copy();
+    return true;
+  }
+
+  @Override
+  public boolean setTerm(long newTerm) {
+    return setTermAndVotedFor(newTerm, votedFor);
+  }
+
+  @Override
+  public boolean setVotedFor(PeerId vote) {
+    return setTermAndVotedFor(term, vote);
+  }
+
+  /** Always a synced term. Any thread may ask. */
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public PeerId getVotedFor() {
+    return votedFor;
+  }
+
+  @Override
+  public boolean init(RaftMetaStorageOptions options) {
+    return true;
+  }
+
+  @Override
+  public void shutdown() {}
+}

@@ -1,0 +1,53 @@
+package io.fencepost.node.replication;
+
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.alipay.sofa.jraft.util.SPI;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The real transport, but a test can drop the requests of one replica to another. */
+@SPI(priority = 2)
+public final class Network extends PeerRpcFactory {
+  /** Drops the requests of that type which a replica below that folder sends to that address. */
+  record Cut(String fromFolder, String toAddress, Class<?> type) {}
+
+  static final Set<Cut> CUTS = ConcurrentHashMap.newKeySet();
+
+  @Override
+  public RpcClient createRpcClient(ConfigHelper<RpcClient> helper) {
+    return new PeerClient() {
+      private volatile String folder = "";
+
+      @Override
+      public boolean init(RpcOptions options) {
+        folder = ((NodeOptions) options).getLogUri();
+        return super.init(options);
+      }
+
+      @Override
+      public void invokeAsync(
+          Endpoint peer,
+          Object request,
+          @Nullable InvokeContext context,
+          InvokeCallback callback,
+          long timeoutMs)
+          throws InterruptedException, RemotingException {
+        for (Cut cut : CUTS) {
+          if (folder.startsWith(cut.fromFolder())
+              && peer.toString().equals(cut.toAddress())
+              && cut.type().isInstance(request)) {
+            throw new RemotingException("Cut by the test");
+          }
+        }
+        super.invokeAsync(peer, request, context, callback, timeoutMs);
+      }
+    };
+  }
+}

@@ -1,0 +1,127 @@
+package io.fencepost.node.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.ReplicaReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a test, with one replica, and the ways in which its disk can go wrong. */
+final class Site {
+  final Member member;
+  final Path folder;
+  private final Charter charter;
+  private @Nullable Replication replication;
+  private @Nullable ReplicatedLog log;
+  private Values state = new Values();
+
+  Site(Charter charter, Member member, Path folder) {
+    this.charter = charter;
+    this.member = member;
+    this.folder = folder;
+  }
+
+  void found() {
+    start(charter, true);
+  }
+
+  void start() {
+    start(charter, false);
+  }
+
+  void start(Charter as, boolean founding) {
+    state = new Values();
+    replication = Replication.start(as, member, "127.0.0.1");
+    log = replication.open(as.getShards(0), folder, founding, state);
+  }
+
+  void stop() {
+    if (replication != null) {
+      replication.close();
+      replication = null;
+    }
+  }
+
+  boolean leads() {
+    return replication != null && state.term != 0;
+  }
+
+  Replication replication() {
+    return requireNonNull(replication);
+  }
+
+  ReplicatedLog log() {
+    return requireNonNull(log);
+  }
+
+  ReplicaReport report() {
+    return log().report();
+  }
+
+  Values state() {
+    return state;
+  }
+
+  List<String> values() {
+    return state.values;
+  }
+
+  void propose(String value) {
+    log().propose(state.term, value.getBytes(UTF_8));
+  }
+
+  void cutTo(Site other, Class<?> requests) {
+    Network.CUTS.add(new Network.Cut(folder + "/", other.member.getReplicationAddress(), requests));
+  }
+
+  void healTo(Site other) {
+    Network.CUTS.removeIf(
+        cut ->
+            cut.fromFolder().equals(folder + "/")
+                && cut.toAddress().equals(other.member.getReplicationAddress()));
+  }
+
+  void wipeDisk() throws IOException {
+    MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  void keepOldDisk() throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, oldDisk().resolve(folder.relativize(file)));
+      }
+    }
+  }
+
+  void restoreOldDisk() throws IOException {
+    wipeDisk();
+    Files.move(oldDisk(), folder);
+  }
+
+  /** Flips a bit in the middle of the file of that name. */
+  void flipBit(String name) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      Path file = files.filter(each -> each.endsWith(name)).findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+    }
+  }
+
+  Path damagedFolder() {
+    return folder.resolveSibling(member.getName() + ".damaged");
+  }
+
+  private Path oldDisk() {
+    return folder.resolveSibling(member.getName() + ".old");
+  }
+}

@@ -1,0 +1,140 @@
+package io.fencepost.node.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.ShardLayout;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+
+/** The nodes a, b, c and so on of one shard, on real sockets and disks in this process. */
+final class Sites implements AutoCloseable {
+  /** Several elections long. */
+  private static final Duration A_WHILE = Duration.ofMillis(2_500);
+
+  final Charter charter;
+  final List<Site> all = new ArrayList<>();
+
+  Sites(Path folder, int count) throws IOException {
+    Charter.Builder draft = Charter.newBuilder().setClusterId("St. Olav's 1");
+    ShardLayout.Builder layout = ShardLayout.newBuilder().setId(7);
+    List<ServerSocket> reserved = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      String name = String.valueOf((char) ('a' + i));
+      reserved.add(new ServerSocket(0));
+      draft.addMembers(
+          Member.newBuilder()
+              .setName(name)
+              .setReplicationAddress("127.0.0.1:" + reserved.get(i).getLocalPort()));
+      layout.addReplicas(name);
+    }
+    for (ServerSocket socket : reserved) {
+      socket.close();
+    }
+    charter = draft.addShards(layout).build();
+    for (Member member : charter.getMembersList()) {
+      all.add(new Site(charter, member, folder.resolve(member.getName())));
+    }
+  }
+
+  static ConditionFactory await() {
+    return Awaitility.await().atMost(Duration.ofSeconds(60)).pollInterval(Duration.ofMillis(20));
+  }
+
+  static void forAWhile(Callable<Boolean> holds) {
+    await().during(A_WHILE).failFast(() -> !holds.call()).until(() -> true);
+  }
+
+  /** Founds the shard, and waits until a leads and all hold the value "first". */
+  void found() {
+    all.forEach(Site::found);
+    await().until(all.get(0)::leads);
+    write("first");
+    awaitEverywhere("first");
+  }
+
+  Site get(int index) {
+    return all.get(index);
+  }
+
+  Site leader() {
+    return await()
+        .until(() -> all.stream().filter(Site::leads).findAny(), Optional::isPresent)
+        .orElseThrow();
+  }
+
+  /** Commits the value at whoever leads. A change of leader may commit it twice. */
+  void write(String value) {
+    String line = value.lines().findFirst().orElseThrow();
+    await()
+        .until(
+            () -> {
+              Site leader = leader();
+              long term = leader.state().term;
+              leader.propose(value);
+              await().until(() -> leader.values().contains(line) || leader.state().term != term);
+              return leader.values().contains(line);
+            });
+  }
+
+  void awaitEverywhere(String... values) {
+    await()
+        .untilAsserted(
+            () -> {
+              for (Site site : all) {
+                assertThat(site.values().stream().distinct()).containsExactly(values);
+                assertThat(site.values()).isEqualTo(all.get(0).values());
+              }
+            });
+  }
+
+  /** Returns once the snapshot is stored. */
+  static void snapshot(Site site) {
+    int before = site.state().saves.get();
+    await()
+        .until(
+            () -> {
+              site.log().snapshot();
+              return site.state().saves.get() > before;
+            });
+    await()
+        .until(() -> snapshotFolders(site).size() == 1 && !snapshotFolders(site).contains("temp"));
+  }
+
+  static List<String> snapshotFolders(Site site) {
+    try (Stream<Path> folders = Files.list(site.folder.resolve("snapshots"))) {
+      return folders.map(each -> each.getFileName().toString()).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void cutOff(Site site) {
+    for (Site other : all) {
+      site.cutTo(other, Object.class);
+      other.cutTo(site, Object.class);
+    }
+  }
+
+  void heal() {
+    all.forEach(from -> all.forEach(from::healTo));
+  }
+
+  @Override
+  public void close() {
+    all.forEach(Site::stop);
+    heal();
+  }
+}

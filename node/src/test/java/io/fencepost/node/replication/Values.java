@@ -1,0 +1,73 @@
+package io.fencepost.node.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The smallest state: the first line of each entry, in order. */
+final class Values implements LogListener {
+  static final String FILE = "values";
+  static final String TABLE = "000001.sst";
+  private static final int TABLE_BYTES = 3_500_000;
+
+  final List<String> values = new CopyOnWriteArrayList<>();
+  final AtomicInteger saves = new AtomicInteger();
+  final AtomicInteger loads = new AtomicInteger();
+
+  /** 0 while it does not lead. */
+  volatile long term;
+
+  @Override
+  public void committed(long index, ByteBuffer entry) {
+    values.add(UTF_8.decode(entry).toString().lines().findFirst().orElse(""));
+  }
+
+  @Override
+  public void beganLeading(long newTerm) {
+    term = newTerm;
+  }
+
+  @Override
+  public void stoppedLeading() {
+    term = 0;
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path folder) {
+    try {
+      Files.write(folder.resolve(FILE), values);
+      Files.writeString(folder.resolve(TABLE), table());
+      saves.incrementAndGet();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void loadSnapshot(Path folder) {
+    try {
+      values.clear();
+      if (!Files.readString(folder.resolve(TABLE)).equals(table())) {
+        throw new DamagedDataException("the table differs");
+      }
+      values.addAll(Files.readAllLines(folder.resolve(FILE)));
+      loads.incrementAndGet();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Several chunks of a transfer long. */
+  private static String table() {
+    return "0123456".repeat(TABLE_BYTES / 7);
+  }
+}
