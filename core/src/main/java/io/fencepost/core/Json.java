@@ -1,0 +1,62 @@
+package io.fencepost.core;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+
+/** Parts as JSON. Numbers keep every digit, since they may be money or doses. */
+public final class Json {
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                  .disable(JsonFactory.Feature.CHARSET_DETECTION)
+                  .disable(StreamReadFeature.INCLUDE_SOURCE_IN_LOCATION)
+                  .build())
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  private Json() {}
+
+  /** Whether the bytes are exactly one JSON value in UTF-8. */
+  public static boolean isValid(ByteString text) {
+    try (JsonParser parser = MAPPER.createParser(text.toByteArray())) {
+      if (parser.nextToken() == null) {
+        return false;
+      }
+      parser.skipChildren();
+      return parser.nextToken() == null && text.isValidUtf8();
+    } catch (IOException malformed) {
+      return false;
+    }
+  }
+
+  /** The value, or empty if it is JSON's null, which deletes a part. */
+  public static ByteString orDeletion(ByteString value) {
+    if (value.isEmpty()) {
+      return value;
+    }
+    byte first = value.byteAt(0);
+    boolean mayBeNull = first == 'n' || first <= ' ';
+    return mayBeNull && value.toStringUtf8().strip().equals("null") ? ByteString.EMPTY : value;
+  }
+
+  public static JsonNode parse(ByteString text) throws IOException {
+    return MAPPER.readTree(text.toByteArray());
+  }
+
+  /** Fails on a tree that is nested too deeply to be read again. */
+  public static ByteString write(JsonNode tree) throws IOException {
+    return UnsafeByteOperations.unsafeWrap(MAPPER.writeValueAsBytes(tree));
+  }
+}

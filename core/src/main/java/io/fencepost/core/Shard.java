@@ -1,0 +1,159 @@
+package io.fencepost.core;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.reign.Reign;
+import io.fencepost.core.state.ShardState;
+import io.fencepost.core.state.ShardState.Replayed;
+import io.fencepost.protocol.BeginReign;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.LeaderReport;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.ShardImage;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of one shard: the replayed state, and while it leads, a {@link Reign}.
+ *
+ * <p>One thread owns it. That thread passes in what has happened, and then calls {@link #tick},
+ * which sends on whatever those events have gathered. A broken invariant is thrown, and the owner
+ * must then stop for good.
+ */
+public final class Shard {
+  /** How far to raise the ceiling after something that may have forgotten tokens. */
+  public static final long FORGOTTEN_TOKENS = 1L << 40;
+
+  private static final long IDLE_NANOS = 1_000_000_000;
+
+  private final HashRange range;
+  private final List<Database> foundingDatabases;
+  private final Settings settings;
+  private final Ports ports;
+  private ShardState state;
+  private long attempts;
+
+  /** Proposed but not yet replayed. */
+  private @Nullable BeginReign claim;
+
+  private @Nullable Reign reign;
+
+  /** Starts empty, on empty storage. */
+  public Shard(HashRange range, List<Database> foundingDatabases, Settings settings, Ports ports) {
+    this.range = range;
+    this.foundingDatabases = foundingDatabases;
+    this.settings = settings;
+    this.ports = ports;
+    state = new ShardState(ports.storage(), ShardImage.getDefaultInstance());
+  }
+
+  /**
+   * The log says that this replica leads. It serves nothing until it has replayed the record that
+   * begins its reign, and so every record before that.
+   */
+  public void beganLeading(long term, long skipTokens) {
+    stoppedLeading();
+    claim =
+        BeginReign.newBuilder()
+            .setTerm(term)
+            .setAttempt(++attempts)
+            .setSkipTokens(skipTokens)
+            .setReserveTokens(settings.tokenBlock())
+            .setRange(range)
+            .addAllDatabases(foundingDatabases)
+            .build();
+    ports
+        .log()
+        .propose(
+            term, LogEntry.newBuilder().setFormat(ShardState.FORMAT).setBeginReign(claim).build());
+  }
+
+  public void stoppedLeading() {
+    claim = null;
+    endReign();
+  }
+
+  /** Whether it is in a reign of its own, as far as it knows. */
+  public boolean isServing() {
+    return reign != null;
+  }
+
+  public void replay(LogEntry entry) {
+    Replayed replayed = state.replay(entry);
+    if (replayed == Replayed.BEGAN_REIGN) {
+      endReign();
+      if (claim != null && claim.equals(entry.getBeginReign())) {
+        reign = new Reign(entry.getBeginReign(), state, settings, ports);
+        claim = null;
+      }
+    } else if (reign != null && entry.getReign() == state.reign()) {
+      checkState(replayed != Replayed.REFUSED_INTENT, "Replay refused this leader's own intent");
+      if (replayed == Replayed.APPLIED) {
+        reign.replayed(entry.getSequence());
+      } else {
+        beganLeading(reign.term(), 0);
+      }
+    }
+  }
+
+  public void handle(Call call) {
+    if (reign == null) {
+      refuse(call, Failures.NOT_LEADER);
+    } else if (!KeyHash.contains(state.range(), KeyHash.of(call.entity()))) {
+      refuse(call, Failures.ofThisCopy(Code.NOT_LEADER, "Another shard owns this entity."));
+    } else {
+      reign.handle(call);
+    }
+  }
+
+  /** Logs an operator's wish, and calls back with why it failed, if it did. */
+  public void control(QueueControl control, Consumer<Optional<Failure>> done) {
+    if (reign == null) {
+      done.accept(Optional.of(Failures.NOT_LEADER));
+    } else {
+      reign.control(control, done);
+    }
+  }
+
+  /** Does what is due. Returns the nanoseconds until it wants calling again, if nothing happens. */
+  public long tick() {
+    return reign == null ? IDLE_NANOS : reign.tick();
+  }
+
+  public Optional<LeaderReport> report() {
+    return Optional.ofNullable(reign).map(Reign::report);
+  }
+
+  /** Together with the storage as it is now, a snapshot. */
+  public ShardImage image() {
+    return state.image();
+  }
+
+  /** The storage has just been replaced by that of the image's snapshot. */
+  public void restore(ShardImage image) {
+    stoppedLeading();
+    state = new ShardState(ports.storage(), image);
+  }
+
+  private void endReign() {
+    Reign ending = reign;
+    reign = null;
+    if (ending != null) {
+      ending.end();
+    }
+  }
+
+  private static void refuse(Call call, Failure failure) {
+    if (!call.request().hasCancel()) {
+      call.fail(failure);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.fencepost.core.courier;
+
+import io.fencepost.core.state.QueueEntry;
+import io.fencepost.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One offer to a database. The entries of a chain stand together and in order. */
+final class Batch {
+  static final int MAX_ENTRIES = 2_000;
+  private static final int FULL_BYTES = 1 << 20;
+
+  record Item(Chain chain, QueueEntry entry) {}
+
+  final List<Item> items = new ArrayList<>();
+  private long bytes;
+
+  void add(Chain chain, QueueEntry entry) {
+    items.add(new Item(chain, entry));
+    bytes += entry.bytes();
+  }
+
+  boolean isFull() {
+    return items.size() >= MAX_ENTRIES || bytes >= FULL_BYTES;
+  }
+
+  List<Write> writes() {
+    return items.stream().map(item -> item.entry().toWrite()).toList();
+  }
+
+  /** Whether the item is the last of its chain. */
+  boolean endsChain(int index) {
+    return index + 1 == items.size() || items.get(index + 1).chain() != items.get(index).chain();
+  }
+}

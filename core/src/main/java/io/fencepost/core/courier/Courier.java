@@ -1,0 +1,200 @@
+package io.fencepost.core.courier;
+
+import io.fencepost.core.Settings;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.QueueReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one apply queue to its database, for one reign. Batches run side by side on disjoint
+ * entities. It shares nothing with other couriers and waits for nothing, so a database that is down
+ * or slow delays only itself.
+ *
+ * <p>It never needs to know whether it is deposed: it delivers only what was committed, and the
+ * database's own check makes a repeat harmless.
+ */
+public final class Courier {
+  private static final int MAX_BATCHES_IN_FLIGHT = 4;
+  private static final long PROBE_NANOS = 250_000_000;
+  private static final long PROGRESS_NANOS = 100_000_000;
+
+  /** Progress that writes to disk is logged in small pieces, so that no replay of it takes long. */
+  private static final long BACKLOG_PROGRESS_NANOS = 10_000_000;
+
+  private static final int PARKED_CHAINS_SHOWN = 20;
+
+  private final ApplyQueue queue;
+  private final Settings settings;
+  private final Ports ports;
+  private final ProgressLog log;
+  private final Chains chains;
+  private final Ledger ledger;
+  private final Verdicts verdicts;
+  private final Pace pace;
+  private final CatchUp catchUp;
+  private final Rate arrivals;
+  private final Rate departures = new Rate(0);
+  private int batchesInFlight;
+  private long nextDeliveryNanos;
+  private long nextProgressNanos;
+  private long latencyNanos;
+  private long confirmed;
+  private long peakPending;
+
+  /** Why the last batch failed, until one succeeds. */
+  private @Nullable String outage;
+
+  public Courier(ApplyQueue queue, Settings settings, Ports ports, ProgressLog log) {
+    this.queue = queue;
+    this.settings = settings;
+    this.ports = ports;
+    this.log = log;
+    chains = new Chains(queue);
+    ledger = new Ledger(queue, chains, log);
+    verdicts = new Verdicts(queue, chains, ledger);
+    pace = new Pace(settings);
+    catchUp = new CatchUp(queue, chains, pace, ports, this::sendIfUp);
+    arrivals = new Rate(queue.line().end());
+  }
+
+  public ApplyQueue queue() {
+    return queue;
+  }
+
+  /** To be called every few milliseconds. */
+  public void tick() {
+    long nowNanos = ports.nanoClock().getAsLong();
+    arrivals.observe(queue.line().end(), nowNanos);
+    departures.observe(confirmed, nowNanos);
+    peakPending = queue.backlogCount() == 0 ? 0 : Math.max(peakPending, ledger.pendingEntries());
+    if (queue.count() == 0) {
+      return;
+    }
+    if (!queue.isPaused()) {
+      pace.advance(nowNanos, latencyNanos, log.latencyNanos(), queue.catchUpCap());
+      if (outage == null) {
+        deliver(nowNanos);
+      } else {
+        probe(nowNanos);
+      }
+    }
+    if (nowNanos >= nextProgressNanos) {
+      logProgress(nowNanos);
+    }
+  }
+
+  public QueueReport.Builder report() {
+    long pending = ledger.pendingEntries();
+    long nowMillis = log.timeMillis();
+    return QueueReport.newBuilder()
+        .setDatabase(queue.database().getName())
+        .setState(state())
+        .setPending(pending)
+        .setPendingBytes(ledger.pendingBytes())
+        .setOldestMs(pending == 0 ? 0 : nowMillis - queue.oldestMillis().orElse(nowMillis))
+        .setParked(queue.parked())
+        .addAllParkedChains(
+            queue.parked() == 0 ? List.of() : queue.backlog().parkedChains(PARKED_CHAINS_SHOWN))
+        .setDrainRate(departures.perSecond())
+        .setArrivalRate(arrivals.perSecond())
+        .setPeakPending(Math.max(peakPending, pending))
+        .setCatchUpCap(queue.catchUpCap())
+        .setLastError(outage == null ? "" : outage);
+  }
+
+  private QueueReport.State state() {
+    if (queue.isPaused()) {
+      return QueueReport.State.PAUSED;
+    }
+    if (outage != null) {
+      return QueueReport.State.DOWN;
+    }
+    return queue.backlogCount() > 0 ? QueueReport.State.CATCHING_UP : QueueReport.State.UP;
+  }
+
+  /** Fresh updates gather for a moment, since each batch costs the database a sync. */
+  private void deliver(long nowNanos) {
+    if (nowNanos >= nextDeliveryNanos && batchesInFlight < MAX_BATCHES_IN_FLIGHT) {
+      nextDeliveryNanos = nowNanos + settings.deliveryMillis() * 1_000_000L;
+      chains.takeUpLine();
+      send(MAX_BATCHES_IN_FLIGHT);
+    }
+    catchUp.fetchIfDue(nowNanos);
+  }
+
+  /** Keeps just enough in hand to learn when the database is back. */
+  private void probe(long nowNanos) {
+    if (nowNanos >= nextDeliveryNanos && batchesInFlight == 0) {
+      nextDeliveryNanos = nowNanos + PROBE_NANOS;
+      if (!chains.hasReady()) {
+        chains.takeUpLine();
+        catchUp.fetchIfDue(nowNanos);
+      }
+      send(1);
+    }
+  }
+
+  private void sendIfUp() {
+    if (outage == null && !queue.isPaused()) {
+      send(MAX_BATCHES_IN_FLIGHT);
+    }
+  }
+
+  private void send(int mostInFlight) {
+    while (batchesInFlight < mostInFlight && chains.hasReady()) {
+      Batch batch = chains.nextBatch();
+      if (!batch.items.isEmpty()) {
+        long sentNanos = ports.nanoClock().getAsLong();
+        batchesInFlight++;
+        ports
+            .databases()
+            .offer(
+                queue.database(),
+                batch.writes(),
+                answers -> answered(batch, answers, sentNanos),
+                why -> failed(batch, why));
+      }
+    }
+  }
+
+  private void answered(Batch batch, List<Answer> answers, long sentNanos) {
+    if (answers.size() != batch.items.size()) {
+      failed(batch, "The database answered " + answers.size() + " of " + batch.items.size());
+      return;
+    }
+    outage = null;
+    latencyNanos = ports.nanoClock().getAsLong() - sentNanos;
+    int newlyConfirmed = verdicts.judge(batch, answers);
+    confirmed += newlyConfirmed;
+    finish(batch);
+    // A full batch means that more is waiting, and nothing is gained by letting it gather.
+    if (batch.isFull() && newlyConfirmed > 0) {
+      sendIfUp();
+    }
+  }
+
+  private void failed(Batch batch, String why) {
+    outage = why;
+    finish(batch);
+  }
+
+  private void finish(Batch batch) {
+    batchesInFlight--;
+    for (int i = 0; i < batch.items.size(); i++) {
+      if (batch.endsChain(i)) {
+        Chain chain = batch.items.get(i).chain();
+        chain.inFlight = false;
+        chains.file(chain);
+      }
+    }
+  }
+
+  private void logProgress(long nowNanos) {
+    boolean onDisk = queue.backlogCount() > 0;
+    nextProgressNanos = nowNanos + (onDisk ? BACKLOG_PROGRESS_NANOS : PROGRESS_NANOS);
+    ledger.flush(log.timeMillis() - settings.shelveMillis(), catchUp.sweptTo());
+  }
+}

@@ -1,0 +1,14 @@
+package io.fencepost.core.courier;
+
+import io.fencepost.protocol.Progress;
+
+/** What a courier needs of its reign's log. */
+public interface ProgressLog {
+  /** Records are replayed in the order added, or the reign ends. */
+  void add(Progress progress, Runnable replayed);
+
+  long timeMillis();
+
+  /** How long entries have lately taken from proposal to replay. */
+  long latencyNanos();
+}

@@ -1,0 +1,99 @@
+package io.fencepost.core.courier;
+
+import com.google.common.base.Ascii;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.QueueEntry;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.ParkedChain.Reason;
+import java.util.List;
+
+/**
+ * Decides what a database's answers mean. An entry counts as confirmed only if the database holds
+ * its token or a later one of the same chain, which by the rule on {@code previous} it can have
+ * reached in no other way than through this entry.
+ */
+final class Verdicts {
+  private static final int MAX_MESSAGE_CHARS = 500;
+
+  private final ApplyQueue queue;
+  private final Chains chains;
+  private final Ledger ledger;
+
+  Verdicts(ApplyQueue queue, Chains chains, Ledger ledger) {
+    this.queue = queue;
+    this.chains = chains;
+    this.ledger = ledger;
+  }
+
+  /** Returns how many entries were confirmed. */
+  int judge(Batch batch, List<Answer> answers) {
+    int confirmed = 0;
+    boolean stopped = false;
+    for (int i = 0; i < answers.size(); i++) {
+      Batch.Item item = batch.items.get(i);
+      // Whatever follows an unconfirmed entry in its chain is offered again, whatever its answer.
+      stopped = stopped || !judge(item.chain(), item.entry(), answers.get(i));
+      confirmed += stopped ? 0 : 1;
+      stopped &= !batch.endsChain(i);
+    }
+    return confirmed;
+  }
+
+  private boolean judge(Chain chain, QueueEntry entry, Answer answer) {
+    long held = answer.getToken();
+    switch (answer.getVerdict()) {
+      case APPLIED, STALE -> {
+        if (held == entry.token() || held > entry.token() && isOurs(chain, held)) {
+          chains.confirm(chain, entry);
+          ledger.confirmed(chain, entry);
+          return true;
+        }
+        doubt(chain, entry, Reason.DATABASE_AHEAD, answer);
+      }
+      case GAP -> {
+        if (entry.previous() > chain.confirmed && queue.holds(chain.entity, entry.previous())) {
+          // The predecessor was shelved or passed over meanwhile. It has to go first.
+          chain.behind = true;
+        } else {
+          boolean lacks = held < entry.previous();
+          doubt(chain, entry, lacks ? Reason.DATABASE_BEHIND : Reason.DATABASE_AHEAD, answer);
+        }
+      }
+      case REJECTED -> park(chain, entry, Reason.REJECTED, answer);
+      default -> {}
+    }
+    return false;
+  }
+
+  /** A later entry of the chain cannot have been trimmed while this one is unconfirmed. */
+  private boolean isOurs(Chain chain, long token) {
+    if (token != chain.recognised && queue.holds(chain.entity, token)) {
+      chain.recognised = token;
+    }
+    return token == chain.recognised;
+  }
+
+  /** An answer that means one side went back in time. It has to be given twice. */
+  private void doubt(Chain chain, QueueEntry entry, Reason reason, Answer answer) {
+    if (chain.doubted == entry.token()) {
+      park(chain, entry, reason, answer);
+    } else {
+      chain.doubted = entry.token();
+    }
+  }
+
+  /** A deposed leader may get this far, but its record never reaches the log. */
+  private void park(Chain chain, QueueEntry entry, Reason reason, Answer answer) {
+    chains.park(chain);
+    ledger.park(
+        chain,
+        ParkedChain.newBuilder()
+            .setEntity(chain.entity)
+            .setToken(entry.token())
+            .setReason(reason)
+            .setDatabaseToken(answer.getToken())
+            .setMessage(Ascii.truncate(answer.getMessage(), MAX_MESSAGE_CHARS, "..."))
+            .build());
+  }
+}

@@ -1,0 +1,64 @@
+package io.fencepost.core.patch;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.fencepost.core.Json;
+import io.fencepost.protocol.Code;
+import java.io.IOException;
+import java.util.regex.Pattern;
+
+/** Reads a list of operations, and refuses one that could not be carried out on any part. */
+public final class Operations {
+  private static final int MAX_OPERATIONS = 1_000;
+  private static final Pattern BAD_ESCAPE = Pattern.compile("~(?![01])");
+
+  private Operations() {}
+
+  /** Returns a JSON array of well-formed operations. */
+  public static JsonNode parse(ByteString text) throws PatchRefused {
+    JsonNode operations;
+    try {
+      operations = Json.parse(text);
+    } catch (IOException | NumberFormatException malformed) {
+      throw invalid("it is not JSON");
+    }
+    if (!operations.isArray() || operations.size() > MAX_OPERATIONS || !text.isValidUtf8()) {
+      throw invalid("it must be an array of at most " + MAX_OPERATIONS + " operations, in UTF-8");
+    }
+    for (int i = 0; i < operations.size(); i++) {
+      check(operations.get(i), i);
+    }
+    return operations;
+  }
+
+  private static void check(JsonNode operation, int index) throws PatchRefused {
+    switch (operation.path("op").asText()) {
+      case "add", "replace", "test" -> require(operation.has("value"), index, "a value");
+      case "increment" -> require(operation.path("value").isNumber(), index, "a number as value");
+      case "move", "copy" -> require(isPointer(operation.path("from")), index, "a pointer as from");
+      case "remove" -> {}
+      default ->
+          require(false, index, "an op: add, remove, replace, move, copy, test or increment");
+    }
+    require(isPointer(operation.path("path")), index, "a pointer such as /a/b as path");
+  }
+
+  private static boolean isPointer(JsonNode node) {
+    if (!node.isTextual()) {
+      return false;
+    }
+    String text = node.textValue();
+    return (text.isEmpty() || text.startsWith("/"))
+        && (text.indexOf('~') < 0 || !BAD_ESCAPE.matcher(text).find());
+  }
+
+  private static void require(boolean met, int index, String what) throws PatchRefused {
+    if (!met) {
+      throw invalid("operation " + index + " needs " + what);
+    }
+  }
+
+  private static PatchRefused invalid(String why) {
+    return new PatchRefused(Code.INVALID, why);
+  }
+}

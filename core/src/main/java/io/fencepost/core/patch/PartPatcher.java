@@ -1,0 +1,131 @@
+package io.fencepost.core.patch;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.protobuf.ByteString;
+import io.fabric8.zjsonpatch.CompatibilityFlags;
+import io.fabric8.zjsonpatch.JsonPatch;
+import io.fencepost.core.Json;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Limits;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.EnumSet;
+
+/**
+ * Carries out one patch on one part. The library does what RFC 6902 asks; this adds {@code
+ * increment}, compares numbers by value in {@code test}, and keeps a small patch from costing much.
+ */
+public final class PartPatcher {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final EnumSet<CompatibilityFlags> STRICT =
+      EnumSet.of(CompatibilityFlags.FORBID_REMOVE_MISSING_OBJECT);
+
+  /** Adding 1 to 1e999999999 would write out every digit between them. */
+  private static final int MAX_SCALE = 400;
+
+  /** The library copies the part for each operation, and {@code copy} can double it each time. */
+  private static final long MAX_WORK_BYTES = 64L * Limits.MAX_PART_BYTES;
+
+  private JsonNode part;
+  private long partBytes;
+  private long workBytes;
+
+  private PartPatcher(JsonNode part, long partBytes) {
+    this.part = part;
+    this.partBytes = partBytes;
+  }
+
+  /** An empty value stands for a part that does not exist, both going in and coming out. */
+  public static ByteString apply(ByteString operations, ByteString value) throws PatchRefused {
+    try {
+      JsonNode start = value.isEmpty() ? NODES.objectNode() : Json.parse(value);
+      PartPatcher patcher = new PartPatcher(start, value.size() + operations.size());
+      int index = 0;
+      for (JsonNode operation : Operations.parse(operations)) {
+        patcher.carryOut(operation, index++);
+      }
+      return patcher.result();
+    } catch (IOException | NumberFormatException | StackOverflowError beyondLimits) {
+      throw new PatchRefused(Code.TOO_LARGE, "the part is nested too deeply, or a number is huge");
+    }
+  }
+
+  private ByteString result() throws IOException, PatchRefused {
+    ByteString value = part.isNull() ? ByteString.EMPTY : Json.write(part);
+    if (value.size() > Limits.MAX_PART_BYTES) {
+      throw new PatchRefused(Code.TOO_LARGE, "it would make the part larger than 1 MiB");
+    }
+    return value;
+  }
+
+  private void carryOut(JsonNode operation, int index) throws PatchRefused, IOException {
+    String path = operation.path("path").asText();
+    switch (operation.path("op").asText()) {
+      case "test" -> {
+        if (!part.at(path).equals(PartPatcher::compare, operation.get("value"))) {
+          throw new PatchRefused(
+              Code.PRECONDITION_FAILED, "the test in operation " + index + " failed");
+        }
+      }
+      case "increment" -> byLibrary(incrementAt(path, operation.path("value"), index), index);
+      case "copy" -> {
+        JsonNode source = part.at(operation.path("from").asText());
+        partBytes += source.isMissingNode() ? 0 : Json.write(source).size();
+        byLibrary(operation, index);
+      }
+      case "remove" -> {
+        if (path.isEmpty()) {
+          part = NODES.nullNode();
+        } else {
+          byLibrary(operation, index);
+        }
+      }
+      default -> byLibrary(operation, index);
+    }
+  }
+
+  /** The plain operation that has the increment's effect. */
+  private JsonNode incrementAt(String path, JsonNode amount, int index) throws PatchRefused {
+    JsonNode current = part.at(path);
+    if (!current.isMissingNode() && !current.isNumber()) {
+      throw new PatchRefused(Code.INVALID, "operation " + index + " increments what is no number");
+    }
+    BigDecimal start = current.isNumber() ? current.decimalValue() : BigDecimal.ZERO;
+    BigDecimal step = amount.decimalValue();
+    if (isHuge(start) || isHuge(step)) {
+      throw new PatchRefused(Code.TOO_LARGE, "operation " + index + " has too many digits");
+    }
+    return NODES
+        .objectNode()
+        .put("op", current.isNumber() ? "replace" : "add")
+        .put("path", path)
+        .put("value", start.add(step));
+  }
+
+  private void byLibrary(JsonNode operation, int index) throws PatchRefused {
+    workBytes += partBytes;
+    if (workBytes > MAX_WORK_BYTES || partBytes > 4L * Limits.MAX_PART_BYTES) {
+      throw new PatchRefused(Code.TOO_LARGE, "it is too much work at once; use a lock and commit");
+    }
+    ArrayNode single = NODES.arrayNode(1).add(operation);
+    try {
+      part = JsonPatch.apply(single, part, STRICT);
+    } catch (RuntimeException failed) {
+      // The library's own message may quote the part, and some bad paths are not its own exception.
+      throw new PatchRefused(Code.INVALID, "a path of operation " + index + " is not in the part");
+    }
+  }
+
+  private static boolean isHuge(BigDecimal number) {
+    return Math.abs((long) number.scale()) > MAX_SCALE || number.precision() > MAX_SCALE;
+  }
+
+  private static int compare(JsonNode one, JsonNode other) {
+    if (one.isNumber() && other.isNumber()) {
+      return one.decimalValue().compareTo(other.decimalValue());
+    }
+    return one.equals(other) ? 0 : 1;
+  }
+}

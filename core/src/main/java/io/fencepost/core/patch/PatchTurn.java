@@ -1,0 +1,100 @@
+package io.fencepost.core.patch;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.core.Failures;
+import io.fencepost.core.state.RecordDraft;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Part;
+import io.fencepost.protocol.Patch;
+import io.fencepost.protocol.Saved;
+import io.fencepost.protocol.Step;
+import io.fencepost.protocol.StepPart;
+import io.fencepost.protocol.StoredRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs waiting patches back to back on one record. Each sees what the earlier ones made, and one
+ * that fails leaves no trace. It touches nothing shared, so a worker can run it.
+ */
+public final class PatchTurn {
+  /** A small patch can rewrite a large part, so a turn may end before all have run. */
+  private static final int FULL_TURN_BYTES = 1 << 20;
+
+  /** The update that a patch made and the answer for its caller, or else why it was refused. */
+  public record Result(Step step, Saved saved, @Nullable Failure refused) {
+    static Result refused(Code code, String detail) {
+      return new Result(
+          Step.getDefaultInstance(), Saved.getDefaultInstance(), Failures.forGood(code, detail));
+    }
+  }
+
+  private final Map<String, Integer> databaseIds;
+  private final RecordDraft record;
+  private final long baseVersion;
+  private final List<Result> results = new ArrayList<>();
+  private long bytes;
+
+  private PatchTurn(StoredRecord base, Map<String, Integer> databaseIds) {
+    this.databaseIds = databaseIds;
+    record = new RecordDraft(base);
+    baseVersion = base.getVersion();
+  }
+
+  /** The n-th patch gets the token {@code firstToken + n}. */
+  public static PatchTurn run(
+      StoredRecord base, List<Patch> patches, long firstToken, Map<String, Integer> databaseIds) {
+    PatchTurn turn = new PatchTurn(base, databaseIds);
+    for (int n = 0; n < patches.size() && turn.bytes < FULL_TURN_BYTES; n++) {
+      turn.results.add(turn.apply(patches.get(n), firstToken + n));
+    }
+    return turn;
+  }
+
+  public long baseVersion() {
+    return baseVersion;
+  }
+
+  /** One for each patch that ran: at least the first, and none left out in between. */
+  public List<Result> results() {
+    return results;
+  }
+
+  private Result apply(Patch patch, long token) {
+    if (patch.hasIfVersion() && patch.getIfVersion() != record.version()) {
+      return Result.refused(
+          Code.PRECONDITION_FAILED,
+          "The entity's version was " + record.version() + ". Read it again, and decide anew.");
+    }
+    Step.Builder step = Step.newBuilder().setToken(token);
+    Saved.Builder saved = Saved.newBuilder().setVersion(token);
+    long recordBytes = record.bytes();
+    long stepBytes = 0;
+    for (Part part : patch.getPartsList()) {
+      int database = databaseIds.getOrDefault(part.getDatabase(), 0);
+      ByteString before = record.value(database);
+      ByteString after;
+      try {
+        after = PartPatcher.apply(part.getValue(), before);
+      } catch (PatchRefused refused) {
+        return Result.refused(refused.code(), refused.detailFor(part.getDatabase()));
+      }
+      recordBytes += after.size() - before.size();
+      stepBytes += after.size();
+      step.addParts(StepPart.newBuilder().setDatabase(database).setValue(after));
+      if (patch.getReturnParts()) {
+        saved.addParts(part.toBuilder().setValue(after));
+      }
+    }
+    if (recordBytes > Limits.MAX_RECORD_BYTES) {
+      return Result.refused(Code.TOO_LARGE, "The patch would make the record larger than 8 MiB.");
+    }
+    step.getPartsList().forEach(part -> record.put(token, part));
+    bytes += stepBytes;
+    return new Result(step.build(), saved.build(), null);
+  }
+}

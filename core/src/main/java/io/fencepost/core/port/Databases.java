@@ -1,0 +1,20 @@
+package io.fencepost.core.port;
+
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Write;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The way to the department databases. */
+public interface Databases {
+  /**
+   * Offers the writes in order. Within a bounded time exactly one callback follows: an answer for
+   * each write, or why the database could not be reached.
+   */
+  void offer(
+      Database database,
+      List<Write> writes,
+      Consumer<List<Answer>> answered,
+      Consumer<String> failed);
+}

@@ -1,0 +1,12 @@
+package io.fencepost.core.port;
+
+import io.fencepost.protocol.LogEntry;
+
+/** The replicated log, as a leader sees it. Whatever fails ends the reign. */
+public interface Log {
+  /** Appends the entry if this replica still leads in that term. It comes back through replay. */
+  void propose(long term, LogEntry entry);
+
+  /** Calls back once a majority has accepted this leader in a round begun after this call. */
+  void confirm(long term, Runnable confirmed);
+}

@@ -1,0 +1,22 @@
+package io.fencepost.core.port;
+
+import java.util.function.LongSupplier;
+
+/**
+ * All that a shard can reach beyond its own memory. A node hands in the real things, and the
+ * simulator seeded ones. Every callback runs on the shard's thread, and never before the call that
+ * asked for it has returned.
+ *
+ * @param nanoClock monotonic, from any origin
+ * @param workers for work that takes a processor
+ * @param fetchers for reading backlogs; one courier's read never waits for another's
+ * @param diskBudgetBytes what the shard's backlogs may hold unless the settings say otherwise
+ */
+public record Ports(
+    LongSupplier nanoClock,
+    Log log,
+    Storage storage,
+    Databases databases,
+    Workers workers,
+    Workers fetchers,
+    long diskBudgetBytes) {}

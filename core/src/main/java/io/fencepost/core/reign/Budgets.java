@@ -1,0 +1,49 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.Failures;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.ApplyQueues;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+
+/**
+ * Divides a shard's disk among its apply queues. An equal split would waste nearly all of it, since
+ * usually one database is down; a common pool would let that one take the room of the healthy. So
+ * each has a share of its own, and draws on the pool beyond that.
+ */
+final class Budgets {
+  private static final double POOLED = 0.8;
+
+  private final ApplyQueues queues;
+  private final long poolBytes;
+  private final long ownBytes;
+
+  Budgets(ApplyQueues queues, long totalBytes) {
+    this.queues = queues;
+    poolBytes = (long) (totalBytes * POOLED);
+    ownBytes = Math.max(1, (totalBytes - poolBytes) / Math.max(1, queues.all().size()));
+  }
+
+  static Failure full(ApplyQueue queue) {
+    return Failures.forGood(
+        Code.BACKLOG_FULL,
+        "The backlog for '"
+            + queue.database().getName()
+            + "' has used up its disk budget, so nothing was written. Bring that database back,"
+            + " or leave it out of the update.");
+  }
+
+  boolean isFull(ApplyQueue queue) {
+    return queue.bytes() >= ownBytes && queue.bytes() >= bytesFor(queue);
+  }
+
+  long bytesFor(ApplyQueue queue) {
+    long free = poolBytes;
+    for (ApplyQueue other : queues.all()) {
+      if (other != queue) {
+        free -= Math.max(0, other.bytes() - ownBytes);
+      }
+    }
+    return ownBytes + Math.max(0, free);
+  }
+}

@@ -1,0 +1,23 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.Settings;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ShardState;
+import io.fencepost.protocol.LeaderReport;
+
+/**
+ * What grants, commits, patches and reads share within one reign.
+ *
+ * @param counts the report's running totals
+ */
+record Context(
+    Settings settings,
+    Ports ports,
+    ShardState state,
+    Timers timers,
+    Proposals proposals,
+    Confirmations confirmations,
+    Tokens tokens,
+    LockTable locks,
+    Budgets budgets,
+    LeaderReport.Builder counts) {}

@@ -1,0 +1,158 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.Call;
+import io.fencepost.core.Failures;
+import io.fencepost.core.state.RecordDraft;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Lock;
+import io.fencepost.protocol.Released;
+import io.fencepost.protocol.Renewed;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.StoredRecord;
+
+/** A grant's life up to its commit: given, renewed, released, or expired. */
+final class Grants implements Turns {
+  static final Failure LOCK_TIMEOUT =
+      Failures.forGood(
+          Code.LOCK_TIMEOUT, "Others held the lock for all of wait_ms. Try again, or wait longer.");
+
+  static final Failure NO_TOKENS = Failures.busy("The leader is reserving more tokens.");
+
+  private final Context reign;
+
+  Grants(Context reign) {
+    this.reign = reign;
+  }
+
+  void lock(Call call) {
+    reign.locks().join(new Waiter(call, reign.proposals().nextSequence()));
+  }
+
+  @Override
+  public void begin(EntityLock lock, Waiter waiter, boolean confirmed) {
+    if (confirmed) {
+      grant(lock, waiter);
+    } else {
+      reign.confirmations().then(waiter.call, () -> grant(lock, waiter));
+    }
+  }
+
+  @Override
+  public void timedOut(Waiter waiter) {
+    waiter.call.fail(LOCK_TIMEOUT);
+  }
+
+  void renew(Call call) {
+    long token = call.request().getRenew().getToken();
+    Grant grant = reign.locks().grant(call.entity(), token);
+    if (grant == null) {
+      reign.confirmations().then(call, () -> call.fail(fenced(token)));
+      return;
+    }
+    int leaseMillis = grant.leaseMillis;
+    if (!grant.isCommitting()) {
+      long heldMillis = (reign.ports().nanoClock().getAsLong() - grant.grantedNanos) / 1_000_000;
+      long leftMillis = Math.max(0, reign.settings().maxHoldMillis() - heldMillis);
+      leaseMillis = (int) Math.min(leaseMillis, leftMillis);
+      stopLease(grant);
+      startLease(grant, leaseMillis);
+    }
+    call.answer(Response.newBuilder().setRenewed(Renewed.newBuilder().setLeaseMs(leaseMillis)));
+  }
+
+  void release(Call call) {
+    Grant grant = reign.locks().grant(call.entity(), call.request().getRelease().getToken());
+    Runnable answer =
+        () -> call.answer(Response.newBuilder().setReleased(Released.getDefaultInstance()));
+    if (grant == null) {
+      // The grant may be a successor's, of which a deposed leader knows nothing.
+      reign.confirmations().then(call, answer);
+      return;
+    }
+    if (!grant.isCommitting()) {
+      revoke(grant);
+    }
+    answer.run();
+  }
+
+  /** Ends a grant that has no commit in flight. */
+  void revoke(Grant grant) {
+    stopLease(grant);
+    reign.locks().passOn(grant.lock, LockTable.NO_ENTRY);
+  }
+
+  void stopLease(Grant grant) {
+    if (grant.lease != null) {
+      reign.timers().cancel(grant.lease);
+      grant.lease = null;
+    }
+  }
+
+  /** Only once the leader is confirmed. */
+  Failure fenced(long token) {
+    String why =
+        reign.tokens().isBeyondAllGiven(token)
+            ? " was never granted."
+            : " is not this entity's current grant: its lease ran out, it was used or released, or"
+                + " the leader changed.";
+    return Failures.forGood(
+        Code.FENCED,
+        "Token " + token + why + " Lock again, and redo the change on the new record.");
+  }
+
+  private void grant(EntityLock lock, Waiter waiter) {
+    Lock asked = waiter.call.request().getLock();
+    int tokens = tokensFor(waiter);
+    long token = waiter.call.caller().isGone() ? 0 : reign.tokens().take(tokens);
+    if (token == 0) {
+      waiter.call.fail(NO_TOKENS);
+      reign.locks().passOn(lock, LockTable.NO_ENTRY);
+      return;
+    }
+    StoredRecord record = reign.state().records().read(lock.entity);
+    int wanted = asked.getLeaseMs() == 0 ? Limits.DEFAULT_LEASE_MILLIS : asked.getLeaseMs();
+    int leaseMillis = Math.min(wanted, reign.settings().maxHoldMillis());
+    Grant grant =
+        new Grant(
+            lock,
+            token,
+            tokens,
+            leaseMillis,
+            reign.ports().nanoClock().getAsLong(),
+            record.getVersion(),
+            RecordDraft.bytesOf(record.getPartsList()));
+    lock.grant = grant;
+    startLease(grant, leaseMillis);
+    reign.counts().setGrants(reign.counts().getGrants() + 1);
+    waiter.call.answer(
+        Response.newBuilder()
+            .setGranted(
+                Granted.newBuilder()
+                    .setToken(token)
+                    .setTokens(tokens)
+                    .setLeaseMs(leaseMillis)
+                    .setRecord(Reads.shown(record, reign.state().queues()))));
+  }
+
+  /** More callers may have joined a client's request while it queued. */
+  private static int tokensFor(Waiter waiter) {
+    int callers = waiter.call.request().getLock().getCallers();
+    if (callers == 0) {
+      return 1;
+    }
+    boolean queued = waiter.patience != null;
+    return queued ? Limits.MAX_TURN_UPDATES : Math.min(callers, Limits.MAX_TURN_UPDATES);
+  }
+
+  private void startLease(Grant grant, int millis) {
+    grant.lease = reign.timers().after(millis, () -> expire(grant));
+  }
+
+  private void expire(Grant grant) {
+    reign.counts().setExpiredLeases(reign.counts().getExpiredLeases() + 1);
+    revoke(grant);
+  }
+}

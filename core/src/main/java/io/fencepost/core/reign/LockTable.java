@@ -1,0 +1,216 @@
+package io.fencepost.core.reign;
+
+import com.google.common.collect.Comparators;
+import io.fencepost.core.Call;
+import io.fencepost.core.Failures;
+import io.fencepost.core.Settings;
+import io.fencepost.protocol.BusyEntity;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who has each entity's lock, and who is next: first come, first served. It lives in the leader's
+ * memory only, so a new reign voids every grant. Waiting costs a place in a list and a timer.
+ */
+final class LockTable {
+  /** For {@link #passOn} when the turn ends without a commit. */
+  static final long NO_ENTRY = -1;
+
+  /** A queue this short is let in even when long ones have nearly filled the shard. */
+  private static final int SHORT_QUEUE = 16;
+
+  private static final long MAX_WAITING_BYTES = 128 << 20;
+  private static final int BUSIEST_SHOWN = 10;
+  private static final Failure GONE =
+      Failures.ofThisCopy(Code.BUSY, "The connection closed while the request waited.");
+
+  private record Ended(EntityLock lock, long entry) {}
+
+  private final Map<String, EntityLock> locks = new HashMap<>();
+  private final ArrayDeque<Ended> ended = new ArrayDeque<>();
+  private final Settings settings;
+  private final Timers timers;
+  private final Function<Waiter, Turns> turnsFor;
+  private int waiters;
+  private long waitingBytes;
+
+  LockTable(Settings settings, Timers timers, Function<Waiter, Turns> turnsFor) {
+    this.settings = settings;
+    this.timers = timers;
+    this.turnsFor = turnsFor;
+  }
+
+  /** The entity's current grant, if that has this token. */
+  @Nullable Grant grant(String entity, long token) {
+    EntityLock lock = locks.get(entity);
+    Grant grant = lock == null ? null : lock.grant;
+    return grant != null && grant.token == token ? grant : null;
+  }
+
+  void join(Waiter waiter) {
+    EntityLock lock = locks.get(waiter.call.entity());
+    if (lock == null) {
+      takeFree(waiter);
+    } else if (waiter.waitMillis() == 0) {
+      turnsFor.apply(waiter).timedOut(waiter);
+    } else if (hasRoomBehind(lock)) {
+      lock.waiters.add(waiter);
+      waiters++;
+      waitingBytes += waiter.bytes();
+      waiter.patience = timers.after(waiter.waitMillis(), () -> giveUp(lock, waiter));
+    } else {
+      drop(waiter, Failures.busy("Too many requests wait for this entity or its shard."));
+    }
+  }
+
+  /** Drops the caller's waiting lock request that has the same id as this one. */
+  void cancel(Call cancel) {
+    EntityLock lock = locks.get(cancel.entity());
+    if (lock == null) {
+      return;
+    }
+    for (Waiter waiter : lock.waiters) {
+      if (waiter.call.request().getId() == cancel.request().getId()
+          && waiter.call.caller().equals(cancel.caller())
+          && !waiter.isPatch()) {
+        giveUp(lock, waiter);
+        return;
+      }
+    }
+  }
+
+  /**
+   * Ends the current turn and wakes exactly one waiter.
+   *
+   * @param entry the sequence number of the log entry that has just saved the turn. Its majority
+   *     confirms the leader to anyone who was waiting when it was proposed.
+   */
+  void passOn(EntityLock lock, long entry) {
+    lock.grant = null;
+    ended.add(new Ended(lock, entry));
+    // A turn may end as it begins, thousands of times in a row. The outermost call does them all.
+    if (ended.size() == 1) {
+      for (; !ended.isEmpty(); ended.removeFirst()) {
+        wakeNext(ended.getFirst().lock(), ended.getFirst().entry());
+      }
+    }
+  }
+
+  /** The first waiter, once those who have gone are dropped. It stays in the queue. */
+  @Nullable Waiter peek(EntityLock lock) {
+    Waiter first = lock.firstWaiter();
+    while (first != null && first.call.caller().isGone()) {
+      leave(lock, first);
+      drop(first, GONE);
+      first = lock.firstWaiter();
+    }
+    return first;
+  }
+
+  void leave(EntityLock lock, Waiter waiter) {
+    lock.waiters.remove(waiter);
+    waiters--;
+    waitingBytes -= waiter.bytes();
+    if (waiter.patience != null) {
+      timers.cancel(waiter.patience);
+    }
+  }
+
+  /** Frees the places of all waiters who have gone, wherever they stand. */
+  void dropGone() {
+    for (EntityLock lock : contended()) {
+      for (Waiter waiter : new ArrayList<>(lock.waiters)) {
+        if (waiter.call.caller().isGone()) {
+          leave(lock, waiter);
+          drop(waiter, GONE);
+        }
+      }
+    }
+  }
+
+  void end() {
+    for (EntityLock lock : locks.values()) {
+      lock.waiters.forEach(waiter -> waiter.call.fail(Failures.NOT_LEADER));
+    }
+  }
+
+  int lockedEntities() {
+    return locks.size();
+  }
+
+  int waiters() {
+    return waiters;
+  }
+
+  List<BusyEntity> busiest() {
+    Comparator<EntityLock> byWaiters = Comparator.comparingInt(lock -> lock.waiters.size());
+    return contended().stream().collect(Comparators.greatest(BUSIEST_SHOWN, byWaiters)).stream()
+        .map(LockTable::describe)
+        .toList();
+  }
+
+  private List<EntityLock> contended() {
+    return waiters == 0
+        ? List.of()
+        : locks.values().stream().filter(lock -> !lock.waiters.isEmpty()).toList();
+  }
+
+  private void takeFree(Waiter waiter) {
+    if (locks.size() >= settings.maxLocks()) {
+      drop(waiter, Failures.busy("Too many entities of this shard are locked."));
+      return;
+    }
+    EntityLock lock = new EntityLock(waiter.call.entity());
+    locks.put(lock.entity, lock);
+    begin(lock, waiter, false);
+  }
+
+  private boolean hasRoomBehind(EntityLock lock) {
+    double share = lock.waiters.size() < SHORT_QUEUE ? 1 : 0.75;
+    return lock.waiters.size() < settings.maxWaitersPerEntity()
+        && waiters < share * settings.maxWaiters()
+        && waitingBytes < share * MAX_WAITING_BYTES;
+  }
+
+  private void wakeNext(EntityLock lock, long entry) {
+    Waiter next = peek(lock);
+    if (next == null) {
+      locks.remove(lock.entity);
+    } else {
+      leave(lock, next);
+      begin(lock, next, entry >= next.firstLaterEntry);
+    }
+  }
+
+  private void begin(EntityLock lock, Waiter waiter, boolean confirmed) {
+    lock.holder = waiter.call.caller().name();
+    turnsFor.apply(waiter).begin(lock, waiter, confirmed);
+  }
+
+  private void giveUp(EntityLock lock, Waiter waiter) {
+    leave(lock, waiter);
+    turnsFor.apply(waiter).timedOut(waiter);
+  }
+
+  private void drop(Waiter waiter, Failure failure) {
+    waiter.call.fail(failure);
+    turnsFor.apply(waiter).dropped(waiter);
+  }
+
+  private static BusyEntity describe(EntityLock lock) {
+    return BusyEntity.newBuilder()
+        .setEntity(lock.entity)
+        .setHolder(lock.holder)
+        .setToken(lock.grant == null ? 0 : lock.grant.token)
+        .setWaiters(lock.waiters.size())
+        .build();
+  }
+}

@@ -1,0 +1,63 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.Call;
+import io.fencepost.core.Failures;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Patch;
+import io.fencepost.protocol.Receipt;
+import io.fencepost.protocol.Response;
+
+/** Between writes and their receipts. */
+final class Outcomes {
+  static final Failure TOO_OLD =
+      Failures.ofThisCopy(
+          Code.TOO_OLD,
+          "The write is older than the oldest receipt, so it is unknown whether an earlier copy was"
+              + " saved. This copy did nothing. Read the entity to find out.");
+
+  static final Failure RECORD_TOO_LARGE =
+      Failures.ofThisCopy(
+          Code.TOO_LARGE,
+          "The record's parts would come to over 8 MiB. Make some of them smaller.");
+
+  static final Failure LOG_FULL = Failures.busy("The shard's log is behind.");
+
+  private static final Failure REUSED =
+      Failures.forGood(
+          Code.REQUEST_REUSED,
+          "This token or idempotency key was already used for a different write. Use a new one.");
+
+  private Outcomes() {}
+
+  /** The write's receipt, with all but its outcome. */
+  static Receipt.Builder receiptFor(Call write) {
+    Receipt.Builder receipt =
+        Receipt.newBuilder()
+            .setEntityHash((int) KeyHash.of(write.entity()))
+            .setDigest(write.digest());
+    Patch patch = write.request().getPatch();
+    if (patch.hasWriteId()) {
+      return receipt.setWriteId(patch.getWriteId());
+    }
+    return patch.hasIdempotencyKey()
+        ? receipt.setIdempotencyKey(patch.getIdempotencyKey())
+        : receipt.setToken(write.request().getCommit().getToken());
+  }
+
+  /** A receipt is durable, so anyone may answer from it without asking a majority. */
+  static Response.Builder answerFrom(Receipt receipt, Call write) {
+    Response.Builder response = Response.newBuilder();
+    if (receipt.getDigest() != write.digest() || !isOfEntity(receipt, write)) {
+      return response.setFailure(REUSED);
+    }
+    return receipt.hasSaved()
+        ? response.setSaved(receipt.getSaved())
+        : response.setFailure(receipt.getRefused());
+  }
+
+  static boolean isOfEntity(Receipt receipt, Call write) {
+    return receipt.getEntityHash() == (int) KeyHash.of(write.entity());
+  }
+}

@@ -1,0 +1,247 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.Call;
+import io.fencepost.core.Failures;
+import io.fencepost.core.patch.PatchTurn;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Receipts;
+import io.fencepost.core.state.Records;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.Part;
+import io.fencepost.protocol.Patch;
+import io.fencepost.protocol.Receipt;
+import io.fencepost.protocol.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Updates that the leader carries out itself. Those that wait for one entity share a turn and a log
+ * record, so a crowd gets through faster than a few.
+ *
+ * <p>A patch has no token to fence a late copy with, so a refusal is logged as its receipt, just as
+ * a success is. Nobody hears either before it is replayed; so no answer shows undurable state, and
+ * the turn needs no round to confirm the leader.
+ */
+final class Patches implements Turns {
+  private static final int MAX_COPIES = 8;
+  private static final int FULL_TURN_BYTES = 1 << 20;
+
+  /** A write id is the same whatever the entity; a caller's key holds for one entity. */
+  private record Identity(String entity, Object id) {
+    static Identity of(Call call) {
+      Patch patch = call.request().getPatch();
+      return patch.hasWriteId()
+          ? new Identity("", patch.getWriteId())
+          : new Identity(call.entity(), patch.getIdempotencyKey());
+    }
+  }
+
+  private final Context reign;
+  private final Map<String, Integer> databaseIds;
+
+  /** The patches that are waiting or in flight, each with the further copies that wait for it. */
+  private final Map<Identity, List<Call>> open = new HashMap<>();
+
+  /** Those that have left the lock's queue but are not yet in the log. */
+  private final Set<Waiter> running = new LinkedHashSet<>();
+
+  private List<Call> copiesToRetry = new ArrayList<>();
+
+  Patches(Context reign) {
+    this.reign = reign;
+    databaseIds =
+        reign.state().queues().all().stream()
+            .map(ApplyQueue::database)
+            .collect(Collectors.toUnmodifiableMap(db -> db.getName(), db -> db.getId()));
+  }
+
+  void patch(Call call) {
+    Receipts receipts = reign.state().receipts();
+    Receipt identity = Outcomes.receiptFor(call).build();
+    Receipt receipt = receipts.find(call.entity(), identity);
+    List<Call> copies = open.get(Identity.of(call));
+    if (receipt != null) {
+      answer(call, Outcomes.answerFrom(receipt, call));
+    } else if (copies != null && copies.size() < MAX_COPIES) {
+      copies.add(call);
+    } else if (copies != null) {
+      call.fail(Failures.busy("Many copies of this patch are in flight."));
+    } else if (receipts.isBeyondHorizon(identity) || isFromTheFuture(identity)) {
+      answer(call, Response.newBuilder().setFailure(Outcomes.TOO_OLD));
+    } else if (reign.proposals().isFull() || running.size() >= reign.settings().maxWaiters()) {
+      call.fail(Outcomes.LOG_FULL);
+    } else {
+      admit(call);
+    }
+  }
+
+  /** Copies whose original has ended come in anew, to find its receipt or to take its place. */
+  void retryCopies() {
+    while (!copiesToRetry.isEmpty()) {
+      List<Call> copies = copiesToRetry;
+      copiesToRetry = new ArrayList<>();
+      copies.forEach(this::patch);
+    }
+  }
+
+  @Override
+  public void begin(EntityLock lock, Waiter first, boolean confirmed) {
+    List<Waiter> turn = new ArrayList<>(List.of(first));
+    long bytes = first.bytes();
+    while (turn.size() < reign.settings().maxTurnPatches() && bytes < FULL_TURN_BYTES) {
+      Waiter next = reign.locks().peek(lock);
+      if (next == null || !next.isPatch()) {
+        break;
+      }
+      reign.locks().leave(lock, next);
+      turn.add(next);
+      bytes += next.bytes();
+    }
+    running.addAll(turn);
+    run(lock, turn);
+  }
+
+  @Override
+  public void timedOut(Waiter waiter) {
+    refuse(waiter.call, Grants.LOCK_TIMEOUT);
+  }
+
+  @Override
+  public void dropped(Waiter waiter) {
+    close(waiter.call);
+  }
+
+  void end() {
+    running.forEach(waiter -> waiter.call.fail(Failures.NOT_LEADER));
+    open.values().forEach(copiesToRetry::addAll);
+    copiesToRetry.forEach(copy -> copy.fail(Failures.OUTCOME_UNKNOWN));
+  }
+
+  /** Its receipt would outstay all others. */
+  private boolean isFromTheFuture(Receipt identity) {
+    long latestMillis = reign.proposals().timeMillis() + reign.settings().receiptMillis();
+    return identity.getWriteId().getBornMs() > latestMillis;
+  }
+
+  private void admit(Call call) {
+    for (Part part : call.request().getPatch().getPartsList()) {
+      if (!databaseIds.containsKey(part.getDatabase())) {
+        call.fail(Failures.unknownDatabase(part.getDatabase()));
+        return;
+      }
+    }
+    open.put(Identity.of(call), new ArrayList<>());
+    ApplyQueue full = fullQueueOf(call);
+    if (full == null) {
+      reign.locks().join(new Waiter(call, reign.proposals().nextSequence()));
+    } else {
+      refuse(call, Budgets.full(full));
+    }
+  }
+
+  private @Nullable ApplyQueue fullQueueOf(Call call) {
+    for (Part part : call.request().getPatch().getPartsList()) {
+      ApplyQueue queue = reign.state().queues().named(part.getDatabase());
+      if (queue != null && reign.budgets().isFull(queue)) {
+        return queue;
+      }
+    }
+    return null;
+  }
+
+  /** The lock keeps the record still while a worker reads and patches it. */
+  private void run(EntityLock lock, List<Waiter> turn) {
+    long firstToken = reign.tokens().take(turn.size());
+    if (firstToken == 0) {
+      for (Waiter waiter : turn) {
+        running.remove(waiter);
+        waiter.call.fail(Grants.NO_TOKENS);
+        close(waiter.call);
+      }
+      reign.locks().passOn(lock, LockTable.NO_ENTRY);
+      return;
+    }
+    Records records = reign.state().records();
+    List<Patch> patches = turn.stream().map(waiter -> waiter.call.request().getPatch()).toList();
+    reign
+        .ports()
+        .workers()
+        .run(
+            () -> PatchTurn.run(records.read(lock.entity), patches, firstToken, databaseIds),
+            outcome -> propose(lock, turn, outcome));
+  }
+
+  private void propose(EntityLock lock, List<Waiter> turn, PatchTurn outcome) {
+    Intent.Builder intent =
+        Intent.newBuilder().setEntity(lock.entity).setBaseVersion(outcome.baseVersion());
+    List<Call> calls = new ArrayList<>();
+    for (PatchTurn.Result result : outcome.results()) {
+      Waiter waiter = turn.get(calls.size());
+      running.remove(waiter);
+      calls.add(waiter.call);
+      Receipt.Builder receipt = Outcomes.receiptFor(waiter.call);
+      if (result.refused() == null) {
+        intent.addSteps(result.step()).addReceipts(receipt.setSaved(result.saved()));
+      } else {
+        intent.addReceipts(receipt.setRefused(result.refused()));
+      }
+    }
+    List<Waiter> rest = turn.subList(calls.size(), turn.size());
+    log(
+        intent.build(),
+        calls,
+        entry -> {
+          if (rest.isEmpty()) {
+            reign.locks().passOn(lock, entry);
+          } else {
+            run(lock, rest);
+          }
+        });
+  }
+
+  private void refuse(Call call, Failure failure) {
+    Intent intent =
+        Intent.newBuilder()
+            .setEntity(call.entity())
+            .addReceipts(Outcomes.receiptFor(call).setRefused(failure))
+            .build();
+    log(intent, List.of(call), entry -> {});
+  }
+
+  /** The intent has one receipt for each call. */
+  private void log(Intent intent, List<Call> calls, LongConsumer then) {
+    reign
+        .proposals()
+        .add(
+            intent,
+            entry -> {
+              then.accept(entry);
+              long saved = reign.counts().getSavedUpdates() + intent.getStepsCount();
+              reign.counts().setSavedUpdates(saved);
+              for (int i = 0; i < calls.size(); i++) {
+                answer(calls.get(i), Outcomes.answerFrom(intent.getReceipts(i), calls.get(i)));
+                close(calls.get(i));
+              }
+            },
+            () -> calls.forEach(call -> call.fail(Failures.OUTCOME_UNKNOWN)));
+  }
+
+  private void close(Call call) {
+    List<Call> copies = open.remove(Identity.of(call));
+    if (copies != null) {
+      copiesToRetry.addAll(copies);
+    }
+  }
+
+  private void answer(Call call, Response.Builder response) {
+    call.answer(response.setLogTimeMs(reign.proposals().timeMillis()));
+  }
+}

@@ -1,0 +1,153 @@
+package io.fencepost.core.reign;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.fencepost.core.courier.ProgressLog;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ShardState;
+import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Progress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Gathers what a reign decides into log entries, and says when each has been replayed. Under load
+ * one entry and one sync carry many updates; when idle, an update leaves at once.
+ */
+final class Proposals implements ProgressLog {
+  private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+  private static final int FULL_ENTRY_BYTES = 1 << 20;
+  private static final long MAX_UNREPLAYED_BYTES = 64 << 20;
+
+  /** Log time stands still between entries, and a successor counts ages from the last one. */
+  private static final long IDLE_ENTRY_NANOS = 1_000_000_000;
+
+  private static final class Batch {
+    final LogEntry.Builder entry = LogEntry.newBuilder();
+    final List<LongConsumer> onReplay = new ArrayList<>();
+    final List<Runnable> onEnd = new ArrayList<>();
+    long bytes;
+    long proposedNanos;
+  }
+
+  private final Ports ports;
+  private final long term;
+  private final long reign;
+  private final long startMillis;
+  private final long gapNanos;
+  private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
+  private long nextSequence;
+  private long lastProposedNanos;
+  private long unreplayedBytes;
+  private double latencyNanos;
+
+  Proposals(Ports ports, long term, ShardState state, long gapNanos) {
+    this.ports = ports;
+    this.term = term;
+    this.gapNanos = gapNanos;
+    reign = state.reign();
+    startMillis = state.timeMillis();
+    lastProposedNanos = -gapNanos;
+  }
+
+  @Override
+  public long timeMillis() {
+    return startMillis + ports.nanoClock().getAsLong() / 1_000_000;
+  }
+
+  @Override
+  public long latencyNanos() {
+    return (long) latencyNanos;
+  }
+
+  /** Any entry with this sequence number or a higher one is proposed later than now. */
+  long nextSequence() {
+    return nextSequence;
+  }
+
+  /** Whether new writes should be turned away until the log has caught up. */
+  boolean isFull() {
+    return unreplayedBytes >= MAX_UNREPLAYED_BYTES;
+  }
+
+  /**
+   * Exactly one callback follows: {@code replayed}, with the entry's sequence number, or {@code
+   * ended}, after which the intent may still be saved.
+   */
+  void add(Intent intent, LongConsumer replayed, Runnable ended) {
+    Batch batch = batchFor(intent.getSerializedSize());
+    batch.entry.addIntents(intent);
+    batch.onReplay.add(replayed);
+    batch.onEnd.add(ended);
+  }
+
+  @Override
+  public void add(Progress progress, Runnable replayed) {
+    Batch batch = batchFor(progress.getSerializedSize());
+    batch.entry.addProgress(progress);
+    batch.onReplay.add(sequence -> replayed.run());
+  }
+
+  /** For the small and rare things that an entry can carry. */
+  void addOther(Consumer<LogEntry.Builder> content, Runnable replayed, Runnable ended) {
+    Batch batch = batchFor(0);
+    content.accept(batch.entry);
+    batch.onReplay.add(sequence -> replayed.run());
+    batch.onEnd.add(ended);
+  }
+
+  /** Proposes what is due. Returns when more will be. */
+  long flush(long nowNanos) {
+    if (inFlight.isEmpty() && nowNanos - lastProposedNanos >= IDLE_ENTRY_NANOS) {
+      batchFor(0);
+    }
+    while (!waiting.isEmpty() && inFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
+      if (waiting.size() == 1 && nowNanos < lastProposedNanos + gapNanos) {
+        return lastProposedNanos + gapNanos;
+      }
+      propose(waiting.removeFirst(), nowNanos);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  void replayed(long sequence) {
+    Batch batch = inFlight.removeFirst();
+    checkState(batch.entry.getSequence() == sequence, "Entry %s came out of turn", sequence);
+    unreplayedBytes -= batch.bytes;
+    latencyNanos += (ports.nanoClock().getAsLong() - batch.proposedNanos - latencyNanos) / 16;
+    batch.onReplay.forEach(callback -> callback.accept(sequence));
+  }
+
+  void end() {
+    inFlight.addAll(waiting);
+    inFlight.forEach(batch -> batch.onEnd.forEach(Runnable::run));
+  }
+
+  private Batch batchFor(int bytes) {
+    if (waiting.isEmpty() || waiting.getLast().bytes >= FULL_ENTRY_BYTES) {
+      waiting.add(new Batch());
+    }
+    Batch batch = waiting.getLast();
+    batch.bytes += bytes;
+    unreplayedBytes += bytes;
+    return batch;
+  }
+
+  private void propose(Batch batch, long nowNanos) {
+    batch
+        .entry
+        .setFormat(ShardState.FORMAT)
+        .setReign(reign)
+        .setSequence(nextSequence++)
+        .setTimeMs(timeMillis());
+    batch.proposedNanos = nowNanos;
+    lastProposedNanos = nowNanos;
+    inFlight.add(batch);
+    ports.log().propose(term, batch.entry.build());
+  }
+}

@@ -1,0 +1,190 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.Call;
+import io.fencepost.core.Failures;
+import io.fencepost.core.Settings;
+import io.fencepost.core.courier.Courier;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Receipts;
+import io.fencepost.core.state.ShardState;
+import io.fencepost.protocol.BeginReign;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.LeaderReport;
+import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.ReceiptHorizon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * One replica's time as its shard's leader, and all that it keeps in memory for that: locks, rounds
+ * in flight, couriers. None of it outlives the reign, and every request that it took is answered
+ * when it ends.
+ */
+public final class Reign {
+  private static final long COURIER_TICK_MILLIS = 5;
+  private static final long HOUSEKEEPING_MILLIS = 1_000;
+
+  /** Receipts are let go in this many steps over the time that they last. */
+  private static final int HORIZON_STEPS = 10;
+
+  private final long term;
+  private final ReignPorts guard = new ReignPorts();
+  private final Context context;
+  private final Grants grants;
+  private final Commits commits;
+  private final Patches patches;
+  private final Reads reads;
+  private final List<Courier> couriers = new ArrayList<>();
+  private boolean movingHorizon;
+
+  /** The state has just replayed {@code begin}. */
+  public Reign(BeginReign begin, ShardState state, Settings settings, Ports shardPorts) {
+    term = begin.getTerm();
+    Ports ports = guard.over(shardPorts);
+    long gapNanos = settings.roundMicros() * 1_000L;
+    long budgetBytes =
+        settings.backlogBudgetBytes() > 0 ? settings.backlogBudgetBytes() : ports.diskBudgetBytes();
+    Timers timers = new Timers(ports.nanoClock());
+    Proposals proposals = new Proposals(ports, term, state, gapNanos);
+    context =
+        new Context(
+            settings,
+            ports,
+            state,
+            timers,
+            proposals,
+            new Confirmations(ports.log(), term, gapNanos),
+            new Tokens(state, proposals, begin.getReserveTokens()),
+            new LockTable(settings, timers, this::turnsFor),
+            new Budgets(state.queues(), budgetBytes),
+            LeaderReport.newBuilder().setReign(state.reign()));
+    grants = new Grants(context);
+    commits = new Commits(context, grants);
+    patches = new Patches(context);
+    reads = new Reads(context);
+    for (ApplyQueue queue : state.queues().all()) {
+      couriers.add(new Courier(queue, settings, ports, proposals));
+    }
+    every(COURIER_TICK_MILLIS, () -> couriers.forEach(Courier::tick));
+    every(HOUSEKEEPING_MILLIS, context.locks()::dropGone);
+    every(HOUSEKEEPING_MILLIS, this::moveHorizon);
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public void handle(Call call) {
+    if (call.request().hasCancel()) {
+      context.locks().cancel(call);
+      return;
+    }
+    if (context.confirmations().waiting() >= context.settings().maxWaiters()) {
+      call.fail(Failures.busy("Too many requests wait for this shard's majority."));
+      return;
+    }
+    switch (call.request().getOperationCase()) {
+      case LOCK -> grants.lock(call);
+      case COMMIT -> commits.commit(call);
+      case RENEW -> grants.renew(call);
+      case RELEASE -> grants.release(call);
+      case PATCH -> patches.patch(call);
+      case READ -> reads.read(call);
+      default -> throw new IllegalArgumentException("An unchecked request reached the shard");
+    }
+  }
+
+  public void control(QueueControl control, Consumer<Optional<Failure>> done) {
+    if (context.state().queues().named(control.getDatabase()) == null) {
+      done.accept(Optional.of(Failures.unknownDatabase(control.getDatabase())));
+      return;
+    }
+    context
+        .proposals()
+        .addOther(
+            entry -> entry.addControls(control),
+            () -> done.accept(Optional.empty()),
+            () -> done.accept(Optional.of(Failures.OUTCOME_UNKNOWN)));
+  }
+
+  /** The state has just replayed this reign's entry with that sequence number. */
+  public void replayed(long sequence) {
+    context.proposals().replayed(sequence);
+  }
+
+  /** Returns the nanoseconds until something more is due. */
+  public long tick() {
+    long nowNanos = context.ports().nanoClock().getAsLong();
+    context.timers().runDue(nowNanos);
+    patches.retryCopies();
+    long nextRound =
+        Math.min(context.confirmations().flush(nowNanos), context.proposals().flush(nowNanos));
+    return Math.min(nextRound, context.timers().nextNanos()) - nowNanos;
+  }
+
+  public void end() {
+    guard.end();
+    context.confirmations().end();
+    context.proposals().end();
+    context.locks().end();
+    patches.end();
+  }
+
+  public LeaderReport report() {
+    LeaderReport.Builder report =
+        context
+            .counts()
+            .clone()
+            .setLockedEntities(context.locks().lockedEntities())
+            .setWaiters(context.locks().waiters())
+            .addAllBusiest(context.locks().busiest());
+    for (Courier courier : couriers) {
+      report.addQueues(
+          courier.report().setBudgetBytes(context.budgets().bytesFor(courier.queue())));
+    }
+    return report.build();
+  }
+
+  private Turns turnsFor(Waiter waiter) {
+    return waiter.isPatch() ? patches : grants;
+  }
+
+  private void every(long millis, Runnable action) {
+    context
+        .timers()
+        .after(
+            millis,
+            () -> {
+              action.run();
+              every(millis, action);
+            });
+  }
+
+  /** The leader decides when receipts go, so that replay need not consult a setting. */
+  private void moveHorizon() {
+    Settings settings = context.settings();
+    Receipts receipts = context.state().receipts();
+    ReceiptHorizon horizon = receipts.horizon();
+    long nowMillis = context.state().timeMillis();
+    long stepMillis = settings.receiptMillis() / HORIZON_STEPS;
+    // The margin is for writes that were saved a while after they got their identity.
+    long oldestMillis = nowMillis - settings.receiptMillis() - settings.maxHoldMillis();
+    if (movingHorizon || oldestMillis <= horizon.getBornMs() + stepMillis) {
+      return;
+    }
+    ReceiptHorizon.Builder next =
+        horizon.toBuilder()
+            .setBornMs(oldestMillis)
+            .setToken(Math.max(horizon.getToken(), receipts.tokenAt(oldestMillis)));
+    if (nowMillis - horizon.getKeyPeriodFromMs() >= settings.idempotencyKeyMillis()) {
+      next.setKeyPeriod(horizon.getKeyPeriod() + 1).setKeyPeriodFromMs(nowMillis);
+    }
+    movingHorizon = true;
+    context
+        .proposals()
+        .addOther(entry -> entry.setHorizon(next), () -> movingHorizon = false, () -> {});
+  }
+}

@@ -1,0 +1,70 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.port.Databases;
+import io.fencepost.core.port.Log;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.port.Workers;
+import io.fencepost.protocol.LogEntry;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The ports as one reign sees them: the clock starts at 0, and once the reign has ended no callback
+ * reaches it. So no other part of a reign has to ask whether it still exists.
+ */
+final class ReignPorts {
+  private boolean ended;
+
+  void end() {
+    ended = true;
+  }
+
+  Ports over(Ports ports) {
+    long startNanos = ports.nanoClock().getAsLong();
+    return new Ports(
+        () -> ports.nanoClock().getAsLong() - startNanos,
+        guard(ports.log()),
+        ports.storage(),
+        guard(ports.databases()),
+        guard(ports.workers()),
+        guard(ports.fetchers()),
+        ports.diskBudgetBytes());
+  }
+
+  private Log guard(Log log) {
+    return new Log() {
+      @Override
+      public void propose(long term, LogEntry entry) {
+        log.propose(term, entry);
+      }
+
+      @Override
+      public void confirm(long term, Runnable confirmed) {
+        Consumer<Runnable> run = unlessEnded(Runnable::run);
+        log.confirm(term, () -> run.accept(confirmed));
+      }
+    };
+  }
+
+  private Databases guard(Databases databases) {
+    return (database, writes, answered, failed) ->
+        databases.offer(database, writes, unlessEnded(answered), unlessEnded(failed));
+  }
+
+  private Workers guard(Workers workers) {
+    return new Workers() {
+      @Override
+      public <T> void run(Supplier<T> work, Consumer<T> done) {
+        workers.run(work, unlessEnded(done));
+      }
+    };
+  }
+
+  private <T> Consumer<T> unlessEnded(Consumer<T> callback) {
+    return result -> {
+      if (!ended) {
+        callback.accept(result);
+      }
+    };
+  }
+}

@@ -1,0 +1,41 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.state.ShardState;
+
+/**
+ * Gives out a reign's tokens from blocks that the log has reserved. The next reign starts above the
+ * ceiling, so tokens rise across leaders without a log write for each grant.
+ */
+final class Tokens {
+  private final ShardState state;
+  private final Proposals proposals;
+  private final long block;
+  private long next;
+  private boolean reserving;
+
+  /** The state has just replayed the reign's first block. */
+  Tokens(ShardState state, Proposals proposals, long block) {
+    this.state = state;
+    this.proposals = proposals;
+    this.block = block;
+    next = state.tokenCeiling() - block + 1;
+  }
+
+  /** The first of that many tokens in a row, or 0 if the next block is not yet in the log. */
+  long take(int count) {
+    long left = state.tokenCeiling() - next + 1;
+    if (left - count < block / 2 && !reserving) {
+      reserving = true;
+      proposals.addOther(entry -> entry.setReserveTokens(block), () -> reserving = false, () -> {});
+    }
+    if (left < count) {
+      return 0;
+    }
+    next += count;
+    return next - count;
+  }
+
+  boolean isBeyondAllGiven(long token) {
+    return token >= next;
+  }
+}

@@ -1,0 +1,16 @@
+package io.fencepost.core.reign;
+
+/** What is done with one kind of waiter when its wait ends. */
+interface Turns {
+  /**
+   * The waiter has the lock, until {@link LockTable#passOn}.
+   *
+   * @param confirmed whether a majority has accepted this leader since the waiter arrived
+   */
+  void begin(EntityLock lock, Waiter waiter, boolean confirmed);
+
+  void timedOut(Waiter waiter);
+
+  /** It will get no turn, and has been answered. */
+  default void dropped(Waiter waiter) {}
+}

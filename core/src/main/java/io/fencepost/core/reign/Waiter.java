@@ -1,0 +1,40 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.Call;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Lock;
+import io.fencepost.protocol.Patch;
+import org.jspecify.annotations.Nullable;
+
+/** A request for a lock, or a patch, on its way to its turn. */
+final class Waiter {
+  final Call call;
+
+  /** Log entries from this one on were proposed after it arrived. */
+  final long firstLaterEntry;
+
+  /** Set if it had to queue. */
+  Timers.@Nullable Timer patience;
+
+  Waiter(Call call, long firstLaterEntry) {
+    this.call = call;
+    this.firstLaterEntry = firstLaterEntry;
+  }
+
+  boolean isPatch() {
+    return call.request().hasPatch();
+  }
+
+  int bytes() {
+    return isPatch() ? call.request().getSerializedSize() : 0;
+  }
+
+  int waitMillis() {
+    Lock lock = call.request().getLock();
+    Patch patch = call.request().getPatch();
+    if (patch.hasWaitMs()) {
+      return patch.getWaitMs();
+    }
+    return lock.hasWaitMs() ? lock.getWaitMs() : Limits.DEFAULT_WAIT_MILLIS;
+  }
+}

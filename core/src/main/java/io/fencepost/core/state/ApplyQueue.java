@@ -1,0 +1,170 @@
+package io.fencepost.core.state;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.core.port.Storage;
+import io.fencepost.protocol.BacklogEntryId;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.QueueImage;
+import java.util.OptionalLong;
+
+/**
+ * The updates that one database has not yet confirmed: the young in the {@link Line}, the old in
+ * the {@link Backlog}. Only replay changes it, so it is the same on every replica.
+ *
+ * <p>What it holds of an entity is always the end of that entity's chain, with nothing missing, and
+ * the part in the backlog comes before the part in the line.
+ */
+public final class ApplyQueue {
+  private final Database database;
+  private final Line line;
+  private final Backlog backlog;
+  private final Ages ages;
+  private long backlogBytes;
+  private long parked;
+  private String sweptTo;
+  private boolean paused;
+  private int catchUpCap;
+
+  ApplyQueue(Storage storage, QueueImage image) {
+    database = image.getDatabase();
+    line =
+        new Line(
+            image.getLineList().stream().map(QueueEntry::from).toList(), image.getNextPosition());
+    backlog = new Backlog(storage, database.getId());
+    ages = new Ages(image.getBacklogFromMsMap());
+    backlogBytes = image.getBacklogBytes();
+    parked = image.getParked();
+    sweptTo = image.getSweptTo();
+    paused = image.getPaused();
+    catchUpCap = image.getCatchUpCap();
+  }
+
+  public Database database() {
+    return database;
+  }
+
+  public Line line() {
+    return line;
+  }
+
+  public Backlog backlog() {
+    return backlog;
+  }
+
+  public long backlogCount() {
+    return ages.count();
+  }
+
+  public long count() {
+    return line.count() + backlogCount();
+  }
+
+  public long bytes() {
+    return line.bytes() + backlogBytes;
+  }
+
+  /** The log time of the oldest entry. */
+  public OptionalLong oldestMillis() {
+    if (backlogCount() > 0) {
+      return ages.oldestMillis();
+    }
+    QueueEntry first = line.count() == 0 ? null : line.get(line.start());
+    return first == null ? OptionalLong.empty() : OptionalLong.of(first.timeMillis());
+  }
+
+  public long parked() {
+    return parked;
+  }
+
+  public boolean isParked(String entity) {
+    return parked > 0 && backlog.isParked(entity);
+  }
+
+  public String sweptTo() {
+    return sweptTo;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  public int catchUpCap() {
+    return catchUpCap;
+  }
+
+  /** Slow: for when a database has answered something unexpected. */
+  public boolean holds(String entity, long token) {
+    return backlog.holds(entity, token) || line.holds(entity, token);
+  }
+
+  void add(String entity, long token, long previous, long timeMillis, ByteString value) {
+    line.add(new QueueEntry(line.end(), entity, token, previous, timeMillis, value));
+  }
+
+  void replay(Progress progress) {
+    for (int i = 0; i < progress.getConfirmedRangesCount(); i += 2) {
+      long last = progress.getConfirmedRanges(i + 1);
+      for (long position = progress.getConfirmedRanges(i); position <= last; position++) {
+        line.remove(position);
+      }
+    }
+    progress.getConfirmedBacklogList().forEach(this::trim);
+    line.between(0, progress.getShelveBelow()).forEach(this::shelve);
+    line.closeUp();
+    progress.getParkedList().forEach(this::park);
+    if (progress.hasSweptTo()) {
+      sweptTo = progress.getSweptTo();
+    }
+  }
+
+  void replay(QueueControl control) {
+    if (control.hasPaused()) {
+      paused = control.getPaused();
+    }
+    if (control.hasCatchUpCap()) {
+      catchUpCap = control.getCatchUpCap();
+    }
+    if (control.getRetryParked()) {
+      backlog.unparkAll();
+      parked = 0;
+    }
+  }
+
+  QueueImage image() {
+    QueueImage.Builder image =
+        QueueImage.newBuilder()
+            .setDatabase(database)
+            .setNextPosition(line.end())
+            .setBacklogBytes(backlogBytes)
+            .putAllBacklogFromMs(ages.image())
+            .setParked(parked)
+            .setSweptTo(sweptTo)
+            .setPaused(paused)
+            .setCatchUpCap(catchUpCap);
+    line.between(0, line.end()).forEach(entry -> image.addLine(entry.toStored()));
+    return image.build();
+  }
+
+  private void shelve(QueueEntry entry) {
+    line.remove(entry.position());
+    backlog.add(entry);
+    ages.add(entry.timeMillis());
+    backlogBytes += entry.bytes();
+  }
+
+  private void trim(BacklogEntryId entry) {
+    backlog.remove(entry.getEntity(), entry.getToken());
+    ages.remove(entry.getTimeMs());
+    backlogBytes -= entry.getBytes();
+  }
+
+  private void park(ParkedChain chain) {
+    if (!isParked(chain.getEntity())) {
+      parked++;
+    }
+    backlog.park(chain);
+  }
+}

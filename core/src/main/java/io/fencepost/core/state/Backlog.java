@@ -1,0 +1,113 @@
+package io.fencepost.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fencepost.core.port.Storage;
+import io.fencepost.core.port.Storage.Table;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.StoredQueueEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The old end of one apply queue, and its parked chains: on disk, by entity and then by token, so
+ * that a fresh update can pull its own predecessors forward. Workers may read it.
+ *
+ * <p>A key is the database's id, the entity, a byte that UTF-8 never uses, and the token.
+ */
+public final class Backlog {
+  private static final byte END_OF_ENTITY = (byte) 0xFF;
+  private static final int FRAME_BYTES = Integer.BYTES + 1 + Long.BYTES;
+
+  private final Storage storage;
+  private final int database;
+
+  Backlog(Storage storage, int database) {
+    this.storage = storage;
+    this.database = database;
+  }
+
+  /** Visits one entity's entries above a token. Returns whether it reached their end. */
+  public boolean readChain(String entity, long afterToken, Predicate<QueueEntry> visitor) {
+    return read(key(entity, afterToken + 1), key(entity, Long.MAX_VALUE), visitor);
+  }
+
+  /**
+   * Visits the entries of all entities after one, or from the first if that is empty. Returns
+   * whether it reached their end.
+   */
+  public boolean readAfter(String entity, Predicate<QueueEntry> visitor) {
+    byte[] from = entity.isEmpty() ? prefix(database) : key(entity, Long.MAX_VALUE);
+    return read(from, prefix(database + 1), visitor);
+  }
+
+  public boolean isParked(String entity) {
+    return storage.get(Table.PARKED, key(entity, 0)) != null;
+  }
+
+  public List<ParkedChain> parkedChains(int most) {
+    List<ParkedChain> chains = new ArrayList<>();
+    storage.scan(
+        Table.PARKED,
+        prefix(database),
+        prefix(database + 1),
+        (key, value) -> {
+          chains.add(Stored.parse(ParkedChain.parser(), value));
+          return chains.size() < most;
+        });
+    return chains;
+  }
+
+  boolean holds(String entity, long token) {
+    return storage.get(Table.BACKLOG, key(entity, token)) != null;
+  }
+
+  void add(QueueEntry entry) {
+    byte[] content = entry.content().build().toByteArray();
+    storage.put(Table.BACKLOG, key(entry.entity(), entry.token()), content);
+  }
+
+  void remove(String entity, long token) {
+    storage.delete(Table.BACKLOG, key(entity, token));
+  }
+
+  void park(ParkedChain chain) {
+    storage.put(Table.PARKED, key(chain.getEntity(), 0), chain.toByteArray());
+  }
+
+  void unparkAll() {
+    storage.deleteRange(Table.PARKED, prefix(database), prefix(database + 1));
+  }
+
+  private boolean read(byte[] from, byte[] until, Predicate<QueueEntry> visitor) {
+    return storage.scan(
+        Table.BACKLOG, from, until, (key, value) -> visitor.test(entry(key, value)));
+  }
+
+  private static QueueEntry entry(byte[] key, byte[] value) {
+    StoredQueueEntry content = Stored.parse(StoredQueueEntry.parser(), value);
+    return new QueueEntry(
+        QueueEntry.SHELVED,
+        new String(key, Integer.BYTES, key.length - FRAME_BYTES, UTF_8),
+        ByteBuffer.wrap(key).getLong(key.length - Long.BYTES),
+        content.getPrevious(),
+        content.getTimeMs(),
+        content.getValue());
+  }
+
+  private byte[] key(String entity, long token) {
+    byte[] name = entity.getBytes(UTF_8);
+    return ByteBuffer.allocate(FRAME_BYTES + name.length)
+        .putInt(database)
+        .put(name)
+        .put(END_OF_ENTITY)
+        .putLong(token)
+        .array();
+  }
+
+  private static byte[] prefix(int database) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(database).array();
+  }
+}

@@ -1,0 +1,57 @@
+package io.fencepost.core.state;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.StoredQueueEntry;
+import io.fencepost.protocol.Write;
+
+/**
+ * One update that waits for one database.
+ *
+ * @param position its place in the line, or {@link #SHELVED} if it was read from the backlog
+ * @param previous the token of this entity's last update for this database
+ * @param timeMillis the log time at which it was committed
+ */
+public record QueueEntry(
+    long position, String entity, long token, long previous, long timeMillis, ByteString value) {
+
+  public static final long SHELVED = -1;
+
+  /** Roughly what the tokens, the time and the framing take on disk. */
+  private static final int OVERHEAD_BYTES = 32;
+
+  static QueueEntry from(StoredQueueEntry stored) {
+    return new QueueEntry(
+        stored.getPosition(),
+        stored.getEntity(),
+        stored.getToken(),
+        stored.getPrevious(),
+        stored.getTimeMs(),
+        stored.getValue());
+  }
+
+  /** What it counts for in lag and against the budget. */
+  public int bytes() {
+    return OVERHEAD_BYTES + entity.length() + value.size();
+  }
+
+  public Write toWrite() {
+    return Write.newBuilder()
+        .setEntity(entity)
+        .setToken(token)
+        .setPrevious(previous)
+        .setValue(value)
+        .build();
+  }
+
+  /** All but the position, the entity and the token. */
+  StoredQueueEntry.Builder content() {
+    return StoredQueueEntry.newBuilder()
+        .setPrevious(previous)
+        .setTimeMs(timeMillis)
+        .setValue(value);
+  }
+
+  StoredQueueEntry toStored() {
+    return content().setPosition(position).setEntity(entity).setToken(token).build();
+  }
+}

@@ -1,0 +1,123 @@
+package io.fencepost.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fencepost.core.port.Storage;
+import io.fencepost.core.port.Storage.Table;
+import io.fencepost.protocol.Receipt;
+import io.fencepost.protocol.ReceiptHorizon;
+import io.fencepost.protocol.ReceiptsImage;
+import io.fencepost.protocol.WriteId;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How each recent write ended. Every key begins with its kind and a number that grows with time, so
+ * that old receipts go by three range deletions and nobody has to look for them.
+ */
+public final class Receipts {
+  private static final byte BY_TOKEN = 1;
+  private static final byte BY_WRITE_ID = 2;
+  private static final byte BY_KEY = 3;
+  private static final int PREFIX_BYTES = 1 + Long.BYTES;
+  private static final long MARK_EVERY_MILLIS = 5_000;
+
+  private final Storage storage;
+  private final TreeMap<Long, Long> tokenAtMillis;
+  private ReceiptHorizon horizon;
+  private long highestToken;
+
+  Receipts(Storage storage, ReceiptsImage image) {
+    this.storage = storage;
+    tokenAtMillis = new TreeMap<>(image.getTokenAtMsMap());
+    horizon = image.getHorizon();
+    highestToken = image.getHighestToken();
+  }
+
+  /** The receipt with the same identity as this one, whose other fields are ignored. */
+  public @Nullable Receipt find(String entity, Receipt identity) {
+    Receipt found = get(key(entity, identity, horizon.getKeyPeriod()));
+    if (found == null && identity.hasIdempotencyKey() && horizon.getKeyPeriod() > 0) {
+      return get(key(entity, identity, horizon.getKeyPeriod() - 1));
+    }
+    return found;
+  }
+
+  /** Whether a receipt for this identity may have existed and been let go. */
+  public boolean isBeyondHorizon(Receipt identity) {
+    return identity.hasToken() && identity.getToken() < horizon.getToken()
+        || identity.hasWriteId() && identity.getWriteId().getBornMs() < horizon.getBornMs();
+  }
+
+  public ReceiptHorizon horizon() {
+    return horizon;
+  }
+
+  /** A token at or below the highest that had been committed by that log time. */
+  public long tokenAt(long timeMillis) {
+    Map.Entry<Long, Long> mark = tokenAtMillis.floorEntry(timeMillis);
+    return mark == null ? 0 : mark.getValue();
+  }
+
+  void put(String entity, Receipt receipt, long timeMillis) {
+    byte[] outcome = receipt.toBuilder().clearIdentity().build().toByteArray();
+    storage.put(Table.RECEIPTS, key(entity, receipt, horizon.getKeyPeriod()), outcome);
+    highestToken = Math.max(highestToken, receipt.getToken());
+    if (tokenAtMillis.isEmpty() || timeMillis >= tokenAtMillis.lastKey() + MARK_EVERY_MILLIS) {
+      tokenAtMillis.put(timeMillis, highestToken);
+    }
+  }
+
+  void advance(ReceiptHorizon next) {
+    dropBelow(BY_TOKEN, horizon.getToken(), next.getToken());
+    dropBelow(BY_WRITE_ID, horizon.getBornMs(), next.getBornMs());
+    dropBelow(BY_KEY, horizon.getKeyPeriod() - 1, next.getKeyPeriod() - 1);
+    tokenAtMillis.values().removeIf(token -> token <= next.getToken());
+    horizon = next;
+  }
+
+  ReceiptsImage image() {
+    return ReceiptsImage.newBuilder()
+        .setHorizon(horizon)
+        .setHighestToken(highestToken)
+        .putAllTokenAtMs(tokenAtMillis)
+        .build();
+  }
+
+  private void dropBelow(byte kind, long before, long now) {
+    if (now > Math.max(0, before)) {
+      storage.deleteRange(Table.RECEIPTS, prefix(kind, 0, 0).array(), prefix(kind, now, 0).array());
+    }
+  }
+
+  private @Nullable Receipt get(byte[] key) {
+    byte[] bytes = storage.get(Table.RECEIPTS, key);
+    return bytes == null ? null : Stored.parse(Receipt.parser(), bytes);
+  }
+
+  private static byte[] key(String entity, Receipt identity, long keyPeriod) {
+    if (identity.hasToken()) {
+      return prefix(BY_TOKEN, identity.getToken(), 0).array();
+    }
+    if (identity.hasWriteId()) {
+      WriteId id = identity.getWriteId();
+      return prefix(BY_WRITE_ID, id.getBornMs(), 2 * Long.BYTES)
+          .putLong(id.getClient())
+          .putLong(id.getSequence())
+          .array();
+    }
+    byte[] name = entity.getBytes(UTF_8);
+    byte[] key = identity.getIdempotencyKey().getBytes(UTF_8);
+    return prefix(BY_KEY, keyPeriod, Integer.BYTES + name.length + key.length)
+        .putInt(name.length)
+        .put(name)
+        .put(key)
+        .array();
+  }
+
+  private static ByteBuffer prefix(byte kind, long age, int moreBytes) {
+    return ByteBuffer.allocate(PREFIX_BYTES + moreBytes).put(kind).putLong(age);
+  }
+}

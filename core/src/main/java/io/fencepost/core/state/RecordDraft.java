@@ -1,0 +1,72 @@
+package io.fencepost.core.state;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.StepPart;
+import io.fencepost.protocol.StoredPart;
+import io.fencepost.protocol.StoredRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A record while the updates of one turn are laid over it. */
+public final class RecordDraft {
+  private final List<StoredPart> parts;
+  private long version;
+
+  public RecordDraft(StoredRecord base) {
+    parts = new ArrayList<>(base.getPartsList());
+    version = base.getVersion();
+  }
+
+  /** The sum of the parts, which is what a record's limit applies to. */
+  public static long bytesOf(List<StoredPart> parts) {
+    long bytes = 0;
+    for (StoredPart part : parts) {
+      bytes += part.getValue().size();
+    }
+    return bytes;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public long bytes() {
+    return bytesOf(parts);
+  }
+
+  /** Empty if the database has no part. */
+  public ByteString value(int database) {
+    int index = indexOf(database);
+    return index < 0 ? ByteString.EMPTY : parts.get(index).getValue();
+  }
+
+  /** Returns the token of the part that this one replaces, or 0. */
+  public long put(long token, StepPart part) {
+    version = token;
+    StoredPart next =
+        StoredPart.newBuilder()
+            .setDatabase(part.getDatabase())
+            .setToken(token)
+            .setValue(part.getValue())
+            .build();
+    int index = indexOf(part.getDatabase());
+    if (index < 0) {
+      parts.add(next);
+      return 0;
+    }
+    return parts.set(index, next).getToken();
+  }
+
+  StoredRecord build() {
+    return StoredRecord.newBuilder().setVersion(version).addAllParts(parts).build();
+  }
+
+  private int indexOf(int database) {
+    for (int i = 0; i < parts.size(); i++) {
+      if (parts.get(i).getDatabase() == database) {
+        return i;
+      }
+    }
+    return -1;
+  }
+}

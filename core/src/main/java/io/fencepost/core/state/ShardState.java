@@ -1,0 +1,199 @@
+package io.fencepost.core.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.fencepost.core.port.Storage;
+import io.fencepost.protocol.BeginReign;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.QueueImage;
+import io.fencepost.protocol.Receipt;
+import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.Step;
+import io.fencepost.protocol.StepPart;
+
+/**
+ * Everything that a shard has committed. It changes only by replaying the log, which consults no
+ * clock and no setting, so leader, follower and a restarted replica all come to the same state.
+ */
+public final class ShardState {
+  /** Of log entries and images. */
+  public static final int FORMAT = 1;
+
+  /** What replay made of an entry. */
+  public enum Replayed {
+    BEGAN_REIGN,
+    APPLIED,
+    /** It belongs to a reign that is over, or follows an entry that was lost. */
+    SKIPPED,
+    /** One of its intents was not saved, which a leader that kept the rules cannot cause. */
+    REFUSED_INTENT
+  }
+
+  private final Storage storage;
+  private final Records records;
+  private final Receipts receipts;
+  private final ApplyQueues queues = new ApplyQueues();
+  private HashRange range;
+  private long reign;
+  private long nextSequence;
+  private long timeMillis;
+  private long tokenCeiling;
+
+  /** The storage must be as it was when the image was taken; both are empty for a new replica. */
+  public ShardState(Storage storage, ShardImage image) {
+    checkFormat(image.getFormat());
+    this.storage = storage;
+    records = new Records(storage);
+    receipts = new Receipts(storage, image.getReceipts());
+    image.getQueuesList().forEach(queue -> queues.add(new ApplyQueue(storage, queue)));
+    range = image.getRange();
+    reign = image.getReign();
+    nextSequence = image.getNextSequence();
+    timeMillis = image.getTimeMs();
+    tokenCeiling = image.getTokenCeiling();
+  }
+
+  public Records records() {
+    return records;
+  }
+
+  public Receipts receipts() {
+    return receipts;
+  }
+
+  public ApplyQueues queues() {
+    return queues;
+  }
+
+  public HashRange range() {
+    return range;
+  }
+
+  public long reign() {
+    return reign;
+  }
+
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  /** No token above this has been given out. */
+  public long tokenCeiling() {
+    return tokenCeiling;
+  }
+
+  public Replayed replay(LogEntry entry) {
+    checkFormat(entry.getFormat());
+    if (entry.hasBeginReign()) {
+      begin(entry.getBeginReign());
+      return Replayed.BEGAN_REIGN;
+    }
+    if (entry.getReign() != reign || entry.getSequence() != nextSequence) {
+      return Replayed.SKIPPED;
+    }
+    nextSequence++;
+    timeMillis = Math.max(timeMillis, entry.getTimeMs());
+    reserve(entry.getReserveTokens());
+    boolean allSaved = true;
+    for (Intent intent : entry.getIntentsList()) {
+      allSaved &= save(intent);
+    }
+    for (Progress progress : entry.getProgressList()) {
+      queues.withId(progress.getDatabase()).replay(progress);
+    }
+    entry.getControlsList().forEach(this::control);
+    if (entry.hasHorizon()) {
+      receipts.advance(entry.getHorizon());
+    }
+    return allSaved ? Replayed.APPLIED : Replayed.REFUSED_INTENT;
+  }
+
+  public ShardImage image() {
+    ShardImage.Builder image =
+        ShardImage.newBuilder()
+            .setFormat(FORMAT)
+            .setRange(range)
+            .setReign(reign)
+            .setNextSequence(nextSequence)
+            .setTimeMs(timeMillis)
+            .setTokenCeiling(tokenCeiling)
+            .setReceipts(receipts.image());
+    queues.all().forEach(queue -> image.addQueues(queue.image()));
+    return image.build();
+  }
+
+  private void begin(BeginReign begin) {
+    if (reign == 0) {
+      range = begin.getRange();
+      for (Database database : begin.getDatabasesList()) {
+        queues.add(new ApplyQueue(storage, QueueImage.newBuilder().setDatabase(database).build()));
+      }
+    }
+    reign++;
+    nextSequence = 0;
+    reserve(begin.getSkipTokens() + begin.getReserveTokens());
+  }
+
+  private void reserve(long tokens) {
+    tokenCeiling += tokens;
+    checkState(tokenCeiling < Limits.TOKEN_LIMIT, "The shard has used up its tokens");
+  }
+
+  private boolean save(Intent intent) {
+    String entity = intent.getEntity();
+    for (Receipt receipt : intent.getReceiptsList()) {
+      // A commit's identity is its token, and a second copy of one fails the version check.
+      if (!receipt.hasToken() && receipts.find(entity, receipt) != null) {
+        return false;
+      }
+    }
+    if (intent.getStepsCount() > 0 && !update(intent)) {
+      return false;
+    }
+    for (Receipt receipt : intent.getReceiptsList()) {
+      receipts.put(entity, receipt, timeMillis);
+    }
+    return true;
+  }
+
+  private boolean update(Intent intent) {
+    String entity = intent.getEntity();
+    RecordDraft record = new RecordDraft(records.read(entity));
+    if (record.version() != intent.getBaseVersion()
+        || intent.getSteps(0).getToken() <= record.version()) {
+      return false;
+    }
+    for (Step step : intent.getStepsList()) {
+      for (StepPart part : step.getPartsList()) {
+        long previous = record.put(step.getToken(), part);
+        queues
+            .withId(part.getDatabase())
+            .add(entity, step.getToken(), previous, timeMillis, part.getValue());
+      }
+    }
+    records.write(entity, record.build());
+    return true;
+  }
+
+  private void control(QueueControl control) {
+    ApplyQueue queue = queues.named(control.getDatabase());
+    if (queue != null) {
+      queue.replay(control);
+    }
+  }
+
+  private static void checkFormat(int format) {
+    checkState(
+        format <= FORMAT,
+        "The shard's data has format %s, but this version of Fencepost reads only up to %s."
+            + " Upgrade this node.",
+        format,
+        FORMAT);
+  }
+}
