@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,8 +118,10 @@ final class ListenerMachine extends StateMachineAdapter {
         error = e;
       }
     }
-    fail("Could not save a snapshot", error);
-    done.run(new Status(RaftError.ECANCELED, "The replica is closing."));
+    if (!(error instanceof CancellationException)) {
+      fail("Could not save a snapshot", error);
+    }
+    done.run(new Status(RaftError.ECANCELED, "The snapshot was called off."));
   }
 
   @Override

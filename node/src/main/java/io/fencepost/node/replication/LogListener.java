@@ -27,7 +27,8 @@ public interface LogListener {
   /**
    * Puts the state, as of exactly the entries passed so far, into the folder as plain synced files.
    * Further entries may be passed as soon as this returns. A file whose name ends in {@code .sst}
-   * or {@code .blob} never changes, and may be a hard link.
+   * or {@code .blob} never changes, and may be a hard link. Cancelling the future calls this
+   * snapshot off.
    */
   CompletableFuture<Void> saveSnapshot(Path folder);
 

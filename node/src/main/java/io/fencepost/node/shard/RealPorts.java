@@ -1,0 +1,86 @@
+package io.fencepost.node.shard;
+
+import com.google.common.base.Throwables;
+import io.fencepost.core.port.Databases;
+import io.fencepost.core.port.Log;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.port.Workers;
+import io.fencepost.node.replication.ReplicatedLog;
+import io.fencepost.node.storage.StateStore;
+import io.fencepost.protocol.LogEntry;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Gives a shard the real log, disk, databases and threads, and brings every answer back to its own.
+ */
+final class RealPorts {
+  private RealPorts() {}
+
+  static Ports of(
+      Supplier<ReplicatedLog> log,
+      StateStore store,
+      Surroundings node,
+      Executor shardThread,
+      Consumer<Throwable> crash) {
+    return new Ports(
+        System::nanoTime,
+        log(log, shardThread),
+        store,
+        databases(node, shardThread),
+        workers(node.workers, store, shardThread, crash),
+        workers(node.disk, store, shardThread, crash),
+        node.diskBudgetBytes);
+  }
+
+  private static Log log(Supplier<ReplicatedLog> log, Executor shardThread) {
+    return new Log() {
+      @Override
+      public void propose(long term, LogEntry entry) {
+        log.get().propose(term, entry.toByteArray());
+      }
+
+      @Override
+      public void confirm(long term, Runnable confirmed) {
+        log.get().confirm(term, () -> shardThread.execute(confirmed));
+      }
+    };
+  }
+
+  private static Databases databases(Surroundings node, Executor shardThread) {
+    return (database, writes, answered, failed) ->
+        node.target(database)
+            .apply(writes)
+            .whenComplete(
+                (answers, failure) ->
+                    shardThread.execute(
+                        failure == null
+                            ? () -> answered.accept(answers)
+                            : () -> failed.accept(describe(failure))));
+  }
+
+  private static Workers workers(
+      Executor pool, StateStore store, Executor shardThread, Consumer<Throwable> crash) {
+    return new Workers() {
+      @Override
+      public <T> void run(Supplier<T> work, Consumer<T> done) {
+        pool.execute(
+            () -> {
+              try {
+                store
+                    .whileOpen(work)
+                    .ifPresent(result -> shardThread.execute(() -> done.accept(result)));
+              } catch (RuntimeException | Error thrown) {
+                crash.accept(thrown);
+              }
+            });
+      }
+    };
+  }
+
+  private static String describe(Throwable failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    return cause.getMessage() == null ? cause.toString() : cause.getMessage();
+  }
+}

@@ -1,0 +1,60 @@
+package io.fencepost.node.shard;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.core.Settings;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.ShardLeader;
+import io.fencepost.targets.Target;
+import io.fencepost.targets.store.StoreClient;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+
+/** What the replicas on one node share. */
+final class Surroundings implements AutoCloseable {
+  final String nodeName;
+  final Settings settings;
+  final long diskBudgetBytes;
+  final Consumer<ShardLeader> onServing;
+
+  final ExecutorService workers =
+      Executors.newFixedThreadPool(
+          Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)),
+          daemons("worker"));
+
+  /** Grows as needed, but a courier has one read in flight at most, and a shard one snapshot. */
+  final ExecutorService disk = Executors.newCachedThreadPool(daemons("disk"));
+
+  final ScheduledExecutorService scrubber =
+      Executors.newSingleThreadScheduledExecutor(daemons("scrubber"));
+
+  private final Map<Database, Target> targets = new ConcurrentHashMap<>();
+
+  Surroundings(
+      String nodeName, Settings settings, long diskBudgetBytes, Consumer<ShardLeader> onServing) {
+    this.nodeName = nodeName;
+    this.settings = settings;
+    this.diskBudgetBytes = diskBudgetBytes;
+    this.onServing = onServing;
+  }
+
+  Target target(Database database) {
+    return targets.computeIfAbsent(database, first -> new StoreClient(first.getAddress()));
+  }
+
+  @Override
+  public void close() {
+    workers.shutdown();
+    disk.shutdown();
+    scrubber.shutdownNow();
+    targets.values().forEach(Target::close);
+  }
+
+  private static ThreadFactory daemons(String name) {
+    return new ThreadFactoryBuilder().setNameFormat(name + "-%d").setDaemon(true).build();
+  }
+}

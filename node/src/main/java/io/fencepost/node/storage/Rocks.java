@@ -1,0 +1,163 @@
+package io.fencepost.node.storage;
+
+import com.google.common.primitives.Longs;
+import io.fencepost.core.port.Storage;
+import io.fencepost.node.replication.DamagedDataException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteOptions;
+
+/** One open RocksDB with a shard's tables. It has no WAL of its own: the intent log is that. */
+final class Rocks implements Storage, AutoCloseable {
+  private static final byte[] LOG_INDEX = {'i'};
+
+  private final RocksDB db;
+  private final List<ColumnFamilyHandle> families;
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+
+  private Rocks(RocksDB db, List<ColumnFamilyHandle> families) {
+    this.db = db;
+    this.families = families;
+  }
+
+  static Rocks open(Path folder) {
+    List<ColumnFamilyHandle> families = new ArrayList<>();
+    try {
+      return new Rocks(
+          RocksDB.open(RocksOptions.DATABASE, folder.toString(), RocksOptions.FAMILIES, families),
+          families);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** The latest {@link #markLogIndex} that the folder's files hold. */
+  static long logIndexIn(Path folder) throws RocksDBException {
+    List<ColumnFamilyHandle> families = new ArrayList<>();
+    try (RocksDB db =
+        RocksDB.openReadOnly(
+            RocksOptions.GLANCE,
+            folder.toString(),
+            RocksOptions.FAMILIES.subList(0, 1),
+            families)) {
+      byte[] index = db.get(LOG_INDEX);
+      families.forEach(ColumnFamilyHandle::close);
+      return index == null ? 0 : Longs.fromByteArray(index);
+    }
+  }
+
+  static RuntimeException failure(RocksDBException e) {
+    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption
+        ? new DamagedDataException("The shard's state is damaged: " + e.getMessage(), e)
+        : new IllegalStateException("The shard's state cannot be used: " + e.getMessage(), e);
+  }
+
+  RocksDB db() {
+    return db;
+  }
+
+  /** Comes before the entry's own writes, so that files which hold any of them hold this too. */
+  void markLogIndex(long index) {
+    try {
+      db.put(unlogged, LOG_INDEX, Longs.toByteArray(index));
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Sets aside all that has been written so far, to be flushed in the background. */
+  void beginFlush() {
+    try (FlushOptions options =
+        new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+      db.flush(options, families);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  boolean isFlushing() throws RocksDBException {
+    if (db.getLongProperty("rocksdb.background-errors") > 0) {
+      throw new IllegalStateException("The shard's state cannot be written. Is the disk full?");
+    }
+    for (ColumnFamilyHandle family : families) {
+      if (db.getLongProperty(family, "rocksdb.num-immutable-mem-table") > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    try {
+      return db.get(family(table), key);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void put(Table table, byte[] key, byte[] value) {
+    try {
+      db.put(family(table), unlogged, key, value);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void delete(Table table, byte[] key) {
+    try {
+      db.delete(family(table), unlogged, key);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void deleteRange(Table table, byte[] from, byte[] until) {
+    try {
+      db.deleteRange(family(table), unlogged, from, until);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
+    try (Slice bound = new Slice(until);
+        ReadOptions options = new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
+        RocksIterator rows = db.newIterator(family(table), options)) {
+      for (rows.seek(from); rows.isValid(); rows.next()) {
+        if (!visitor.visit(rows.key(), rows.value())) {
+          return false;
+        }
+      }
+      rows.status();
+      return true;
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    families.forEach(ColumnFamilyHandle::close);
+    db.close();
+    unlogged.close();
+  }
+
+  private ColumnFamilyHandle family(Table table) {
+    return families.get(table.ordinal() + 1);
+  }
+}

@@ -1,0 +1,194 @@
+package io.fencepost.node.storage;
+
+import com.google.common.io.MoreFiles;
+import io.fencepost.core.port.Storage;
+import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.protocol.ShardImage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+
+/**
+ * One replica's tables, and their snapshots. The live folder is never trusted after a start: it is
+ * emptied, and made anew from the last snapshot and the log.
+ *
+ * <p>The shard's thread owns it. Other threads read only inside {@link #whileOpen}, because loading
+ * a snapshot closes the database underneath.
+ */
+public final class StateStore implements Storage, AutoCloseable {
+  private static final long POLL_NANOS = 5_000_000;
+
+  private final Path folder;
+  private final ReadWriteLock inUse = new ReentrantReadWriteLock();
+  private Rocks rocks;
+  private long logIndex;
+  private boolean closed;
+
+  public StateStore(Path folder) throws IOException {
+    this.folder = folder;
+    SnapshotFiles.makeEmpty(folder);
+    rocks = Rocks.open(folder);
+  }
+
+  /** The writes that follow are those of this log entry. */
+  public void beginEntry(long index) {
+    logIndex = index;
+    rocks.markLogIndex(index);
+  }
+
+  /** Empty if the store has been closed. */
+  public <T> Optional<T> whileOpen(Supplier<T> work) {
+    inUse.readLock().lock();
+    try {
+      return closed ? Optional.empty() : Optional.of(work.get());
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  /**
+   * Fixes the snapshot's content as the tables are now, without waiting for the disk. Returns the
+   * rest of the work, for another thread; that throws {@link CancellationException} if the snapshot
+   * was overtaken, and is to be tried again later.
+   */
+  public Runnable beginSnapshot(ShardImage image, Path snapshot) {
+    rocks.markLogIndex(logIndex);
+    rocks.beginFlush();
+    Rocks source = rocks;
+    long index = logIndex;
+    return () -> {
+      if (!whileOpen(() -> rocks == source && finishSnapshot(image, snapshot, index))
+          .orElse(false)) {
+        throw new CancellationException("The state moved on before the snapshot was taken");
+      }
+    };
+  }
+
+  /** Replaces the tables by the snapshot's, and returns its image. Damage leaves them empty. */
+  public ShardImage load(Path snapshot) {
+    inUse.writeLock().lock();
+    try {
+      rocks.close();
+      closed = true;
+      SnapshotFiles.makeEmpty(folder);
+      try {
+        ShardImage image = SnapshotFiles.restore(snapshot, folder);
+        reopen();
+        return image;
+      } catch (DamagedDataException damage) {
+        SnapshotFiles.makeEmpty(folder);
+        reopen();
+        throw damage;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      inUse.writeLock().unlock();
+    }
+  }
+
+  /**
+   * Reads every file against its checksums, on any thread. Otherwise damage in a part that nobody
+   * reads would go unnoticed until this replica's copy was the last.
+   */
+  public void scrub() {
+    try (Options options = new Options()) {
+      for (Path file : MoreFiles.listFiles(folder)) {
+        if (file.toString().endsWith(".sst") && isLive(file)) {
+          scrub(file, options);
+        }
+      }
+    } catch (IOException replacedMeanwhile) {
+      // Loading a snapshot empties the folder, and is followed by a scrub of its own.
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return rocks.get(table, key);
+  }
+
+  @Override
+  public void put(Table table, byte[] key, byte[] value) {
+    rocks.put(table, key, value);
+  }
+
+  @Override
+  public void delete(Table table, byte[] key) {
+    rocks.delete(table, key);
+  }
+
+  @Override
+  public void deleteRange(Table table, byte[] from, byte[] until) {
+    rocks.deleteRange(table, from, until);
+  }
+
+  @Override
+  public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
+    return rocks.scan(table, from, until, visitor);
+  }
+
+  @Override
+  public void close() {
+    inUse.writeLock().lock();
+    try {
+      if (!closed) {
+        rocks.close();
+      }
+      closed = true;
+    } finally {
+      inUse.writeLock().unlock();
+    }
+  }
+
+  private void reopen() {
+    rocks = Rocks.open(folder);
+    closed = false;
+  }
+
+  /** False if a memtable filled up meanwhile, so that the files hold later entries too. */
+  private boolean finishSnapshot(ShardImage image, Path snapshot, long index) {
+    try {
+      while (rocks.isFlushing()) {
+        LockSupport.parkNanos(POLL_NANOS);
+      }
+      SnapshotFiles.save(rocks.db(), folder, image, snapshot);
+      return Rocks.logIndexIn(snapshot) == index;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (RocksDBException e) {
+      throw Rocks.failure(e);
+    }
+  }
+
+  /** Not one that is still being written. */
+  private boolean isLive(Path file) {
+    String name = "/" + file.getFileName();
+    return whileOpen(
+            () ->
+                rocks.db().getLiveFilesMetaData().stream().anyMatch(f -> f.fileName().equals(name)))
+        .orElse(false);
+  }
+
+  private void scrub(Path file, Options options) {
+    try (SstFileReader reader = new SstFileReader(options)) {
+      reader.open(file.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException e) {
+      if (Files.exists(file) && isLive(file)) {
+        throw Rocks.failure(e);
+      }
+    }
+  }
+}
