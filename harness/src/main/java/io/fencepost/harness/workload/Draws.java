@@ -137,7 +137,7 @@ public final class Draws {
   }
 
   /** The stream whose touches and bytes a write has. The preload's is the first that writes. */
-  private TrafficStream shapeOf(long id) {
+  public TrafficStream shapeOf(long id) {
     int stream = Math.max(0, WriteIds.stream(id));
     while (workload.traffic().get(stream).op() == Op.READ) {
       stream++;

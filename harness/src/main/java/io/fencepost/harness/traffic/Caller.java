@@ -1,0 +1,188 @@
+package io.fencepost.harness.traffic;
+
+import static io.fencepost.harness.check.HistoryClock.nowMicros;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import com.google.common.primitives.Bytes;
+import io.fencepost.client.Change;
+import io.fencepost.client.EntityRecord;
+import io.fencepost.client.Fencepost;
+import io.fencepost.client.Grant;
+import io.fencepost.client.Options;
+import io.fencepost.client.Patch;
+import io.fencepost.client.RefusedException;
+import io.fencepost.client.Result;
+import io.fencepost.harness.check.History;
+import io.fencepost.harness.check.Operation;
+import io.fencepost.harness.check.Operation.Call;
+import io.fencepost.harness.check.Operation.Outcome;
+import io.fencepost.harness.check.RecordDigest;
+import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Draws.Conduct;
+import io.fencepost.protocol.Code;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does one operation through the client library, as an application would, and records each step. It
+ * runs on the client's network thread, so it never blocks.
+ */
+final class Caller {
+  private static final byte[] REPLACE_START =
+      "[{\"op\":\"replace\",\"path\":\"\",\"value\":".getBytes(US_ASCII);
+  private static final byte[] REPLACE_END = "}]".getBytes(US_ASCII);
+
+  /** What all the callers of a run use. */
+  record Shared(
+      Draws draws, List<String> databases, History history, ScheduledExecutorService timer) {}
+
+  private final Shared shared;
+  private final Call call;
+  private final Consumer<Operation> whenEnded;
+  private volatile Operation latestRun;
+
+  Caller(Shared shared, Call call, Consumer<Operation> whenEnded) {
+    this.shared = shared;
+    this.call = call;
+    this.whenEnded = whenEnded;
+    this.latestRun = shared.history().begin(call, 0, nowMicros());
+  }
+
+  void read(Fencepost client, Options options) {
+    endWith(client.getAsync(key(), options), record -> show(latestRun, record));
+  }
+
+  void patch(Fencepost client, Options options) {
+    Patch patch = Patch.create();
+    for (int database : shared.draws().targets(call.id(), call.entity())) {
+      byte[] part = shared.draws().part(call.id(), 0, 0, database);
+      patch =
+          patch.operations(
+              shared.databases().get(database), Bytes.concat(REPLACE_START, part, REPLACE_END));
+    }
+    latestRun.recordSent(nowMicros());
+    endWith(
+        client.patchAsync(key(), options, patch), saved -> latestRun.recordToken(saved.version()));
+  }
+
+  void update(Fencepost client, Options options) {
+    endWith(client.updateAsync(key(), options, this::changeAtOnce), this::saved);
+  }
+
+  void updateAfterThinking(Fencepost client, Options options, long thinkMicros) {
+    endWith(
+        client.updateComposeAsync(
+            key(), options, record -> changeAfter(thinkMicros, nextRun(record))),
+        this::saved);
+  }
+
+  /** Takes a lock that is never renewed, and then abandons it or commits late. */
+  void freeze(Fencepost client, Options options, long stallMicros) {
+    var granted = client.lockAsync(key(), options.withAutoRenew(false));
+    if (call.conduct() == Conduct.ABANDON) {
+      endWith(granted, this::hold);
+      return;
+    }
+    endWith(
+        granted.thenCompose(
+            grant -> {
+              hold(grant);
+              return changeAfter(stallMicros, latestRun).thenCompose(grant::commitAsync);
+            }),
+        this::saved);
+  }
+
+  /** Fails without sending anything, because too many operations are outstanding. */
+  void drop() {
+    end(Outcome.REFUSED, Code.BUSY);
+  }
+
+  private Change changeAtOnce(EntityRecord record) {
+    Operation run = nextRun(record);
+    Change change = change(run);
+    run.recordSent(nowMicros());
+    return change;
+  }
+
+  private CompletableFuture<Change> changeAfter(long delayMicros, Operation run) {
+    Change change = change(run);
+    CompletableFuture<Change> later = new CompletableFuture<>();
+    Runnable send =
+        () -> {
+          run.recordSent(nowMicros());
+          later.complete(change);
+        };
+    var unused = shared.timer().schedule(send, delayMicros, MICROSECONDS);
+    return later;
+  }
+
+  /** The client calls a function again only once its last result can never be saved. */
+  private Operation nextRun(EntityRecord record) {
+    Operation last = latestRun;
+    if (last.shownMicros() != 0) {
+      latestRun = shared.history().begin(call, last.run() + 1, last.beganMicros());
+      last.recordEnded(Outcome.DISCARDED, Code.CODE_UNSPECIFIED, nowMicros());
+    }
+    show(latestRun, record);
+    return latestRun;
+  }
+
+  private Change change(Operation run) {
+    Change.Parts change = Change.none();
+    for (int database : shared.draws().targets(call.id(), call.entity())) {
+      byte[] part = shared.draws().part(call.id(), run.run(), run.versionShown(), database);
+      change = change.put(shared.databases().get(database), part);
+    }
+    return change;
+  }
+
+  private void hold(Grant grant) {
+    show(latestRun, grant.record());
+    latestRun.recordToken(grant.token());
+  }
+
+  private void show(Operation run, EntityRecord record) {
+    long nowMicros = nowMicros();
+    run.recordShown(record.version(), RecordDigest.of(record, shared.databases()), nowMicros);
+  }
+
+  private void saved(Result result) {
+    latestRun.recordToken(result.version());
+  }
+
+  private <T> void endWith(CompletableFuture<T> answer, Consumer<T> recorder) {
+    var unused =
+        answer.whenComplete(
+            (value, failure) -> {
+              if (failure != null) {
+                fail(failure instanceof CompletionException ? failure.getCause() : failure);
+                return;
+              }
+              recorder.accept(value);
+              boolean abandoned = call.conduct() == Conduct.ABANDON;
+              end(abandoned ? Outcome.ABANDONED : Outcome.SUCCEEDED, Code.CODE_UNSPECIFIED);
+            });
+  }
+
+  private void fail(@Nullable Throwable failure) {
+    if (failure instanceof RefusedException refusal) {
+      end(Outcome.REFUSED, refusal.code());
+    } else {
+      end(Outcome.UNKNOWN, Code.OUTCOME_UNKNOWN);
+    }
+  }
+
+  private void end(Outcome outcome, Code code) {
+    latestRun.recordEnded(outcome, code, nowMicros());
+    whenEnded.accept(latestRun);
+  }
+
+  private String key() {
+    return Draws.key(call.entity());
+  }
+}

@@ -1,0 +1,133 @@
+package io.fencepost.harness.traffic;
+
+import static io.fencepost.harness.check.HistoryClock.nowMicros;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fencepost.harness.check.Circumstances.Lag;
+import io.fencepost.harness.check.Circumstances.StatusSample;
+import io.fencepost.harness.cluster.Polling;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Asks one node for {@code /v1/status} at each whole second of the history's clock, over one
+ * connection, and turns to the next node when that one has no full answer.
+ */
+public final class StatusWatch implements AutoCloseable {
+  public static final long PERIOD_MICROS = 1_000_000;
+
+  private static final int TIMEOUT_MILLIS = 3_000;
+  private static final Duration LONGEST_STANDSTILL = Duration.ofSeconds(90);
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final List<String> nodes;
+  private final List<StatusSample> samples = new ArrayList<>();
+  private final Thread thread = new Thread(this::watch, "status-watch");
+  private long peakHeapBytes;
+
+  public StatusWatch(String endpoints) {
+    nodes = List.of(endpoints.split(","));
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  public synchronized List<StatusSample> samples() {
+    return List.copyOf(samples);
+  }
+
+  public synchronized Optional<StatusSample> latest() {
+    return samples.isEmpty() ? Optional.empty() : Optional.of(samples.get(samples.size() - 1));
+  }
+
+  /** The most heap that any one node said it was using. */
+  public synchronized long peakHeapBytes() {
+    return peakHeapBytes;
+  }
+
+  /**
+   * Waits for as long as the queues keep shrinking, and tells whether they emptied. The cluster's
+   * word only ends the wait; the checker looks for each write in the databases.
+   */
+  public boolean awaitDrained() {
+    // Leaves time for a write whose caller has just given up to reach a queue.
+    long afterMicros = nowMicros() + PERIOD_MICROS / 2;
+    long lowest = Long.MAX_VALUE;
+    while (lowest > 0) {
+      long toBeat = lowest;
+      Optional<Long> lower =
+          Polling.first(
+              LONGEST_STANDSTILL,
+              () ->
+                  latest()
+                      .filter(sample -> sample.askedMicros() > afterMicros)
+                      .map(StatusSample::pending)
+                      .filter(pending -> pending < toBeat));
+      if (lower.isEmpty()) {
+        return false;
+      }
+      lowest = lower.get();
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void watch() {
+    int node = 0;
+    while (Pacer.sleepUntil((nowMicros() / PERIOD_MICROS + 1) * PERIOD_MICROS)) {
+      if (!sample(nodes.get(node))) {
+        node = (node + 1) % nodes.size();
+      }
+    }
+  }
+
+  private boolean sample(String node) {
+    long askedMicros = nowMicros();
+    try {
+      URLConnection connection =
+          URI.create("http://" + node + "/v1/status").toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(TIMEOUT_MILLIS);
+      connection.setReadTimeout(TIMEOUT_MILLIS);
+      try (InputStream body = connection.getInputStream()) {
+        return keep(JSON.readTree(body), askedMicros);
+      }
+    } catch (IOException unavailable) {
+      return false;
+    }
+  }
+
+  private synchronized boolean keep(JsonNode status, long askedMicros) {
+    for (JsonNode node : status.path("nodes")) {
+      peakHeapBytes = Math.max(peakHeapBytes, node.path("heap_used_bytes").asLong());
+    }
+    JsonNode shards = status.path("shards");
+    if (shards.isEmpty() || !shards.valueStream().allMatch(StatusWatch::hasLeader)) {
+      return false;
+    }
+    Map<String, Lag> databases = new HashMap<>();
+    for (JsonNode database : status.path("databases")) {
+      databases.put(
+          database.path("name").asText(),
+          new Lag(database.path("pending").asLong(), database.path("oldest_ms").asLong()));
+    }
+    samples.add(new StatusSample(askedMicros, nowMicros(), databases));
+    return true;
+  }
+
+  private static boolean hasLeader(JsonNode shard) {
+    return !shard.path("leader").asText("").isEmpty();
+  }
+}

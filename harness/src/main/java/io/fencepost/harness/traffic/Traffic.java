@@ -1,0 +1,162 @@
+package io.fencepost.harness.traffic;
+
+import static io.fencepost.harness.check.HistoryClock.nowMicros;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.client.Options;
+import io.fencepost.harness.check.History;
+import io.fencepost.harness.check.Operation;
+import io.fencepost.harness.check.Operation.Call;
+import io.fencepost.harness.cluster.Polling;
+import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Draws.Conduct;
+import io.fencepost.harness.workload.TrafficStream;
+import io.fencepost.harness.workload.TrafficStream.Op;
+import io.fencepost.harness.workload.Workload;
+import io.fencepost.harness.workload.WriteIds;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+
+/**
+ * Sends a share of a workload's traffic to any cluster, and records it in a history.
+ *
+ * <pre>{@code
+ * try (Traffic traffic = new Traffic(workload, endpoints, Share.ALL, history)) {
+ *   traffic.awaitConnected();
+ *   traffic.preload();
+ *   traffic.start(endOfWarmUpMicros);
+ *   traffic.awaitLastArrival();
+ *   traffic.awaitOutcomes();
+ * }
+ * }</pre>
+ *
+ * <p>All shares of a run need the same workload and the same end of the warm-up. A share may start
+ * late, also as the successor of a process that was killed; it leaves out what it has missed.
+ */
+public final class Traffic implements AutoCloseable {
+  private static final int RATE_FOR_EACH_PACER = 25_000;
+  private static final int PRELOAD_WINDOW_BYTES = 64 << 20;
+  private static final int MOST_PRELOAD_WINDOW = 256 * Runtime.getRuntime().availableProcessors();
+  private static final Duration OUTCOME_GRACE = Duration.ofSeconds(10);
+
+  private final Workload workload;
+  private final Share share;
+  private final Clients clients;
+  private final Caller.Shared shared;
+  private final Tally tally = new Tally();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(daemons("traffic-timer"));
+  private final ExecutorService pacerThreads = Executors.newCachedThreadPool(daemons("pacer-%d"));
+  private final List<CompletableFuture<Void>> pacers = new ArrayList<>();
+  private long endMicros;
+
+  /** Returns at once. {@code endpoints} is {@code host:port} of some nodes, with commas between. */
+  public Traffic(Workload workload, String endpoints, Share share, History history) {
+    this.workload = workload;
+    this.share = share;
+    this.clients = new Clients(endpoints, workload.clients(), share);
+    this.shared = new Caller.Shared(new Draws(workload), workload.databaseNames(), history, timer);
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  public void awaitConnected() {
+    clients.awaitConnected();
+  }
+
+  /** Writes each of this share's entities once, as fast as the cluster takes them. */
+  public void preload() throws InterruptedException {
+    TrafficStream shape = shared.draws().shapeOf(WriteIds.of(WriteIds.PRELOAD, 0));
+    double writeBytes = 1 + shape.touches().max() * shape.bytes().max();
+    int size = (int) Math.min(MOST_PRELOAD_WINDOW, PRELOAD_WINDOW_BYTES / writeBytes);
+    Semaphore window = new Semaphore(size);
+    Consumer<Operation> whenEnded =
+        operation -> {
+          tally.ended(operation);
+          window.release();
+        };
+    for (int entity = 0; entity < workload.entities() && tally.failed() == 0; entity++) {
+      int client = entity % workload.clients();
+      if (share.holds(client)) {
+        window.acquire();
+        tally.began();
+        long id = WriteIds.of(WriteIds.PRELOAD, entity);
+        Call call = new Call(id, Op.UPDATE, Conduct.NORMAL, entity, client, nowMicros());
+        new Caller(shared, call, whenEnded).update(clients.get(client), Options.DEFAULTS);
+      }
+    }
+    window.acquire(size);
+    if (tally.failed() > 0) {
+      throw new IllegalStateException(
+          tally.failed() + " writes of the preload failed; the nodes' logs may say why");
+    }
+  }
+
+  /** Returns at once. The warm-up ends at {@code zeroMicros}, a time of the history's clock. */
+  public void start(long zeroMicros) {
+    endMicros = zeroMicros + (long) (workload.durationSeconds() * 1e6);
+    List<StreamDriver> drivers = new ArrayList<>();
+    for (TrafficStream stream : workload.traffic()) {
+      drivers.add(new StreamDriver(drivers.size(), stream, shared, clients, tally, zeroMicros));
+    }
+    int count = (int) Math.max(1, Math.ceil(peakRate() / share.count() / RATE_FOR_EACH_PACER));
+    count = Math.min(count, Runtime.getRuntime().availableProcessors());
+    for (int part = 0; part < count; part++) {
+      Pacer pacer = new Pacer(workload, drivers, share.part(part, count));
+      pacers.add(CompletableFuture.runAsync(pacer, pacerThreads));
+    }
+  }
+
+  /** Returns when the timed traffic ends. Some operations will still be outstanding. */
+  public void awaitLastArrival() throws InterruptedException {
+    pacers.forEach(CompletableFuture::join);
+    if (!Pacer.sleepUntil(endMicros)) {
+      throw new InterruptedException();
+    }
+  }
+
+  /** Waits as long as the callers' timeouts allow. What is open even then stays unknown. */
+  public void awaitOutcomes() {
+    double longestMillis = 0;
+    for (TrafficStream stream : workload.traffic()) {
+      // A stalled caller has one timeout for its lock, and another for its commit.
+      longestMillis =
+          Math.max(longestMillis, 2.0 * stream.timeoutMillis() + 1000 * stream.stallSeconds());
+    }
+    Polling.until(OUTCOME_GRACE.plusMillis((long) longestMillis), () -> tally.outstanding() == 0);
+  }
+
+  @Override
+  public void close() {
+    pacerThreads.shutdownNow();
+    timer.shutdownNow();
+    clients.close();
+  }
+
+  private double peakRate() {
+    double peak = 0;
+    for (TrafficStream starting : workload.traffic()) {
+      double rate =
+          workload.traffic().stream()
+              .filter(stream -> stream.runsAt(starting.fromSeconds()))
+              .mapToDouble(TrafficStream::rate)
+              .sum();
+      peak = Math.max(peak, rate);
+    }
+    return peak;
+  }
+
+  private static ThreadFactory daemons(String nameFormat) {
+    return new ThreadFactoryBuilder().setNameFormat(nameFormat).setDaemon(true).build();
+  }
+}
