@@ -95,7 +95,7 @@ final class Committer implements AutoCloseable {
   }
 
   private void commit(List<Offer> offers) throws RocksDBException {
-    Group group = new Group(files.read(entitiesOf(offers)));
+    Group group = new Group(files.read(entitiesOf(offers)), files.historyMode());
     List<AnswerBatch> answers = new ArrayList<>();
     for (Offer offer : offers) {
       answers.add(group.judge(offer.batch()));

@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Group {
   private final Map<String, Row> before;
+  private final HistoryMode history;
   private final Map<String, Row> changed = new HashMap<>();
   private final List<AppliedWrite> applied = new ArrayList<>();
   private final long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
 
   /** Takes the durable rows of the entities that the group names. */
-  Group(Map<String, Row> before) {
+  Group(Map<String, Row> before, HistoryMode history) {
+    this.history = history;
     this.before = before;
   }
 
@@ -41,8 +43,9 @@ final class Group {
     return answers.build();
   }
 
-  Map<String, Row> changed() {
-    return changed;
+  /** In key order, which RocksDB inserts faster. */
+  List<Map.Entry<String, Row>> changed() {
+    return changed.entrySet().stream().sorted(Map.Entry.comparingByKey()).toList();
   }
 
   List<AppliedWrite> applied() {
@@ -78,7 +81,7 @@ final class Group {
             .setEntity(write.getEntity())
             .setToken(write.getToken())
             .setPrevious(write.getPrevious())
-            .setValue(value)
+            .setValue(history == HistoryMode.FULL ? value : ByteString.EMPTY)
             .setValueHash(valueHash)
             .setAppliedAtMicros(nowMicros)
             .build());

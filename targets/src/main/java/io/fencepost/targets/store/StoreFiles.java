@@ -121,14 +121,11 @@ final class StoreFiles implements AutoCloseable {
     long appliedAfter = applied + group.applied().size();
     try (WriteBatch batch = new WriteBatch()) {
       batch.put(rows, HEADER_KEY, header(appliedAfter));
-      for (Map.Entry<String, Row> row : group.changed().entrySet()) {
+      for (Map.Entry<String, Row> row : group.changed()) {
         batch.put(rows, row.getKey().getBytes(UTF_8), row.getValue().encode());
       }
       if (mode != HistoryMode.OFF) {
-        AppliedWrites writes =
-            AppliedWrites.newBuilder()
-                .addAllWrites(withValuesIf(mode == HistoryMode.FULL, group.applied()))
-                .build();
+        AppliedWrites writes = AppliedWrites.newBuilder().addAllWrites(group.applied()).build();
         batch.put(history, Longs.toByteArray(appliedAfter), writes.toByteArray());
       }
       rocks.write(synced, batch);
@@ -152,7 +149,8 @@ final class StoreFiles implements AutoCloseable {
           List<AppliedWrite> writes = AppliedWrites.parseFrom(value).getWritesList();
           long earlierWrites = Longs.fromByteArray(key) - writes.size();
           int skipped = (int) Math.max(0, from - earlierWrites);
-          return withValuesIf(withValues, writes.subList(skipped, writes.size()));
+          List<AppliedWrite> wanted = writes.subList(skipped, writes.size());
+          return withValues ? wanted : Lists.transform(wanted, StoreFiles::withoutValue);
         });
   }
 
@@ -200,10 +198,6 @@ final class StoreFiles implements AutoCloseable {
               .formatted(data, kept.name().toLowerCase(Locale.ROOT)));
     }
     applied = header.getLong();
-  }
-
-  private static List<AppliedWrite> withValuesIf(boolean wanted, List<AppliedWrite> writes) {
-    return wanted ? writes : Lists.transform(writes, StoreFiles::withoutValue);
   }
 
   private static AppliedWrite withoutValue(AppliedWrite write) {

@@ -55,6 +55,8 @@ final class Tuning implements AutoCloseable {
           .setAtomicFlush(true)
           .setBytesPerSync(MIB)
           .setRateLimiter(background)
+          // Left unset, this would be the limiter's lowest rate, and throttle every burst to it.
+          .setDelayedWriteRate(64 * MIB)
           .setMaxBackgroundJobs(3)
           .setAvoidUnnecessaryBlockingIO(true)
           .setMaxOpenFiles(1_000)
