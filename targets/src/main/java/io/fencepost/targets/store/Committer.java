@@ -7,16 +7,23 @@ import io.fencepost.protocol.WriteBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one thread that changes the store. It takes the batches that are waiting, judges them in
- * order, syncs once, and only then answers. That is all there is to atomicity here: no locks for
- * entities, and no unsynced state that another batch could be answered from.
+ * The only way by which the store changes. One thread takes the batches that are waiting and judges
+ * them in order, as a group. Another syncs that group and only then answers it, while the first
+ * judges the next. Groups are answered strictly in turn, so an answer that reflects an earlier
+ * group leaves after that group's sync too. No entity needs a lock.
  */
 final class Committer implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Committer.class);
@@ -26,15 +33,21 @@ final class Committer implements AutoCloseable {
 
   private record Offer(WriteBatch batch, long heapBytes, Consumer<AnswerBatch> reply) {}
 
+  private interface Work {
+    void run() throws Exception;
+  }
+
   private final StoreFiles files;
-  private final Thread thread = new Thread(this::run, "store-commit");
+  private final Thread judge = new Thread(() -> haltOnFailure(this::judgeGroups), "store-judge");
+  private final ExecutorService syncer =
+      Executors.newSingleThreadExecutor(task -> new Thread(task, "store-sync"));
   private final Queue<Offer> waiting = new ArrayDeque<>();
   private long waitingBytes;
   private boolean closed;
 
   Committer(StoreFiles files) {
     this.files = files;
-    thread.start();
+    judge.start();
   }
 
   /** Returns false, and never replies, if too much is waiting already. */
@@ -43,14 +56,16 @@ final class Committer implements AutoCloseable {
     return enqueue(new Offer(batch, heapBytes, reply));
   }
 
-  /** Finishes the group in hand. Batches still waiting get no reply. */
+  /** Finishes the groups in hand. Batches still waiting get no reply. */
   @Override
   public void close() {
     synchronized (this) {
       closed = true;
       notifyAll();
     }
-    Uninterruptibles.joinUninterruptibly(thread);
+    Uninterruptibles.joinUninterruptibly(judge);
+    syncer.shutdown();
+    Uninterruptibles.awaitTerminationUninterruptibly(syncer);
   }
 
   private synchronized boolean enqueue(Offer offer) {
@@ -79,30 +94,41 @@ final class Committer implements AutoCloseable {
     return offers;
   }
 
-  private void run() {
+  private void judgeGroups() throws InterruptedException, ExecutionException {
+    Future<?> lastSync = CompletableFuture.completedFuture(null);
+    Map<String, Row> lastChanges = Map.of();
+    for (List<Offer> offers = takeGroup(); !offers.isEmpty(); offers = takeGroup()) {
+      // Only the last group can still be missing from the files.
+      Map<String, Row> rows = files.read(entitiesOf(offers));
+      rows.putAll(lastChanges);
+      Group group = new Group(rows, files.historyMode());
+      List<Runnable> replies = offers.stream().map(offer -> judge(offer, group)).toList();
+      lastSync.get();
+      lastSync = syncer.submit(() -> haltOnFailure(() -> syncAndReply(group, replies)));
+      lastChanges = group.changed();
+    }
+  }
+
+  private static Runnable judge(Offer offer, Group group) {
+    AnswerBatch answers = group.judge(offer.batch());
+    return () -> offer.reply().accept(answers);
+  }
+
+  private void syncAndReply(Group group, List<Runnable> replies) throws RocksDBException {
+    files.commit(group);
+    replies.forEach(Runnable::run);
+  }
+
+  /** After a failed sync nobody knows what the disk holds, and a second try may falsely succeed. */
+  private static void haltOnFailure(Work work) {
     try {
-      for (List<Offer> offers = takeGroup(); !offers.isEmpty(); offers = takeGroup()) {
-        commit(offers);
-      }
+      work.run();
     } catch (Throwable failure) {
-      // After a failed sync nobody knows what the disk holds, and a second try may falsely succeed.
       try {
         log.error("The store cannot save writes, and stops. Check its disk.", failure);
       } finally {
         Runtime.getRuntime().halt(1);
       }
-    }
-  }
-
-  private void commit(List<Offer> offers) throws RocksDBException {
-    Group group = new Group(files.read(entitiesOf(offers)), files.historyMode());
-    List<AnswerBatch> answers = new ArrayList<>();
-    for (Offer offer : offers) {
-      answers.add(group.judge(offer.batch()));
-    }
-    files.commit(group);
-    for (int i = 0; i < offers.size(); i++) {
-      offers.get(i).reply().accept(answers.get(i));
     }
   }
 

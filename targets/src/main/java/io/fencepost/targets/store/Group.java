@@ -29,7 +29,7 @@ final class Group {
   private final List<AppliedWrite> applied = new ArrayList<>();
   private final long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
 
-  /** Takes the durable rows of the entities that the group names. */
+  /** Takes the latest rows of the entities that the group names. */
   Group(Map<String, Row> before, HistoryMode history) {
     this.history = history;
     this.before = before;
@@ -43,9 +43,8 @@ final class Group {
     return answers.build();
   }
 
-  /** In key order, which RocksDB inserts faster. */
-  List<Map.Entry<String, Row>> changed() {
-    return changed.entrySet().stream().sorted(Map.Entry.comparingByKey()).toList();
+  Map<String, Row> changed() {
+    return changed;
   }
 
   List<AppliedWrite> applied() {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
@@ -100,7 +101,9 @@ final class StoreFiles implements AutoCloseable {
     return applied;
   }
 
-  /** The rows of these entities, none of which may be empty. */
+  /**
+   * The rows of these entities, whose keys must not be empty, in a map that is the caller's own.
+   */
   Map<String, Row> read(List<String> entities) {
     List<Row> found =
         Lists.partition(entities, KEYS_PER_READER).parallelStream()
@@ -121,7 +124,8 @@ final class StoreFiles implements AutoCloseable {
     long appliedAfter = applied + group.applied().size();
     try (WriteBatch batch = new WriteBatch()) {
       batch.put(rows, HEADER_KEY, header(appliedAfter));
-      for (Map.Entry<String, Row> row : group.changed()) {
+      // RocksDB inserts keys faster in order.
+      for (Map.Entry<String, Row> row : new TreeMap<>(group.changed()).entrySet()) {
         batch.put(rows, row.getKey().getBytes(UTF_8), row.getValue().encode());
       }
       if (mode != HistoryMode.OFF) {
