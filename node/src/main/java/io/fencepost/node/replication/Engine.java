@@ -32,6 +32,9 @@ final class Engine {
             4,
             "jraft.append.entries.threads.send",
             4,
+            // Bolt would say on the console that it logs through SLF4J.
+            "sofa.middleware.log.internal.level",
+            "ERROR",
             "bolt.tp.min",
             4,
             // The buffer for a chunk of a snapshot grows by this much at a time, copying as it
@@ -74,6 +77,7 @@ final class Engine {
     options.setRaftMetaUri(folder.vote().toString());
     options.setSnapshotUri(folder.snapshots().toString());
     options.setDisableCli(true);
+    options.setEnableBoltReconnect(false);
     options.setElectionTimeoutMs(ELECTION_TIMEOUT_MS);
     options.setSharedTimerPool(true);
     options.setSharedElectionTimer(true);

@@ -32,7 +32,8 @@ final class Followers {
    */
   void connect() {
     for (PeerId peer : group.otherPeers()) {
-      if (node.client().checkConnection(peer.getEndpoint(), true)
+      node.client().connect(peer.getEndpoint());
+      if (node.client().checkConnection(peer.getEndpoint())
           && node.isLeader(false)
           && !replicators.contains(peer)) {
         node.whileLeading(() -> replicators.addReplicator(peer));

@@ -2,6 +2,7 @@ package io.fencepost.node.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.alipay.remoting.Connection;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
@@ -12,8 +13,16 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.impl.BoltRpcClient;
 import com.alipay.sofa.jraft.util.Endpoint;
+import com.alipay.sofa.jraft.util.NamedThreadFactory;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All that one replica sends. It holds back what the replica must not ask for, and it never waits
@@ -22,7 +31,13 @@ import org.jspecify.annotations.Nullable;
 class PeerClient extends BoltRpcClient {
   private static final RequestVoteResponse NO_VOTE =
       RequestVoteResponse.newBuilder().setGranted(false).setTerm(0).build();
+  private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
+  private static final int CONNECT_TIMEOUT_MS = 1_000;
 
+  private final Map<Endpoint, Connection> connections = new ConcurrentHashMap<>();
+  private final Set<Endpoint> connecting = ConcurrentHashMap.newKeySet();
+  private final ExecutorService connector =
+      Executors.newCachedThreadPool(new NamedThreadFactory("replication-connect-", true));
   private volatile Predicate<RequestVoteRequest> mayStand = request -> false;
   private volatile @Nullable ReplicatorGroup replicators;
 
@@ -43,14 +58,54 @@ class PeerClient extends BoltRpcClient {
   @Override
   public void registerConnectEventListener(ReplicatorGroup group) {
     replicators = group;
-    super.registerConnectEventListener(group);
+  }
+
+  /** Bolt's own check logs a stack trace each time, which is each heartbeat to a dead peer. */
+  @Override
+  public boolean checkConnection(Endpoint peer) {
+    Connection connection = connections.get(peer);
+    return connection != null && connection.isFine() && connection.getChannel().isWritable();
+  }
+
+  @Override
+  public boolean checkConnection(Endpoint peer, boolean createIfAbsent) {
+    return checkConnection(peer);
+  }
+
+  /** Starts to connect in the background, unless that is done or under way. */
+  void connect(Endpoint peer) {
+    Connection known = connections.get(peer);
+    if ((known == null || !known.isFine()) && connecting.add(peer)) {
+      connector.execute(() -> connectNow(peer));
+    }
+  }
+
+  private void connectNow(Endpoint peer) {
+    try {
+      Connection connection = getRpcClient().getConnection(peer.toString(), CONNECT_TIMEOUT_MS);
+      if (connection != null) {
+        connections.put(peer, connection);
+      }
+    } catch (com.alipay.remoting.exception.RemotingException e) {
+      LOG.debug("Cannot connect to {}", peer, e);
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    } finally {
+      connecting.remove(peer);
+    }
+  }
+
+  @Override
+  public void shutdown() {
+    connector.shutdownNow();
+    super.shutdown();
   }
 
   /** JRaft's only blocking call is a ping, which it sends to open a connection. */
   @Override
   public Object invokeSync(
       Endpoint peer, Object ping, @Nullable InvokeContext context, long timeoutMs) {
-    return ErrorResponse.newBuilder().setErrorCode(checkConnection(peer, true) ? 0 : -1).build();
+    return ErrorResponse.newBuilder().setErrorCode(checkConnection(peer) ? 0 : -1).build();
   }
 
   @Override
@@ -68,7 +123,7 @@ class PeerClient extends BoltRpcClient {
       callback.executor().execute(() -> callback.complete(NO_VOTE, null));
       return;
     }
-    if (!checkConnection(peer, true)) {
+    if (!checkConnection(peer)) {
       throw new RemotingException("Not connected to " + peer);
     }
     super.invokeAsync(peer, request, context, callback, timeoutMs);

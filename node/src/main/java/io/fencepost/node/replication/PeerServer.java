@@ -1,6 +1,5 @@
 package io.fencepost.node.replication;
 
-import com.alipay.remoting.config.BoltServerOption;
 import com.alipay.remoting.rpc.RpcServer;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -56,9 +55,7 @@ final class PeerServer implements AutoCloseable {
     ProtobufMsgFactory.load();
     CallSerializer.register();
     this.address = address;
-    RpcServer bolt = new RpcServer(listenHost, address.getPort(), true);
-    bolt.option(BoltServerOption.SERVER_SYNC_STOP, true);
-    server = new BoltRpcServer(bolt);
+    server = new BoltRpcServer(new RpcServer(listenHost, address.getPort(), true));
     server.registerConnectionClosedEventListener(appends);
     server.registerProcessor(appends);
     server.registerProcessor(new RequestVoteRequestProcessor(handlers));

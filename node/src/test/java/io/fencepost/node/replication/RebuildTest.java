@@ -1,0 +1,119 @@
+package io.fencepost.node.replication;
+
+import static io.fencepost.node.replication.Sites.await;
+import static io.fencepost.node.replication.Sites.forAWhile;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import io.fencepost.protocol.ReplicaReport.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Snapshots, and replicas whose files are lost or damaged. */
+class RebuildTest {
+  @TempDir Path folder;
+
+  @Test
+  void anEmptyReplicaGetsASnapshotWhileTheLeaderHoldsTheLogForIt() throws IOException {
+    try (Sites sites = new Sites(folder, 3)) {
+      sites.found();
+      Site a = sites.get(0);
+      Site c = sites.get(2);
+      Sites.snapshot(a);
+      sites.write("second");
+      Sites.snapshot(a);
+      c.stop();
+      c.wipeDisk();
+      c.cutTo(a, GetFileRequest.class);
+      c.start();
+      await()
+          .until(
+              () -> c.report().getRole() == Role.CATCHING_UP && !c.report().getLeader().isEmpty());
+      assertThat(c.report().getTargetIndex()).isEqualTo(a.report().getCommittedIndex());
+
+      sites.write("third");
+      int saves = a.state().saves.get();
+      a.log().snapshot();
+      forAWhile(() -> a.state().saves.get() == saves);
+      sites.heal();
+      sites.awaitEverywhere("first", "second", "third");
+      assertThat(c.state().loads).hasValue(1);
+      await().until(() -> a.state().saves.get() > saves);
+
+      // It also waits until the received snapshot has been deleted.
+      Sites.snapshot(c);
+      c.stop();
+      c.start();
+      sites.awaitEverywhere("first", "second", "third");
+      assertThat(c.damagedFolder()).doesNotExist();
+    }
+  }
+
+  @Test
+  void aDamagedReplicaIsMovedAsideAndRebuilt() throws IOException {
+    try (Sites sites = new Sites(folder, 3)) {
+      sites.found();
+      Site c = sites.get(2);
+      List<Damage> damages =
+          List.of(
+              () -> c.flipBit("vote"),
+              () -> c.flipBit("__raft_snapshot_meta"),
+              () -> c.flipBit(Values.FILE),
+              () -> c.flipBit(Values.TABLE),
+              () -> c.flipBit(Files.readString(c.folder.resolve("log/CURRENT")).strip()),
+              () -> Files.delete(c.folder.resolve("log/CURRENT")),
+              () -> Files.delete(c.folder.resolve("vote")),
+              () -> Replication.markDamaged(c.folder));
+      for (Damage damage : damages) {
+        Sites.snapshot(c);
+        c.stop();
+        Path witness = Files.createTempFile(c.folder, "witness", "");
+        damage.inflict();
+        c.start();
+        assertThat(c.damagedFolder().resolve(witness.getFileName()))
+            .as("damage " + damages.indexOf(damage))
+            .exists();
+        sites.awaitEverywhere("first");
+      }
+      try (Stream<Path> folders = Files.list(folder)) {
+        assertThat(folders).hasSize(4);
+      }
+    }
+  }
+
+  @Test
+  void anOnlyReplicaThatIsDamagedOrEmptyRefusesToStart() throws IOException {
+    try (Sites sites = new Sites(folder, 1)) {
+      sites.found();
+      Site a = sites.get(0);
+      a.stop();
+      a.flipBit("vote");
+      assertThatThrownBy(a::start).hasMessageContaining("damaged").hasMessageContaining("backup");
+      assertThat(a.folder.resolve("vote")).exists();
+      a.stop();
+      a.wipeDisk();
+      assertThatThrownBy(a::start).hasMessageContaining("empty");
+    }
+  }
+
+  @Test
+  void aFounderThatStopsBeforeItsFirstWriteStillFounds() throws IOException {
+    try (Sites sites = new Sites(folder, 3)) {
+      sites.get(0).found();
+      sites.get(0).stop();
+      sites.all.forEach(Site::start);
+      sites.write("first");
+      sites.awaitEverywhere("first");
+    }
+  }
+
+  private interface Damage {
+    void inflict() throws IOException;
+  }
+}

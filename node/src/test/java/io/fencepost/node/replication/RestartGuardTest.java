@@ -1,0 +1,72 @@
+package io.fencepost.node.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RestartGuardTest {
+  private static final Mark FAR_AHEAD = new Mark(99, 99, 99);
+
+  private final RestartGuard guard = new RestartGuard(List.of("a", "c", "d", "e"));
+
+  @Test
+  void aMajorityOfTheOthersIsNotEnough() {
+    hear(new Mark(2, 2, 5), "b", "a", "c", "d", "d");
+    assertThat(guard.waitingFor()).containsExactly("e");
+    assertThat(guard.mayVoteFor(FAR_AHEAD)).isFalse();
+    assertThat(guard.acceptsLogOf(FAR_AHEAD)).isFalse();
+    assertThat(guard.mayFollow(99)).isFalse();
+  }
+
+  @Test
+  void theFloorIsTheHighestTermWithTheBestLog() {
+    hear(new Mark(7, 2, 50), "b", "a", "c", "d");
+    hear(new Mark(4, 3, 10), "e");
+    assertThat(guard.mayVoteFor(new Mark(8, 3, 10))).isTrue();
+    assertThat(guard.mayVoteFor(new Mark(7, 3, 10))).as("it may have voted in term 7").isFalse();
+    assertThat(guard.mayVoteFor(new Mark(8, 3, 9))).isFalse();
+    assertThat(guard.mayVoteFor(new Mark(8, 2, 50))).isFalse();
+    assertThat(guard.mayFollow(7)).isTrue();
+    assertThat(guard.mayFollow(6)).isFalse();
+  }
+
+  @Test
+  void lateMarksDoNotMoveTheFloor() {
+    hear(new Mark(2, 2, 5), "b", "a", "c", "d", "e");
+    hear(FAR_AHEAD, "a");
+    assertThat(guard.floor()).isEqualTo(new Mark(2, 2, 5));
+  }
+
+  @Test
+  void emptyDisksAreAskedAgainUntilOneHasTheShard() {
+    hear(Mark.ORIGIN, "b", "a", "c", "d", "e");
+    assertThat(guard.waitingFor()).containsExactly("a", "c", "d", "e");
+    assertThat(guard.override()).isFalse();
+    hear(new Mark(2, 2, 5), "a");
+    hear(Mark.ORIGIN, "c", "d", "e");
+    assertThat(guard.isWaiting()).isFalse();
+  }
+
+  @Test
+  void oneFounderMakesEmptyDisksANewShard() {
+    hear(Mark.ORIGIN, "b", "a", "c", "d");
+    guard.hear("e", Mark.ORIGIN, true);
+    assertThat(guard.mayVoteFor(new Mark(1, 0, 0))).isTrue();
+  }
+
+  @Test
+  void anOverrideKeepsTheMarksHeardSoFar() {
+    hear(new Mark(3, 3, 8), "b", "a");
+    assertThat(guard.override()).isTrue();
+    assertThat(guard.waitingFor()).isEmpty();
+    assertThat(guard.mayVoteFor(new Mark(4, 3, 7))).isFalse();
+    assertThat(guard.mayVoteFor(new Mark(4, 3, 8))).isTrue();
+  }
+
+  private void hear(Mark mark, String... nodes) {
+    for (String node : nodes) {
+      guard.hear(node, mark, false);
+    }
+  }
+}

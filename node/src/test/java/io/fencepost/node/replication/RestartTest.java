@@ -1,0 +1,161 @@
+package io.fencepost.node.replication;
+
+import static io.fencepost.node.replication.Sites.await;
+import static io.fencepost.node.replication.Sites.forAWhile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import io.fencepost.protocol.ReplicaReport.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The restart guard on real replicas. In each story a leads at first, and x is acknowledged. */
+class RestartTest {
+  @TempDir Path folder;
+  private Sites sites;
+  private Site a;
+  private Site b;
+  private Site c;
+
+  @BeforeEach
+  void found() throws IOException {
+    sites = new Sites(folder, 3);
+    sites.found();
+    a = sites.get(0);
+    b = sites.get(1);
+    c = sites.get(2);
+  }
+
+  @AfterEach
+  void stop() {
+    sites.close();
+  }
+
+  @Test
+  void anOldDiskAndALaggardWaitForTheReplicaThatHasTheWrite() throws IOException {
+    keepOldDiskOfB();
+    commitXOnAAndBAndStopAll();
+    b.restoreOldDisk();
+    expectAStallUntilAReturns();
+  }
+
+  @Test
+  void anEmptyDiskAndALaggardWaitForTheReplicaThatHasTheWrite() throws IOException {
+    commitXOnAAndBAndStopAll();
+    b.wipeDisk();
+    expectAStallUntilAReturns();
+  }
+
+  @Test
+  void theFloorHoldsWhenItsHolderDies() throws IOException {
+    keepOldDiskOfB();
+    commitXOnAAndBAndStopAll();
+    b.restoreOldDisk();
+    // Only marks get out of a, so b and c learn of x but never get it.
+    for (Site other : List.of(b, c)) {
+      a.cutTo(other, RequestVoteRequest.class);
+    }
+    sites.all.forEach(Site::start);
+    await()
+        .until(
+            () ->
+                b.report().getRole() == Role.CATCHING_UP
+                    && c.report().getRole() == Role.CATCHING_UP);
+    a.stop();
+    forAWhile(() -> !b.leads() && !c.leads());
+
+    sites.heal();
+    a.start();
+    sites.awaitEverywhere("first", "x");
+  }
+
+  @Test
+  void anOldDiskDoesNotVoteForALaggardThatNeverRestarted() throws IOException {
+    keepOldDiskOfB();
+    sites.cutOff(c);
+    sites.write("x");
+    b.stop();
+    b.restoreOldDisk();
+    sites.heal();
+    for (Site other : List.of(b, c)) {
+      a.cutTo(other, AppendEntriesRequest.class);
+      a.cutTo(other, RequestVoteRequest.class);
+    }
+    b.start();
+    await().until(() -> b.report().getRole() != Role.WAITING);
+    forAWhile(() -> !b.leads() && !c.leads());
+
+    sites.heal();
+    sites.awaitEverywhere("first", "x");
+  }
+
+  @Test
+  void twoEmptyDisksAreRebuiltFromTheThird() throws IOException {
+    sites.write("x");
+    sites.awaitEverywhere("first", "x");
+    sites.all.forEach(Site::stop);
+    a.wipeDisk();
+    b.wipeDisk();
+    sites.all.forEach(Site::start);
+    sites.awaitEverywhere("first", "x");
+  }
+
+  @Test
+  void threeEmptyDisksAreNoNewShardEvenIfOverridden() throws IOException {
+    for (Site site : sites.all) {
+      site.stop();
+      site.wipeDisk();
+    }
+    sites.all.forEach(Site::start);
+    forAWhile(() -> sites.all.stream().allMatch(site -> site.report().getRole() == Role.WAITING));
+    assertThat(a.replication().overrideGuard()).isEmpty();
+  }
+
+  @Test
+  void anOverrideLetsTwoGoOnWithoutTheThird() {
+    sites.all.forEach(Site::stop);
+    b.start();
+    c.start();
+    await().until(() -> waitsOnlyForA(b) && waitsOnlyForA(c));
+    assertThat(b.replication().overrideGuard()).containsExactly(7);
+    assertThat(c.replication().overrideGuard()).containsExactly(7);
+    assertThat(c.replication().overrideGuard()).isEmpty();
+    sites.write("second");
+
+    a.start();
+    sites.awaitEverywhere("first", "second");
+  }
+
+  private void keepOldDiskOfB() throws IOException {
+    b.stop();
+    b.keepOldDisk();
+    b.start();
+    await().until(() -> b.report().getRole() == Role.FOLLOWER);
+  }
+
+  private void commitXOnAAndBAndStopAll() {
+    c.stop();
+    sites.write("x");
+    a.stop();
+    b.stop();
+  }
+
+  private void expectAStallUntilAReturns() {
+    b.start();
+    c.start();
+    await().until(() -> waitsOnlyForA(b) && waitsOnlyForA(c));
+    forAWhile(() -> waitsOnlyForA(b) && waitsOnlyForA(c) && !b.leads() && !c.leads());
+    a.start();
+    sites.awaitEverywhere("first", "x");
+  }
+
+  private static boolean waitsOnlyForA(Site site) {
+    return site.report().getWaitingForList().equals(List.of("a"));
+  }
+}
