@@ -30,6 +30,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      NodeCommand.class,
+      InitCommand.class,
       StoreCommand.class,
       HelpCommand.class,
     })

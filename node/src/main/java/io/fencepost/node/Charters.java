@@ -1,0 +1,138 @@
+package io.fencepost.node;
+
+import com.google.common.net.HostAndPort;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.ShardLayout;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Draws up and checks charters. What is wrong is thrown as {@link IllegalArgumentException}. */
+public final class Charters {
+  private static final int REPLICAS = 3;
+  private static final int MAX_SHARDS = 1024;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+
+  private Charters() {}
+
+  /** Equal hash ranges, each on consecutive members, so that the members take turns to lead. */
+  public static Charter draft(
+      String clusterId, List<Member> members, int shards, Map<String, String> databaseAddresses) {
+    require(shards >= 1 && shards <= MAX_SHARDS, "A cluster has 1 to " + MAX_SHARDS + " shards.");
+    Charter.Builder charter = Charter.newBuilder().setClusterId(clusterId).addAllMembers(members);
+    for (int id = 0; id < shards; id++) {
+      ShardLayout.Builder shard = charter.addShardsBuilder().setId(id);
+      shard.setRange(
+          HashRange.newBuilder()
+              .setFrom(KeyHash.SPACE * id / shards)
+              .setUntil(KeyHash.SPACE * (id + 1) / shards));
+      for (int i = 0; i < Math.min(REPLICAS, members.size()); i++) {
+        shard.addReplicas(members.get((id + i) % members.size()).getName());
+      }
+    }
+    databaseAddresses.forEach(
+        (name, address) ->
+            charter.addDatabases(
+                Database.newBuilder()
+                    .setId(charter.getDatabasesCount() + 1)
+                    .setName(name)
+                    .setAddress(address)));
+    return checked(charter.build());
+  }
+
+  static Charter checked(Charter charter) {
+    checkName("The cluster id", charter.getClusterId());
+    checkShards(charter.getShardsList(), checkMembers(charter.getMembersList()));
+    checkDatabases(charter.getDatabasesList());
+    return charter;
+  }
+
+  public static String checkName(String what, String name) {
+    require(
+        NAME.matcher(name).matches(),
+        "%s '%s' is not allowed. Use 1 to 64 letters, digits, '-', '_' or '.', starting with a letter or digit."
+            .formatted(what, name));
+    return name;
+  }
+
+  public static String checkAddress(String what, String address) {
+    require(
+        isAddress(address),
+        "%s '%s' is not an address. Write host:port, such as 127.0.0.1:7400."
+            .formatted(what, address));
+    return address;
+  }
+
+  private static boolean isAddress(String address) {
+    try {
+      HostAndPort parsed = HostAndPort.fromString(address);
+      return parsed.getPortOrDefault(0) > 0 && parsed.getHost().matches("[\\w.:%-]+");
+    } catch (IllegalArgumentException malformed) {
+      return false;
+    }
+  }
+
+  private static Set<String> checkMembers(List<Member> members) {
+    Set<String> names = new HashSet<>();
+    Set<String> addresses = new HashSet<>();
+    for (Member member : members) {
+      require(
+          names.add(checkName("The node name", member.getName())),
+          "Two nodes are called %s. Give each its own name.".formatted(member.getName()));
+      for (String address : List.of(member.getAddress(), member.getReplicationAddress())) {
+        require(
+            addresses.add(checkAddress("The node address", address)),
+            "The address %s is used twice. Give each node two of its own.".formatted(address));
+      }
+    }
+    return names;
+  }
+
+  private static void checkShards(List<ShardLayout> shards, Set<String> members) {
+    Set<Integer> ids = new HashSet<>();
+    long covered = 0;
+    for (ShardLayout shard : shards) {
+      Set<String> replicas = Set.copyOf(shard.getReplicasList());
+      require(ids.add(shard.getId()), "Two shards have the same id.");
+      require(
+          !replicas.isEmpty()
+              && replicas.size() == shard.getReplicasCount()
+              && members.containsAll(replicas),
+          "A shard's replicas must be different members of the cluster.");
+      require(
+          shard.getRange().getFrom() == covered && shard.getRange().getUntil() > covered,
+          "Each shard's range must begin where the one before ends.");
+      covered = shard.getRange().getUntil();
+    }
+    require(covered == KeyHash.SPACE, "The shards must cover every key.");
+  }
+
+  private static void checkDatabases(List<Database> databases) {
+    require(!databases.isEmpty(), "A cluster needs at least one database.");
+    Set<Integer> ids = new HashSet<>();
+    Set<String> names = new HashSet<>();
+    Set<String> addresses = new HashSet<>();
+    for (Database database : databases) {
+      String name = checkName("The database name", database.getName());
+      require(names.add(name), "Two databases are called %s.".formatted(name));
+      require(
+          database.getId() > 0 && ids.add(database.getId()),
+          "Each database needs its own id above 0.");
+      require(
+          addresses.add(checkAddress("The database address", database.getAddress())),
+          "Two databases are at %s. Give each its own.".formatted(database.getAddress()));
+    }
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.fencepost.node;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fencepost.protocol.Identity;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/** Says whose a data folder is: a CRC-32C of the rest, a format number, then an Identity. */
+final class Stamp {
+  private static final int FORMAT = 1;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private Stamp() {}
+
+  static byte[] encode(Identity identity) {
+    ByteBuffer stamp = ByteBuffer.allocate(HEADER_BYTES + identity.getSerializedSize());
+    stamp.putInt(0).putInt(FORMAT).put(identity.toByteArray());
+    return stamp.putInt(0, checksum(stamp.array())).array();
+  }
+
+  /** Empty if the stamp is damaged. */
+  static Optional<Identity> decode(byte[] bytes) {
+    ByteBuffer stamp = ByteBuffer.wrap(bytes);
+    if (bytes.length < HEADER_BYTES || stamp.getInt() != checksum(bytes)) {
+      return Optional.empty();
+    }
+    int format = stamp.getInt();
+    if (format != FORMAT) {
+      throw new StartException(
+          "The data folder has format %d, and this version reads only %d. Run the version that wrote it."
+              .formatted(format, FORMAT));
+    }
+    try {
+      return Optional.of(Identity.parseFrom(stamp));
+    } catch (InvalidProtocolBufferException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  private static int checksum(byte[] stamp) {
+    CRC32C crc = new CRC32C();
+    crc.update(stamp, Integer.BYTES, stamp.length - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+}

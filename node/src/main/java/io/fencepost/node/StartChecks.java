@@ -1,0 +1,81 @@
+package io.fencepost.node;
+
+import com.google.common.net.HostAndPort;
+import io.fencepost.protocol.Identity;
+import io.fencepost.protocol.Member;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.List;
+
+/** The mistakes that stop a node before it has changed anything. */
+final class StartChecks {
+  private StartChecks() {}
+
+  static InetSocketAddress listenAddress(NodeConfig config, String address) {
+    return new InetSocketAddress(config.listenHost(), HostAndPort.fromString(address).getPort());
+  }
+
+  /** Replication binds its port only once there is a charter, which is too late to find out. */
+  static void portsAreFree(NodeConfig config) {
+    portIsFree(config, "address", config.member().getAddress());
+    portIsFree(config, "replication_address", config.member().getReplicationAddress());
+  }
+
+  private static void portIsFree(NodeConfig config, String key, String address) {
+    InetSocketAddress listen = listenAddress(config, address);
+    try (ServerSocket probe = new ServerSocket()) {
+      probe.setReuseAddress(true);
+      probe.bind(listen);
+    } catch (IOException refused) {
+      throw new StartException(
+          "Cannot listen on %s:%d (%s). Stop what uses that port, or change \"%s\" or \"listen\" in the config file."
+              .formatted(config.listenHost(), listen.getPort(), refused.getMessage(), key),
+          refused);
+    }
+  }
+
+  static void folderIsOwn(NodeConfig config, Identity stamp) {
+    Member owner = stamp.getMember();
+    String cluster = stamp.getCharter().getClusterId();
+    if (!owner.getName().equals(config.member().getName())) {
+      throw foreignFolder(
+          config, "node %s, not %s".formatted(owner.getName(), config.member().getName()));
+    }
+    if (!config.clusterId().orElse(cluster).equals(cluster)) {
+      throw foreignFolder(
+          config, "cluster %s, not %s".formatted(cluster, config.clusterId().get()));
+    }
+    if (!owner.equals(config.member())) {
+      throw new StartException(
+          "The data folder %s belongs to cluster %s, which knows %s at %s and %s. Use those addresses, or another folder."
+              .formatted(
+                  config.data(),
+                  cluster,
+                  owner.getName(),
+                  owner.getAddress(),
+                  owner.getReplicationAddress()));
+    }
+  }
+
+  /** Only a majority can show that the stranger is this folder rather than a peer's. */
+  static void peersAgree(NodeConfig config, Identity stamp, List<Identity> peers) {
+    String cluster = stamp.getCharter().getClusterId();
+    List<String> others =
+        peers.stream()
+            .filter(Identity::hasCharter)
+            .map(peer -> peer.getCharter().getClusterId())
+            .filter(id -> !id.equals(cluster))
+            .toList();
+    if (others.size() > (config.peers().size() + 1) / 2) {
+      throw foreignFolder(
+          config, "cluster %s, but the peers belong to %s".formatted(cluster, others.get(0)));
+    }
+  }
+
+  private static StartException foreignFolder(NodeConfig config, String owner) {
+    return new StartException(
+        "The data folder %s belongs to %s. Point \"data\" at this node's own folder, or at an empty one."
+            .formatted(config.data(), owner));
+  }
+}

@@ -1,0 +1,113 @@
+package io.fencepost.node.api;
+
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.node.shard.Shards;
+import io.fencepost.protocol.AdminGrpc;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.ControlRequest;
+import io.fencepost.protocol.ControlResponse;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.IdentifyRequest;
+import io.fencepost.protocol.Identity;
+import io.fencepost.protocol.NodeReport;
+import io.fencepost.protocol.OverrideGuardRequest;
+import io.fencepost.protocol.OverrideGuardResponse;
+import io.fencepost.protocol.ReportRequest;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What operators, and other nodes, ask of this node. */
+final class AdminService extends AdminGrpc.AdminImplBase {
+  private final Host host;
+
+  AdminService(Host host) {
+    this.host = host;
+  }
+
+  @Override
+  public void identify(IdentifyRequest request, StreamObserver<Identity> observer) {
+    reply(observer, CompletableFuture.completedFuture(host.identity()));
+  }
+
+  @Override
+  public void found(Charter charter, StreamObserver<Identity> observer) {
+    reply(observer, offTheEventLoop(() -> found(charter)));
+  }
+
+  private Identity found(Charter charter) {
+    try {
+      return host.found(charter);
+    } catch (IllegalArgumentException refused) {
+      throw Status.FAILED_PRECONDITION.withDescription(refused.getMessage()).asRuntimeException();
+    }
+  }
+
+  @Override
+  public void report(ReportRequest request, StreamObserver<NodeReport> observer) {
+    reply(observer, host.report());
+  }
+
+  @Override
+  public void control(ControlRequest request, StreamObserver<ControlResponse> observer) {
+    reply(
+        observer,
+        shards()
+            .control(request.getShard(), request.getControl())
+            .thenApply(
+                failure -> {
+                  if (failure.isPresent()) {
+                    throw statusOf(failure.get());
+                  }
+                  return ControlResponse.getDefaultInstance();
+                }));
+  }
+
+  @Override
+  public void overrideGuard(
+      OverrideGuardRequest request, StreamObserver<OverrideGuardResponse> observer) {
+    reply(
+        observer,
+        offTheEventLoop(
+            () ->
+                OverrideGuardResponse.newBuilder()
+                    .addAllShards(shards().overrideGuard(request.getPrepareOnly()))
+                    .build()));
+  }
+
+  private Shards shards() {
+    return host.router()
+        .orElseThrow(Status.UNAVAILABLE.withDescription(Host.NOT_A_MEMBER)::asRuntimeException)
+        .shards();
+  }
+
+  /** UNAVAILABLE is what another node, or a later try, may do better. */
+  private static StatusRuntimeException statusOf(Failure failure) {
+    Status status =
+        switch (failure.getCode()) {
+          case NOT_LEADER, NO_QUORUM, OUTCOME_UNKNOWN, BUSY -> Status.UNAVAILABLE;
+          default -> Status.INVALID_ARGUMENT;
+        };
+    return status.withDescription(failure.getDetail()).asRuntimeException();
+  }
+
+  private static <T> CompletableFuture<T> offTheEventLoop(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(
+        work, ServiceRequestContext.current().blockingTaskExecutor());
+  }
+
+  private static <T> void reply(StreamObserver<T> observer, CompletableFuture<T> answer) {
+    answer.whenCompleteAsync(
+        (value, failure) -> {
+          if (failure == null) {
+            observer.onNext(value);
+            observer.onCompleted();
+          } else {
+            observer.onError(Status.fromThrowable(failure).asRuntimeException());
+          }
+        },
+        ServiceRequestContext.current().eventLoop());
+  }
+}

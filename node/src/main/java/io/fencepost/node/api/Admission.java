@@ -1,0 +1,89 @@
+package io.fencepost.node.api;
+
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Request;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the memory of all requests that this node has taken on and not yet answered. */
+final class Admission {
+  static final Failure BUSY =
+      Failure.newBuilder()
+          .setCode(Code.BUSY)
+          .setDetail("Too many requests are unanswered. Wait for answers, then try again.")
+          .build();
+
+  /** What a request on a stream costs beside its own bytes: its objects, and its place in line. */
+  private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+  /** The same for a request that is an HTTP exchange of its own. */
+  private static final int CALL_OVERHEAD_BYTES = 4096;
+
+  private final long budgetBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  Admission(long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  static int costOf(Request request) {
+    return REQUEST_OVERHEAD_BYTES + request.getSerializedSize();
+  }
+
+  /** Waiters may not fill a budget, or they would shut out the commit that they all wait for. */
+  static long share(long budgetBytes, boolean mayWait) {
+    return mayWait ? budgetBytes / 4 * 3 : budgetBytes;
+  }
+
+  static boolean mayWait(Request request) {
+    return request.hasLock() || request.hasPatch();
+  }
+
+  boolean tryTake(long bytes, boolean mayWait) {
+    if (usedBytes.addAndGet(bytes) > share(budgetBytes, mayWait)) {
+      giveBack(bytes);
+      return false;
+    }
+    return true;
+  }
+
+  void giveBack(long bytes) {
+    usedBytes.addAndGet(-bytes);
+  }
+
+  long usedBytes() {
+    return usedBytes.get();
+  }
+
+  /** Opens the account of one HTTP exchange, which is given back when the exchange ends. */
+  Ticket ticket(ServiceRequestContext exchange, boolean mayWait) {
+    Ticket ticket = new Ticket(mayWait);
+    exchange.log().whenComplete().thenRun(ticket::close);
+    return ticket;
+  }
+
+  final class Ticket {
+    private final boolean mayWait;
+    private long takenBytes;
+    private boolean closed;
+
+    private Ticket(boolean mayWait) {
+      this.mayWait = mayWait;
+    }
+
+    synchronized boolean tryAdd(long bytes) {
+      long cost = takenBytes == 0 ? CALL_OVERHEAD_BYTES + bytes : bytes;
+      if (closed || !tryTake(cost, mayWait)) {
+        return false;
+      }
+      takenBytes += cost;
+      return true;
+    }
+
+    private synchronized void close() {
+      closed = true;
+      giveBack(takenBytes);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.fencepost.node.api;
+
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.common.util.EventLoopGroups;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.grpc.GrpcService;
+import io.fencepost.node.http.ProblemHandler;
+import io.fencepost.protocol.CoordinatorGrpc;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.ShardLeader;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+
+/** gRPC and HTTP/JSON on one port. */
+public final class ApiServer implements AutoCloseable {
+  /** How long a client may take to send a single request, and again to read its answer. */
+  static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A connection that leaves a ping unanswered for as long again is closed. */
+  private static final Duration PING_INTERVAL = Duration.ofSeconds(10);
+
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_CONNECTIONS = 32_768;
+
+  /** A peer forwards a whole convoy over one connection, and may cancel it all at once. */
+  private static final int MAX_CALLS_PER_CONNECTION = 65_536;
+
+  private final ExchangeService exchange;
+  private final Server server;
+
+  public ApiServer(Host host, InetSocketAddress address) {
+    long budgetBytes = Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 8);
+    Admission admission = new Admission(budgetBytes);
+    exchange = new ExchangeService(host, admission, budgetBytes);
+    ServerBuilder builder = transport(address).errorHandler(new ProblemHandler());
+    builder
+        .route()
+        .path("/" + CoordinatorGrpc.getExchangeMethod().getFullMethodName())
+        .methods(HttpMethod.POST)
+        .requestTimeoutMillis(0)
+        .maxRequestLength(0)
+        .build(exchange);
+    builder.service(
+        GrpcService.builder()
+            .addService(new CoordinatorService(host, admission).definition())
+            .addService(new AdminService(host))
+            .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+            .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)
+            .build());
+    builder.serviceUnder("/v1/entities", new EntityService(host, admission));
+    new OperatorPages(host, admission, new Metrics(exchange, admission)).addTo(builder);
+    server = builder.build();
+  }
+
+  private static ServerBuilder transport(InetSocketAddress address) {
+    // Few busy loops gather more responses into each write than many idle ones.
+    int loops = Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+    return Server.builder()
+        .http(address)
+        .workerGroup(EventLoopGroups.newEventLoopGroup(loops, "api", true), true)
+        .meterRegistry(new CompositeMeterRegistry())
+        .maxNumConnections(MAX_CONNECTIONS)
+        .http2MaxStreamsPerConnection(MAX_CALLS_PER_CONNECTION)
+        .http2MaxResetFramesPerWindow(MAX_CALLS_PER_CONNECTION, 1)
+        .idleTimeout(IDLE_TIMEOUT)
+        .pingInterval(PING_INTERVAL)
+        .requestTimeout(TRANSFER_TIMEOUT)
+        .maxRequestLength(Limits.MAX_MESSAGE_BYTES)
+        .disableServerHeader();
+  }
+
+  public void start() {
+    server.start().join();
+  }
+
+  /** Tells every stream. It does not block. */
+  public void announce(ShardLeader leader) {
+    exchange.announce(leader);
+  }
+
+  static String callerName(ServiceRequestContext context) {
+    return context.remoteAddress().getHostString() + ":" + context.remoteAddress().getPort();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}

@@ -1,0 +1,96 @@
+package io.fencepost.node.api;
+
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.node.routing.Router;
+import io.fencepost.protocol.ClusterMap;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.CoordinatorGrpc;
+import io.fencepost.protocol.DescribeRequest;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The Coordinator service's single calls. Its stream is {@link ExchangeService}. */
+final class CoordinatorService {
+  private final Host host;
+  private final Admission admission;
+
+  CoordinatorService(Host host, Admission admission) {
+    this.host = host;
+    this.admission = admission;
+  }
+
+  ServerServiceDefinition definition() {
+    return ServerServiceDefinition.builder(CoordinatorGrpc.SERVICE_NAME)
+        .addMethod(CoordinatorGrpc.getCallMethod(), ServerCalls.asyncUnaryCall(this::call))
+        .addMethod(CoordinatorGrpc.getDescribeMethod(), ServerCalls.asyncUnaryCall(this::describe))
+        .build();
+  }
+
+  static Response notAMember(Request request) {
+    return failure(request, Code.NOT_LEADER, Host.NOT_A_MEMBER);
+  }
+
+  private void call(Request request, StreamObserver<Response> observer) {
+    ServiceRequestContext context = ServiceRequestContext.current();
+    Admission.Ticket ticket = admission.ticket(context, Admission.mayWait(request));
+    CompletableFuture<Response> answer = submit(request, ticket, ApiServer.callerName(context));
+    ((ServerCallStreamObserver<Response>) observer).setOnCancelHandler(() -> answer.cancel(false));
+    answer.thenAcceptAsync(
+        response -> {
+          // Only a read can be turned away after it has been carried out.
+          boolean fits = ticket.tryAdd(response.getSerializedSize());
+          observer.onNext(fits || !request.hasRead() ? response : busy(request));
+          observer.onCompleted();
+        },
+        context.eventLoop());
+  }
+
+  private CompletableFuture<Response> submit(
+      Request request, Admission.Ticket ticket, String callerName) {
+    Optional<Router> router = host.router();
+    if (router.isEmpty()) {
+      return CompletableFuture.completedFuture(notAMember(request));
+    }
+    if (request.hasCancel()) {
+      return CompletableFuture.completedFuture(
+          failure(request, Code.INVALID, "Cancel is for streams. Cancel the call itself instead."));
+    }
+    if (!ticket.tryAdd(request.getSerializedSize())) {
+      return CompletableFuture.completedFuture(busy(request));
+    }
+    return router.get().submit(request, callerName);
+  }
+
+  private void describe(DescribeRequest unused, StreamObserver<ClusterMap> observer) {
+    Optional<Router> router = host.router();
+    if (router.isEmpty()) {
+      observer.onError(Status.UNAVAILABLE.withDescription(Host.NOT_A_MEMBER).asException());
+      return;
+    }
+    observer.onNext(
+        ClusterMap.newBuilder()
+            .setCharter(router.get().charter())
+            .addAllLeaders(router.get().shards().leaders())
+            .build());
+    observer.onCompleted();
+  }
+
+  private static Response busy(Request request) {
+    return Response.newBuilder().setId(request.getId()).setFailure(Admission.BUSY).build();
+  }
+
+  private static Response failure(Request request, Code code, String detail) {
+    return Response.newBuilder()
+        .setId(request.getId())
+        .setFailure(Failure.newBuilder().setCode(code).setDetail(detail))
+        .build();
+  }
+}

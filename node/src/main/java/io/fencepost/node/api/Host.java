@@ -1,0 +1,29 @@
+package io.fencepost.node.api;
+
+import io.fencepost.node.routing.Router;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Identity;
+import io.fencepost.protocol.NodeReport;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The node, as its API sees it. */
+public interface Host {
+  /** What callers are told while there is no router. */
+  String NOT_A_MEMBER =
+      "This node is starting, or belongs to no cluster yet. Try another node, or run `fencepost init`.";
+
+  Identity identity();
+
+  /**
+   * Stores the charter, and waits for the disk.
+   *
+   * @throws IllegalArgumentException if this node cannot belong to that cluster
+   */
+  Identity found(Charter charter);
+
+  /** Empty until the shards are open. */
+  Optional<Router> router();
+
+  CompletableFuture<NodeReport> report();
+}

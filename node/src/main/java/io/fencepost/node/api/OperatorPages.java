@@ -1,0 +1,99 @@
+package io.fencepost.node.api;
+
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.node.http.Problem;
+import io.fencepost.node.routing.Router;
+import io.fencepost.node.status.StatusGatherer;
+import io.fencepost.protocol.Code;
+import java.util.List;
+import java.util.function.Function;
+
+/** Status, metrics and health. */
+final class OperatorPages {
+  private static final MediaType PROMETHEUS_TEXT =
+      MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
+  private static final String INDEX =
+      """
+      This is a Fencepost node.
+
+        /v1/entities/{key}   read, lock, commit and patch
+        /v1/status           nodes, shards and databases
+        /metrics             for Prometheus
+        /healthz, /readyz    whether this node is alive, and whether it can serve
+      """;
+
+  /** What gathering a page may hold in memory meanwhile, so that a flood of them is bounded. */
+  private static final int GATHERING_BYTES = 256 << 10;
+
+  private final Host host;
+  private final Admission admission;
+  private final Metrics metrics;
+
+  OperatorPages(Host host, Admission admission, Metrics metrics) {
+    this.host = host;
+    this.admission = admission;
+    this.metrics = metrics;
+  }
+
+  void addTo(ServerBuilder server) {
+    server
+        .service("/", page(context -> HttpResponse.of(INDEX)))
+        .service("/healthz", page(context -> HttpResponse.of("ok\n")))
+        .service("/readyz", page(context -> readiness()))
+        .service("/v1/status", page(this::status))
+        .service("/metrics", page(this::metrics));
+  }
+
+  private static HttpService page(Function<ServiceRequestContext, HttpResponse> page) {
+    return (context, request) -> {
+      if (request.method() != HttpMethod.GET && request.method() != HttpMethod.HEAD) {
+        throw Problem.wrongMethod("GET, HEAD");
+      }
+      return page.apply(context);
+    };
+  }
+
+  private HttpResponse readiness() {
+    List<Integer> leaderless = router().leaderlessShards();
+    if (!leaderless.isEmpty()) {
+      throw Problem.of(
+          Code.NO_QUORUM,
+          "This node reaches no leader for shards %s. See `fencepost status`."
+              .formatted(leaderless));
+    }
+    return HttpResponse.of("ready\n");
+  }
+
+  private HttpResponse status(ServiceRequestContext context) {
+    admit(context);
+    return HttpResponse.of(
+        new StatusGatherer(router(), context.eventLoop().withoutContext())
+            .gather()
+            .thenApply(status -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, status.toJson())));
+  }
+
+  private HttpResponse metrics(ServiceRequestContext context) {
+    admit(context);
+    return HttpResponse.of(
+        host.report()
+            .thenApplyAsync(
+                report -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, metrics.scrape(report)),
+                context.blockingTaskExecutor()));
+  }
+
+  private void admit(ServiceRequestContext context) {
+    if (!admission.ticket(context, false).tryAdd(GATHERING_BYTES)) {
+      throw Problem.of(Admission.BUSY);
+    }
+  }
+
+  private Router router() {
+    return host.router().orElseThrow(() -> Problem.of(Code.NO_QUORUM, Host.NOT_A_MEMBER));
+  }
+}

@@ -1,0 +1,80 @@
+package io.fencepost.node.api;
+
+import io.fencepost.protocol.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The responses that wait for one stream's socket, and the count of all bytes that the stream
+ * holds. Any thread adds. The writer is woken once, and then takes batches until none is left.
+ */
+final class Outbox {
+  private static final int BATCH_BYTES = 64 << 10;
+
+  /** What a queued response costs beside its own bytes. */
+  private static final int OVERHEAD_BYTES = 128;
+
+  private final AtomicLong heldByAllStreams;
+  private final Queue<Response> queue = new ArrayDeque<>();
+  private boolean writerAwake;
+  private boolean closed;
+  private long takenBytes;
+  private volatile long heldBytes;
+
+  Outbox(AtomicLong heldByAllStreams) {
+    this.heldByAllStreams = heldByAllStreams;
+  }
+
+  /** Returns whether the writer must be woken. */
+  synchronized boolean add(Response response) {
+    if (closed) {
+      return false;
+    }
+    queue.add(response);
+    hold(OVERHEAD_BYTES + Frames.sizeOf(response));
+    boolean wake = !writerAwake;
+    writerAwake = true;
+    return wake;
+  }
+
+  /** The next batch, once the last is written. An empty one puts the writer to sleep. */
+  synchronized List<Response> take() {
+    hold(-takenBytes);
+    takenBytes = 0;
+    writerAwake = !queue.isEmpty();
+    if (!writerAwake) {
+      return List.of();
+    }
+    List<Response> batch = new ArrayList<>();
+    while (takenBytes < BATCH_BYTES && !queue.isEmpty()) {
+      Response response = queue.remove();
+      batch.add(response);
+      takenBytes += OVERHEAD_BYTES + Frames.sizeOf(response);
+    }
+    return batch;
+  }
+
+  synchronized void hold(long bytes) {
+    if (!closed && bytes != 0) {
+      heldBytes += bytes;
+      heldByAllStreams.addAndGet(bytes);
+    }
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  synchronized boolean isIdle() {
+    return !writerAwake;
+  }
+
+  synchronized void close() {
+    hold(-heldBytes);
+    closed = true;
+    queue.clear();
+  }
+}

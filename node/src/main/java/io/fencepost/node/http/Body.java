@@ -1,0 +1,148 @@
+package io.fencepost.node.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Part;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * A request's body, read strictly: whole numbers, and an object of parts. A part's value is never
+ * turned into a tree, so its numbers and strings keep the very bytes that the client sent.
+ */
+final class Body {
+  private static final int MAX_PARTS = 1024;
+  private static final int MAX_QUOTED_NAME = 64;
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .build();
+
+  private final Map<String, Long> numbers = new HashMap<>();
+  private final List<Part> parts = new ArrayList<>();
+
+  private Body() {}
+
+  /** No bytes at all count as an empty object. */
+  static Body parse(byte[] bytes, String... fields) {
+    if (!Utf8.isWellFormed(bytes)) {
+      throw Problem.invalid("The body is not UTF-8. Send JSON in UTF-8.");
+    }
+    Body body = new Body();
+    try (JsonParser parser = JSON.createParser(bytes)) {
+      try {
+        body.readObject(parser, bytes, List.of(fields));
+      } catch (IOException malformed) {
+        // The parser's own message may quote a value.
+        JsonLocation at = parser.currentLocation();
+        throw Problem.invalid(
+            "The body is not valid JSON, or repeats a name, near line %d, column %d. Correct it there."
+                .formatted(at.getLineNr(), at.getColumnNr()));
+      }
+    } catch (IOException unreadable) {
+      throw Problem.invalid("The body is not JSON. Send a JSON object.");
+    }
+    return body;
+  }
+
+  OptionalLong number(String field, long least, long most) {
+    Long number = numbers.get(field);
+    if (number != null && (number < least || number > most)) {
+      throw Problem.invalid("\"%s\" must be from %d to %d.".formatted(field, least, most));
+    }
+    return number == null ? OptionalLong.empty() : OptionalLong.of(number);
+  }
+
+  /** A part that is {@code null} has an empty value. */
+  List<Part> parts() {
+    if (parts.isEmpty()) {
+      throw Problem.invalid("\"parts\" must name at least one database.");
+    }
+    return parts;
+  }
+
+  private void readObject(JsonParser parser, byte[] bytes, List<String> fields) throws IOException {
+    JsonToken first = parser.nextToken();
+    if (first == null) {
+      return;
+    }
+    if (first != JsonToken.START_OBJECT) {
+      throw Problem.invalid("The body must be a JSON object.");
+    }
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      String field = parser.currentName();
+      if (!fields.contains(field)) {
+        throw Problem.invalid(
+            "Unknown field \"%s\". The fields here are: %s."
+                .formatted(
+                    Ascii.truncate(field, MAX_QUOTED_NAME, "..."), String.join(", ", fields)));
+      }
+      parser.nextToken();
+      if (field.equals("parts")) {
+        readParts(parser, bytes);
+      } else {
+        numbers.put(field, readNumber(parser, field));
+      }
+    }
+    if (parser.nextToken() != null) {
+      throw Problem.invalid("Something follows the JSON object. Send just one.");
+    }
+  }
+
+  private static long readNumber(JsonParser parser, String field) throws IOException {
+    if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT) {
+      throw Problem.invalid("\"%s\" must be a whole number.".formatted(field));
+    }
+    // What does not fit is out of every field's range.
+    return parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+        ? Long.MAX_VALUE
+        : parser.getLongValue();
+  }
+
+  private void readParts(JsonParser parser, byte[] bytes) throws IOException {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      throw Problem.invalid("\"parts\" must be an object, with a field for each database.");
+    }
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      if (parts.size() == MAX_PARTS) {
+        throw Problem.invalid("\"parts\" may name at most %d databases.".formatted(MAX_PARTS));
+      }
+      Part.Builder part = Part.newBuilder().setDatabase(parser.currentName());
+      if (parser.nextToken() != JsonToken.VALUE_NULL) {
+        int from = (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren().finishToken();
+        part.setValue(withoutSpace(bytes, from, (int) parser.currentLocation().getByteOffset()));
+      }
+      parts.add(part.build());
+    }
+  }
+
+  /** Drops the space between tokens, so that a commit is the same however it was laid out. */
+  private static ByteString withoutSpace(byte[] json, int from, int until) {
+    byte[] kept = new byte[until - from];
+    int size = 0;
+    boolean inString = false;
+    boolean escaped = false;
+    for (int at = from; at < until; at++) {
+      byte next = json[at];
+      if (inString || next > ' ') {
+        kept[size++] = next;
+      }
+      inString ^= next == '"' && !escaped;
+      escaped = next == '\\' && !escaped;
+    }
+    return ByteString.copyFrom(kept, 0, size);
+  }
+}

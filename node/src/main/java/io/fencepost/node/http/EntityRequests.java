@@ -1,0 +1,112 @@
+package io.fencepost.node.http;
+
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.RequestHeaders;
+import io.fencepost.protocol.Commit;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Lock;
+import io.fencepost.protocol.Patch;
+import io.fencepost.protocol.Read;
+import io.fencepost.protocol.Release;
+import io.fencepost.protocol.Renew;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Update;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Turns an HTTP request into the protocol's, or throws the {@link Problem} with it. */
+public final class EntityRequests {
+  private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)(\\d{1,16})\\1");
+  private static final Set<String> ACTIONS = Set.of("lock", "commit", "renew", "release");
+
+  private EntityRequests() {}
+
+  /** A patch without an Idempotency-Key is left without an identity. */
+  public static Request parse(String rawPath, RequestHeaders headers, byte[] body) {
+    EntityPath path = EntityPath.parse(rawPath);
+    Request.Builder request = Request.newBuilder().setId(1).setEntity(path.key());
+    if (path.action().isEmpty()) {
+      return switch (headers.method()) {
+        case GET, HEAD -> request.setRead(Read.getDefaultInstance()).build();
+        case PATCH -> request.setPatch(patch(headers, Body.parse(body, "parts"))).build();
+        default -> throw Problem.wrongMethod("GET, HEAD, PATCH");
+      };
+    }
+    if (headers.method() != HttpMethod.POST && ACTIONS.contains(path.action().get())) {
+      throw Problem.wrongMethod("POST");
+    }
+    switch (path.action().get()) {
+      case "lock" -> request.setLock(lock(Body.parse(body, "lease_ms", "wait_ms")));
+      case "commit" -> request.setCommit(commit(Body.parse(body, "token", "parts")));
+      case "renew" ->
+          request.setRenew(Renew.newBuilder().setToken(token(Body.parse(body, "token"))));
+      case "release" ->
+          request.setRelease(Release.newBuilder().setToken(token(Body.parse(body, "token"))));
+      default -> throw Problem.unknownPath();
+    }
+    return request.build();
+  }
+
+  private static Lock lock(Body body) {
+    Lock.Builder lock = Lock.newBuilder();
+    body.number("lease_ms", Limits.MIN_LEASE_MILLIS, Limits.MAX_LEASE_MILLIS)
+        .ifPresent(millis -> lock.setLeaseMs((int) millis));
+    body.number("wait_ms", 0, Limits.MAX_WAIT_MILLIS)
+        .ifPresent(millis -> lock.setWaitMs((int) millis));
+    return lock.build();
+  }
+
+  private static Commit commit(Body body) {
+    return Commit.newBuilder()
+        .setToken(token(body))
+        .addUpdates(Update.newBuilder().addAllParts(body.parts()))
+        .build();
+  }
+
+  private static long token(Body body) {
+    return body.number("token", 1, Limits.TOKEN_LIMIT - 1)
+        .orElseThrow(() -> Problem.invalid("\"token\" is missing. Send the one that lock gave."));
+  }
+
+  private static Patch patch(RequestHeaders headers, Body body) {
+    if (body.parts().stream()
+        .anyMatch(it -> it.getValue().isEmpty() || it.getValue().byteAt(0) != '[')) {
+      throw Problem.invalid("Each part of a patch must be an array of operations.");
+    }
+    Patch.Builder patch = Patch.newBuilder().addAllParts(body.parts()).setReturnParts(true);
+    header(headers, "Idempotency-Key")
+        .map(EntityRequests::checkedKey)
+        .ifPresent(patch::setIdempotencyKey);
+    header(headers, "If-Match").map(EntityRequests::version).ifPresent(patch::setIfVersion);
+    return patch.build();
+  }
+
+  private static Optional<String> header(RequestHeaders headers, String name) {
+    List<String> values = headers.getAll(HttpHeaderNames.of(name));
+    if (values.size() > 1) {
+      throw Problem.invalid("Send the header %s only once.".formatted(name));
+    }
+    return values.stream().findFirst();
+  }
+
+  private static String checkedKey(String key) {
+    if (key.isEmpty() || key.length() > Limits.MAX_IDEMPOTENCY_KEY_BYTES) {
+      throw Problem.invalid(
+          "An Idempotency-Key has 1 to %d bytes.".formatted(Limits.MAX_IDEMPOTENCY_KEY_BYTES));
+    }
+    return key;
+  }
+
+  private static long version(String entityTag) {
+    Matcher matcher = ENTITY_TAG.matcher(entityTag);
+    if (!matcher.matches()) {
+      throw Problem.invalid(
+          "If-Match takes one version as the ETag gives it, such as \"42\", or \"0\" for a new entity.");
+    }
+    return Long.parseLong(matcher.group(2));
+  }
+}

@@ -1,0 +1,67 @@
+package io.fencepost.node.http;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.Part;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import java.util.List;
+
+/** Turns the protocol's response into HTTP's. */
+public final class EntityResponses {
+  private EntityResponses() {}
+
+  public static AggregatedHttpResponse render(Request request, Response response) {
+    if (response.hasFailure()) {
+      return Problem.of(response.getFailure()).toResponse();
+    }
+    if (response.hasRecord() && response.getRecord().getVersion() == 0) {
+      return new Problem(HttpStatus.NOT_FOUND, "NOT_FOUND", "The entity was never written.")
+          .toResponse();
+    }
+    ObjectNode body = bodyOf(request, response);
+    ResponseHeadersBuilder headers =
+        ResponseHeaders.builder(HttpStatus.OK)
+            .contentType(MediaType.JSON)
+            .add(HttpHeaderNames.CACHE_CONTROL, "no-store");
+    if (body.has("version")) {
+      headers.add(HttpHeaderNames.ETAG, "\"" + body.get("version").asLong() + "\"");
+    }
+    return AggregatedHttpResponse.of(headers.build(), HttpData.ofUtf8(body + "\n"));
+  }
+
+  private static ObjectNode bodyOf(Request request, Response response) {
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    if (response.hasGranted()) {
+      Granted granted = response.getGranted();
+      body.put("token", granted.getToken()).put("lease_ms", granted.getLeaseMs());
+      putRecord(body, granted.getRecord().getVersion(), granted.getRecord().getPartsList());
+    } else if (response.hasRecord()) {
+      putRecord(body, response.getRecord().getVersion(), response.getRecord().getPartsList());
+    } else if (request.hasPatch()) {
+      putRecord(body, response.getSaved().getVersion(), response.getSaved().getPartsList());
+    } else if (response.hasSaved()) {
+      body.put("version", response.getSaved().getVersion());
+    } else if (response.hasRenewed()) {
+      body.put("lease_ms", response.getRenewed().getLeaseMs());
+    }
+    return body;
+  }
+
+  private static void putRecord(ObjectNode body, long version, List<Part> parts) {
+    ObjectNode values = body.put("version", version).putObject("parts");
+    for (Part part : parts) {
+      String json = part.getValue().isEmpty() ? "null" : part.getValue().toStringUtf8();
+      values.putRawValue(part.getDatabase(), new RawValue(json));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.fencepost.node.routing;
+
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Patch;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import java.util.Optional;
+
+/**
+ * The copies of one request that a node sends on its caller's behalf, and what their answers add up
+ * to. Once one copy of a write may have been saved, only the leader's word for good settles it.
+ */
+final class Copies {
+  private final int shard;
+  private final WriteIds writeIds;
+  private final boolean identityIsOurs;
+
+  private Request request;
+  private boolean unknown;
+
+  Copies(Request request, int shard, WriteIds writeIds) {
+    this.request = request;
+    this.shard = shard;
+    this.writeIds = writeIds;
+    this.identityIsOurs =
+        request.hasPatch()
+            && request.getPatch().getIdentityCase() == Patch.IdentityCase.IDENTITY_NOT_SET;
+    if (identityIsOurs) {
+      takeNewIdentity();
+    }
+  }
+
+  /** The next copy, which waits for the lock only as long as the caller still would. */
+  Request next(long elapsedMillis) {
+    if (elapsedMillis == 0) {
+      return request;
+    }
+    Request.Builder copy = request.toBuilder();
+    int waitMillis = (int) Math.max(0, waitMillis() - elapsedMillis);
+    if (request.hasLock()) {
+      copy.getLockBuilder().setWaitMs(waitMillis);
+    } else if (request.hasPatch()) {
+      copy.getPatchBuilder().setWaitMs(waitMillis);
+    }
+    return copy.build();
+  }
+
+  /** How long the caller is willing to wait for the lock. */
+  int waitMillis() {
+    if (request.hasLock()) {
+      return request.getLock().hasWaitMs()
+          ? request.getLock().getWaitMs()
+          : Limits.DEFAULT_WAIT_MILLIS;
+    }
+    return request.hasPatch() ? Limits.DEFAULT_WAIT_MILLIS : 0;
+  }
+
+  /** A copy may have reached a leader, and no answer came back. */
+  void lost() {
+    unknown = request.hasCommit() || request.hasPatch();
+  }
+
+  /** The answer for the caller, or empty if another copy is worth sending. */
+  Optional<Response> answered(Response response) {
+    if (response.hasLogTimeMs()) {
+      writeIds.observe(shard, response.getLogTimeMs());
+    }
+    if (!response.hasFailure()) {
+      return Optional.of(response);
+    }
+    Failure failure = response.getFailure();
+    return switch (failure.getCode()) {
+      case NOT_LEADER, NO_QUORUM -> Optional.empty();
+      case OUTCOME_UNKNOWN -> {
+        lost();
+        yield Optional.empty();
+      }
+      case TOO_OLD -> tooOld();
+      default -> failure.getSettled() ? Optional.of(response) : refusedThisCopy(response);
+    };
+  }
+
+  /** The answer for the caller when there is no more time to send copies. */
+  Response givenUp() {
+    if (!unknown) {
+      return failure(
+          Code.NO_QUORUM,
+          "This node reaches no leader with a majority for that entity. Try another node, or again shortly.");
+    }
+    return failure(
+        Code.OUTCOME_UNKNOWN,
+        identityIsOurs
+            ? "The patch may or may not be saved. Read the entity to find out. With an Idempotency-Key it could be sent again."
+            : "The write may or may not be saved. Send the same request again to find out.");
+  }
+
+  private Optional<Response> tooOld() {
+    if (identityIsOurs && !unknown) {
+      takeNewIdentity();
+      return Optional.empty();
+    }
+    return Optional.of(
+        failure(
+            Code.OUTCOME_UNKNOWN,
+            "The write is older than the oldest receipt, so nobody can tell whether it was saved. Read the entity to find out."));
+  }
+
+  private Optional<Response> refusedThisCopy(Response response) {
+    if (unknown) {
+      return Optional.empty();
+    }
+    // The caller may have sent this write before, and would take these codes as final.
+    boolean callerMayRepeat = request.hasCommit() || (request.hasPatch() && !identityIsOurs);
+    return switch (response.getFailure().getCode()) {
+      case FENCED, LOCK_TIMEOUT, PRECONDITION_FAILED, BACKLOG_FULL ->
+          Optional.of(
+              callerMayRepeat ? failure(Code.BUSY, response.getFailure().getDetail()) : response);
+      default -> Optional.of(response);
+    };
+  }
+
+  private void takeNewIdentity() {
+    request =
+        request.toBuilder()
+            .setPatch(request.getPatch().toBuilder().setWriteId(writeIds.next(shard)))
+            .build();
+  }
+
+  private static Response failure(Code code, String detail) {
+    return Response.newBuilder()
+        .setFailure(Failure.newBuilder().setCode(code).setDetail(detail))
+        .build();
+  }
+}

@@ -1,0 +1,159 @@
+package io.fencepost.node.routing;
+
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.ShardLeader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the leader for one request, through an election if need be, with one copy in flight at a
+ * time. Everything runs on one loop. {@link Copies} decides what the answers mean.
+ */
+final class Relay {
+  private static final long PATIENCE_MILLIS = 3_000;
+  private static final long MAX_PAUSE_MILLIS = 200;
+
+  /** How long beyond its wait for the lock a leader that seems alive may keep a copy. */
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
+
+  interface Sender {
+    CompletableFuture<Response> send(String node, Request copy, Duration timeout);
+  }
+
+  /** A copy on its way to a node, which was believed to lead in that term. */
+  private record Flight(String node, long term, CompletableFuture<Response> answer) {}
+
+  private final Copies copies;
+  private final ShardLayout shard;
+  private final Directory directory;
+  private final Sender sender;
+  private final ScheduledExecutorService loop;
+  private final long startedNanos = System.nanoTime();
+  private final CompletableFuture<Response> result = new CompletableFuture<>();
+
+  private @Nullable Flight flight;
+  private ShardLeader hint = ShardLeader.getDefaultInstance();
+  private int setbacks;
+  private long giveUpAtMillis;
+
+  Relay(
+      Copies copies,
+      ShardLayout shard,
+      Directory directory,
+      Sender sender,
+      ScheduledExecutorService loop) {
+    this.copies = copies;
+    this.shard = shard;
+    this.directory = directory;
+    this.sender = sender;
+    this.loop = loop;
+  }
+
+  CompletableFuture<Response> start() {
+    Runnable watcher = () -> loop.execute(this::abandonIfHopeless);
+    directory.watch(watcher);
+    result.whenComplete(
+        (response, cancelled) -> {
+          directory.unwatch(watcher);
+          if (cancelled != null) {
+            loop.execute(this::abandon);
+          }
+        });
+    send();
+    return result;
+  }
+
+  private void send() {
+    if (result.isDone()) {
+      return;
+    }
+    Optional<ShardLeader> leader = likelyLeader(directory.view());
+    if (leader.isEmpty()) {
+      tryAgain();
+      return;
+    }
+    String node = leader.get().getNode();
+    Request copy = copies.next(setbacks == 0 ? 0 : elapsedMillis());
+    CompletableFuture<Response> answer =
+        sender.send(node, copy, ANSWER_TIMEOUT.plusMillis(copies.waitMillis()));
+    flight = new Flight(node, leader.get().getTerm(), answer);
+    answer.whenCompleteAsync(this::landed, loop);
+  }
+
+  /** Never a silent node: a write sent there could only end as unknown. */
+  private Optional<ShardLeader> likelyLeader(Directory.View view) {
+    ShardLeader known = view.leaders().get(shard.getId());
+    if (view.reachable().contains(hint.getNode())
+        && (known == null || hint.getTerm() > known.getTerm())) {
+      return Optional.of(hint);
+    }
+    if (known != null) {
+      return Optional.of(known);
+    }
+    List<String> replicas =
+        shard.getReplicasList().stream().filter(view.reachable()::contains).toList();
+    return replicas.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ShardLeader.newBuilder().setNode(replicas.get(setbacks % replicas.size())).build());
+  }
+
+  private void landed(@Nullable Response response, @Nullable Throwable failure) {
+    flight = null;
+    if (response != null) {
+      hint = response.getFailure().getLeader();
+      copies.answered(response).ifPresentOrElse(result::complete, this::tryAgain);
+      return;
+    }
+    if (failure == null || !Peers.wasNeverSent(failure)) {
+      copies.lost();
+    }
+    hint = ShardLeader.getDefaultInstance();
+    tryAgain();
+  }
+
+  private void tryAgain() {
+    if (setbacks == 0) {
+      giveUpAtMillis = elapsedMillis() + PATIENCE_MILLIS;
+    } else if (elapsedMillis() >= giveUpAtMillis) {
+      result.complete(copies.givenUp());
+      return;
+    }
+    // Random pauses keep a convoy that lost its leader from coming back all at once.
+    long longestMillis = Math.min(MAX_PAUSE_MILLIS, 1 + 20L * setbacks++);
+    loop.schedule(
+        this::send, ThreadLocalRandom.current().nextLong(longestMillis), TimeUnit.MILLISECONDS);
+  }
+
+  /** A frozen leader never answers and never hangs up, so its copy has to be given up from here. */
+  private void abandonIfHopeless() {
+    if (flight == null) {
+      return;
+    }
+    Directory.View view = directory.view();
+    ShardLeader leader = view.leaders().get(shard.getId());
+    boolean replaced =
+        leader != null && leader.getTerm() > flight.term && !leader.getNode().equals(flight.node);
+    if (replaced || !view.reachable().contains(flight.node)) {
+      abandon();
+    }
+  }
+
+  private void abandon() {
+    if (flight != null) {
+      flight.answer.cancel(false);
+    }
+  }
+
+  private long elapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos);
+  }
+}

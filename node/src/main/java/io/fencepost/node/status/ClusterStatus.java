@@ -1,0 +1,106 @@
+package io.fencepost.node.status;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The document at {@code /v1/status}.
+ *
+ * @param complete whether every shard's leader answered. If not, the true lag may be higher
+ * @param alarms what needs an operator now
+ * @param warnings what will, if it goes on
+ */
+public record ClusterStatus(
+    String clusterId,
+    boolean complete,
+    List<String> alarms,
+    List<String> warnings,
+    List<Node> nodes,
+    List<Shard> shards,
+    List<Database> databases,
+    List<BusyEntity> busiest) {
+
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  /** Its state is up, waiting, catching_up or unreachable. */
+  public record Node(
+      String name,
+      String state,
+      String address,
+      long heapUsedBytes,
+      long diskFreeBytes,
+      List<Replica> replicas) {}
+
+  /** Its role is leader, follower, waiting or catching_up. */
+  public record Replica(
+      int shard,
+      String role,
+      long term,
+      long committedIndex,
+      long replayedIndex,
+      List<String> waitingFor,
+      long targetIndex,
+      long copiedBytes) {}
+
+  /** It has a leader only if that node itself answered that it serves. */
+  public record Shard(
+      int id,
+      @Nullable String leader,
+      List<String> replicas,
+      long term,
+      long lockedEntities,
+      long waiters) {}
+
+  /**
+   * One database's apply queues, summed over the shards.
+   *
+   * @param state up, catching_up, down, paused, or unknown if it looks up but is not complete
+   * @param secondsToGo absent unless the backlog shrinks
+   * @param progress how much of the backlog's peak has been delivered, from 0 to 1
+   * @param budgetUsed of the fullest shard, from 0 to 1, since that one refuses first
+   * @param catchUpCap backlog entries a second, or 0 for no cap
+   */
+  public record Database(
+      String name,
+      String state,
+      boolean complete,
+      long pending,
+      long pendingBytes,
+      long oldestMs,
+      long parked,
+      List<ParkedChain> parkedChains,
+      double drainRate,
+      double arrivalRate,
+      @Nullable Long secondsToGo,
+      double progress,
+      long budgetBytes,
+      double budgetUsed,
+      long catchUpCap,
+      @Nullable String lastError) {}
+
+  public record ParkedChain(
+      String entity, long token, String reason, long databaseToken, String message) {}
+
+  public record BusyEntity(String entity, int shard, String holder, long token, long waiters) {}
+
+  public static ClusterStatus fromJson(String json) {
+    try {
+      return JSON.readValue(json, ClusterStatus.class);
+    } catch (JsonProcessingException malformed) {
+      throw new UncheckedIOException("The answer is not a Fencepost status.", malformed);
+    }
+  }
+
+  public String toJson() {
+    return JSON.valueToTree(this).toString() + "\n";
+  }
+}

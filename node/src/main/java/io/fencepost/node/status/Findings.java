@@ -1,0 +1,108 @@
+package io.fencepost.node.status;
+
+import io.fencepost.protocol.ParkedChain;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What an operator should know of a status, in sentences that say what to do. */
+final class Findings {
+  private static final double BUDGET_WARNING = 0.5;
+  private static final double BUDGET_ALARM = 0.9;
+
+  private final List<String> alarms = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
+
+  Findings(
+      List<ClusterStatus.Node> nodes,
+      List<ClusterStatus.Shard> shards,
+      List<ClusterStatus.Database> databases) {
+    nodes.forEach(this::checkNode);
+    checkShards(shards);
+    for (ClusterStatus.Database database : databases) {
+      checkState(database);
+      checkBudget(database);
+      checkParked(database);
+    }
+  }
+
+  List<String> alarms() {
+    return alarms;
+  }
+
+  List<String> warnings() {
+    return warnings;
+  }
+
+  private void checkNode(ClusterStatus.Node node) {
+    if (node.state().equals("unreachable")) {
+      warnings.add("%s did not answer. Start it, or check the network.".formatted(node.name()));
+    }
+    List<String> awaited =
+        node.replicas().stream()
+            .flatMap(it -> it.waitingFor().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    if (!awaited.isEmpty()) {
+      warnings.add(
+          "%s has restarted, and waits to hear from %s before it votes. If that cannot be started, see `fencepost nodes override-guard --help`."
+              .formatted(node.name(), String.join(" and ", awaited)));
+    }
+  }
+
+  private void checkShards(List<ClusterStatus.Shard> shards) {
+    List<Integer> leaderless =
+        shards.stream().filter(it -> it.leader() == null).map(ClusterStatus.Shard::id).toList();
+    if (!leaderless.isEmpty()) {
+      alarms.add(
+          "No leader answered for shards %s. Their updates are not counted here, so the true lag may be higher."
+              .formatted(leaderless));
+    }
+  }
+
+  private void checkState(ClusterStatus.Database database) {
+    if (database.state().equals("down")) {
+      warnings.add(
+          "%s is down, and its updates are kept for it%s"
+              .formatted(
+                  database.name(),
+                  database.lastError() == null ? "." : ": " + database.lastError()));
+    } else if (database.state().equals("paused")) {
+      warnings.add(
+          "%1$s is paused. Go on with `fencepost database resume %1$s`."
+              .formatted(database.name()));
+    }
+  }
+
+  private void checkBudget(ClusterStatus.Database database) {
+    if (database.budgetUsed() >= BUDGET_WARNING) {
+      List<String> findings = database.budgetUsed() >= BUDGET_ALARM ? alarms : warnings;
+      findings.add(
+          "The backlog of %s fills %d%% of its disk budget. At 100%%, updates for it are refused. Bring it back, or raise backlog_budget_bytes."
+              .formatted(database.name(), Math.round(database.budgetUsed() * 100)));
+    }
+  }
+
+  private void checkParked(ClusterStatus.Database database) {
+    String advice = " See `fencepost database parked %s`.".formatted(database.name());
+    if (hasChain(database, ParkedChain.Reason.DATABASE_BEHIND)) {
+      alarms.add(
+          database.name()
+              + " went back in time: it lacks updates that it once confirmed."
+              + advice);
+    }
+    if (hasChain(database, ParkedChain.Reason.DATABASE_AHEAD)) {
+      alarms.add(
+          database.name()
+              + " is ahead: it holds tokens that this cluster never committed."
+              + advice);
+    }
+    if (hasChain(database, ParkedChain.Reason.REJECTED)) {
+      warnings.add(database.name() + " rejected updates, and their entities are parked." + advice);
+    }
+  }
+
+  private static boolean hasChain(ClusterStatus.Database database, ParkedChain.Reason reason) {
+    return database.parkedChains().stream().anyMatch(chain -> chain.reason().equals(reason.name()));
+  }
+}

@@ -1,0 +1,87 @@
+package io.fencepost.node.status;
+
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.QueueReport;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One database's apply queues in all shards, seen as one. */
+record QueueSum(List<QueueReport> queues) {
+  private static final int PARKED_CHAINS = 20;
+
+  /** The first that any shard reports is the database's. */
+  private static final List<QueueReport.State> WORST_FIRST =
+      List.of(QueueReport.State.PAUSED, QueueReport.State.DOWN, QueueReport.State.CATCHING_UP);
+
+  ClusterStatus.Database status(String name, boolean complete) {
+    long pending = sum(QueueReport::getPending);
+    long peak = Math.max(pending, sum(QueueReport::getPeakPending));
+    double drainRate = queues.stream().mapToDouble(QueueReport::getDrainRate).sum();
+    double arrivalRate = queues.stream().mapToDouble(QueueReport::getArrivalRate).sum();
+    return new ClusterStatus.Database(
+        name,
+        state(complete),
+        complete,
+        pending,
+        sum(QueueReport::getPendingBytes),
+        queues.stream().mapToLong(QueueReport::getOldestMs).max().orElse(0),
+        sum(QueueReport::getParked),
+        parkedChains(),
+        Math.round(drainRate * 10) / 10.0,
+        Math.round(arrivalRate * 10) / 10.0,
+        complete ? secondsToGo(pending, drainRate - arrivalRate) : null,
+        peak == 0 ? 1 : 1 - (double) pending / peak,
+        sum(QueueReport::getBudgetBytes),
+        queues.stream().mapToDouble(QueueSum::budgetUsed).max().orElse(0),
+        sum(QueueReport::getCatchUpCap),
+        queues.stream()
+            .map(QueueReport::getLastError)
+            .filter(error -> !error.isEmpty())
+            .findFirst()
+            .orElse(null));
+  }
+
+  private String state(boolean complete) {
+    return WORST_FIRST.stream()
+        .filter(state -> queues.stream().anyMatch(queue -> queue.getState() == state))
+        .findFirst()
+        .map(StatusSummary::word)
+        .orElse(complete ? "up" : "unknown");
+  }
+
+  /** Rejections come last, so that they cannot hide a database that went back in time. */
+  private List<ClusterStatus.ParkedChain> parkedChains() {
+    return queues.stream()
+        .flatMap(queue -> queue.getParkedChainsList().stream())
+        .sorted(Comparator.comparing(chain -> chain.getReason() == ParkedChain.Reason.REJECTED))
+        .limit(PARKED_CHAINS)
+        .map(
+            chain ->
+                new ClusterStatus.ParkedChain(
+                    chain.getEntity(),
+                    chain.getToken(),
+                    chain.getReason().name(),
+                    chain.getDatabaseToken(),
+                    chain.getMessage()))
+        .toList();
+  }
+
+  private static @Nullable Long secondsToGo(long pending, double shrinkRate) {
+    if (pending == 0) {
+      return 0L;
+    }
+    return shrinkRate >= 1 ? Long.valueOf((long) Math.ceil(pending / shrinkRate)) : null;
+  }
+
+  private static double budgetUsed(QueueReport queue) {
+    return queue.getBudgetBytes() == 0
+        ? 0
+        : (double) queue.getPendingBytes() / queue.getBudgetBytes();
+  }
+
+  private long sum(ToLongFunction<QueueReport> figure) {
+    return queues.stream().mapToLong(figure).sum();
+  }
+}
