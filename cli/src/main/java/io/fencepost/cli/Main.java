@@ -32,6 +32,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ClusterCommand.class,
       NodeCommand.class,
       InitCommand.class,
+      GetCommand.class,
+      PatchCommand.class,
+      EditCommand.class,
+      StatusCommand.class,
+      DatabaseCommand.class,
+      NodesCommand.class,
       StoreCommand.class,
       HelpCommand.class,
     })

@@ -1,0 +1,30 @@
+package io.fencepost.cli;
+
+import io.fencepost.client.EntityRecord;
+import io.fencepost.client.Fencepost;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "get",
+    description = "Prints an entity's latest acknowledged record. Fails if it was never written.",
+    footerHeading = "%nExample:%n",
+    footer = "  fencepost get patient/42")
+final class GetCommand implements Runnable {
+  @Mixin private ClientOptions client;
+
+  @Parameters(paramLabel = "ENTITY", description = "The entity's key.")
+  private String entity;
+
+  @Override
+  public void run() {
+    try (Fencepost fencepost = client.connect()) {
+      EntityRecord record = fencepost.get(entity, client.options());
+      if (record.version() == 0) {
+        throw new IllegalArgumentException(entity + " was never written.");
+      }
+      System.out.writeBytes(RecordJson.line(record));
+    }
+  }
+}

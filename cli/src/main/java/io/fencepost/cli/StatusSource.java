@@ -1,0 +1,75 @@
+package io.fencepost.cli;
+
+import io.fencepost.node.status.ClusterStatus;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Fetches {@code /v1/status}, and stays with a node for as long as that sees the whole cluster. */
+final class StatusSource {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final List<String> addresses;
+  private final HttpClient http =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(CONNECT_TIMEOUT)
+          .build();
+
+  StatusSource(Endpoints endpoints) {
+    addresses = new ArrayList<>(endpoints.addresses());
+  }
+
+  ClusterStatus fetch() throws InterruptedException {
+    return tryFetch().orElseThrow(() -> new IllegalStateException(silence()));
+  }
+
+  /** A node that is cut off sees only itself, so the others are asked before its view is taken. */
+  Optional<ClusterStatus> tryFetch() throws InterruptedException {
+    Optional<ClusterStatus> partial = Optional.empty();
+    for (int tried = 0; tried < addresses.size(); tried++) {
+      Optional<ClusterStatus> status = ask(addresses.get(0));
+      if (status.filter(ClusterStatus::complete).isPresent()) {
+        return status;
+      }
+      if (nodesSeen(status) > nodesSeen(partial)) {
+        partial = status;
+      }
+      addresses.add(addresses.remove(0));
+    }
+    return partial;
+  }
+
+  String silence() {
+    return "No member of a cluster answers at %s. Check --endpoints or --dir, and that `fencepost init` has run."
+        .formatted(String.join(", ", addresses));
+  }
+
+  private static long nodesSeen(Optional<ClusterStatus> status) {
+    return status
+        .map(it -> it.nodes().stream().filter(node -> !node.state().equals("unreachable")).count())
+        .orElse(-1L);
+  }
+
+  private Optional<ClusterStatus> ask(String address) throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + address + "/v1/status"))
+            .timeout(TIMEOUT)
+            .build();
+    try {
+      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200
+          ? Optional.of(ClusterStatus.fromJson(response.body()))
+          : Optional.empty();
+    } catch (IOException silent) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.fencepost.cli;
+
+import io.fencepost.node.status.ClusterStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** A status, laid out for a person. */
+final class StatusText {
+  private static final int BAR_WIDTH = 20;
+
+  private StatusText() {}
+
+  static String of(ClusterStatus status) {
+    List<String> sections = new ArrayList<>();
+    sections.add("Cluster " + status.clusterId() + "\n");
+    sections.add(nodes(status));
+    sections.add(shards(status));
+    sections.add(databases(status));
+    sections.add(busiest(status));
+    sections.add(findings(status));
+    sections.removeIf(String::isEmpty);
+    return String.join("\n", sections);
+  }
+
+  static String databases(ClusterStatus status) {
+    TextTable table =
+        new TextTable(
+            "DATABASE",
+            "STATE",
+            "PENDING>",
+            "BYTES>",
+            "OLDEST>",
+            "IN/S>",
+            "OUT/S>",
+            "PARKED>",
+            "BUDGET>",
+            "CATCH-UP");
+    for (ClusterStatus.Database database : status.databases()) {
+      table.add(
+          database.name(),
+          database.state().replace('_', ' '),
+          String.format(Locale.ROOT, database.complete() ? "%,d" : ">= %,d", database.pending()),
+          bytes(database.pendingBytes()),
+          database.pending() == 0 ? "-" : duration(database.oldestMs()),
+          Math.round(database.arrivalRate()),
+          Math.round(database.drainRate()),
+          database.parked(),
+          percent(database.budgetUsed()),
+          catchUp(database));
+    }
+    return table.toString();
+  }
+
+  private static String catchUp(ClusterStatus.Database database) {
+    String cap =
+        database.catchUpCap() == 0
+            ? ""
+            : String.format(Locale.ROOT, "(cap %,d/s)", database.catchUpCap());
+    if (!database.state().equals("catching_up")) {
+      return cap;
+    }
+    int done = (int) (database.progress() * BAR_WIDTH);
+    Long seconds = database.secondsToGo();
+    return "[%s%s] %s, %s %s"
+        .formatted(
+            "#".repeat(done),
+            "-".repeat(BAR_WIDTH - done),
+            percent(database.progress()),
+            seconds == null ? "not gaining" : duration(seconds * 1000) + " to go",
+            cap);
+  }
+
+  private static String nodes(ClusterStatus status) {
+    TextTable table = new TextTable("NODE", "STATE", "ADDRESS", "HEAP>", "DISK FREE>", "RECOVERY");
+    for (ClusterStatus.Node node : status.nodes()) {
+      boolean answered = !node.state().equals("unreachable");
+      table.add(
+          node.name(),
+          node.state().replace('_', ' '),
+          node.address(),
+          answered ? bytes(node.heapUsedBytes()) : "-",
+          answered ? bytes(node.diskFreeBytes()) : "-",
+          node.replicas().stream()
+              .map(StatusText::recovery)
+              .filter(text -> !text.isEmpty())
+              .collect(Collectors.joining("; ")));
+    }
+    return table.toString();
+  }
+
+  private static String recovery(ClusterStatus.Replica replica) {
+    String copied =
+        replica.copiedBytes() == 0 ? "" : ", " + bytes(replica.copiedBytes()) + " copied";
+    return switch (replica.role()) {
+      case "waiting" ->
+          "shard %d waits for %s"
+              .formatted(replica.shard(), String.join(", ", replica.waitingFor()));
+      case "catching_up" ->
+          String.format(
+              Locale.ROOT,
+              "shard %d at entry %,d of %,d%s",
+              replica.shard(),
+              replica.replayedIndex(),
+              replica.targetIndex(),
+              copied);
+      default -> "";
+    };
+  }
+
+  private static String shards(ClusterStatus status) {
+    TextTable table = new TextTable("SHARD", "LEADER", "TERM>", "LOCKED>", "WAITING>", "REPLICAS");
+    for (ClusterStatus.Shard shard : status.shards()) {
+      table.add(
+          shard.id(),
+          Objects.requireNonNullElse(shard.leader(), "none"),
+          shard.term(),
+          shard.lockedEntities(),
+          shard.waiters(),
+          String.join(", ", shard.replicas()));
+    }
+    return table.toString();
+  }
+
+  private static String busiest(ClusterStatus status) {
+    TextTable table = new TextTable("BUSIEST ENTITY", "WAITING>", "HOLDER", "TOKEN");
+    for (ClusterStatus.BusyEntity busy : status.busiest()) {
+      table.add(busy.entity(), busy.waiters(), busy.holder(), Long.toString(busy.token()));
+    }
+    return status.busiest().isEmpty() ? "" : table.toString();
+  }
+
+  private static String findings(ClusterStatus status) {
+    StringBuilder lines = new StringBuilder();
+    status
+        .alarms()
+        .forEach(it -> lines.append("ALARM: ").append(TextTable.printable(it)).append('\n'));
+    status
+        .warnings()
+        .forEach(it -> lines.append("Warning: ").append(TextTable.printable(it)).append('\n'));
+    return lines.toString();
+  }
+
+  private static String percent(double fraction) {
+    return (int) (fraction * 100) + "%";
+  }
+
+  private static String bytes(long bytes) {
+    if (bytes < 1024) {
+      return bytes + " B";
+    }
+    int power = (63 - Long.numberOfLeadingZeros(bytes)) / 10;
+    return String.format(
+        Locale.ROOT, "%.1f %ciB", bytes / Math.pow(1024, power), "KMGTPE".charAt(power - 1));
+  }
+
+  private static String duration(long millis) {
+    long seconds = millis / 1000;
+    if (seconds == 0) {
+      return millis + " ms";
+    }
+    if (seconds < 120) {
+      return seconds + " s";
+    }
+    return seconds < 3600
+        ? "%d min %d s".formatted(seconds / 60, seconds % 60)
+        : "%d h %d min".formatted(seconds / 3600, seconds / 60 % 60);
+  }
+}
