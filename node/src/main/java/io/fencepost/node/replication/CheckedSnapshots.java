@@ -89,7 +89,15 @@ final class CheckedSnapshots extends LocalSnapshotStorage {
 
   /** How much has arrived, while a snapshot is being received. */
   long copiedBytes() {
-    File[] files = folder.snapshots().resolve("temp").toFile().listFiles();
+    return bytesIn("temp");
+  }
+
+  long latestBytes() {
+    return bytesIn(Snapshot.JRAFT_SNAPSHOT_PREFIX + getLastSnapshotIndex());
+  }
+
+  private long bytesIn(String snapshot) {
+    File[] files = folder.snapshots().resolve(snapshot).toFile().listFiles();
     return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
   }
 

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
+import java.time.Duration;
 import java.util.Comparator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,12 +14,10 @@ import org.slf4j.LoggerFactory;
 final class Followers {
   private static final Logger LOG = LoggerFactory.getLogger(Followers.class);
 
-  /** How long the log is kept for a follower that has gone silent. */
-  private static final long AWAY_MS = 30_000;
-
   private final Group group;
   private final GuardedNode node;
   private final ReplicatorGroup replicators;
+  private volatile long lastNotLeadingMs = Utils.monotonicMs();
 
   Followers(Group group, GuardedNode node) {
     this.group = group;
@@ -31,6 +30,9 @@ final class Followers {
    * transfer JRaft forgets the followers that were down, so this takes them up again.
    */
   void connect() {
+    if (!node.isLeader(false)) {
+      lastNotLeadingMs = Utils.monotonicMs();
+    }
     for (PeerId peer : group.otherPeers()) {
       node.client().connect(peer.getEndpoint());
       if (node.client().checkConnection(peer.getEndpoint())
@@ -57,7 +59,7 @@ final class Followers {
 
   void handTo(String follower) {
     PeerId peer = group.peer(follower);
-    if (node.isLeader(false) && answeredWithin(peer, Engine.ELECTION_TIMEOUT_MS)) {
+    if (node.isLeader(false) && isAlive(peer)) {
       node.transferLeadershipTo(peer);
     }
   }
@@ -66,22 +68,29 @@ final class Followers {
   boolean handToBest() {
     return node.isLeader(false)
         && group.otherPeers().stream()
-            .filter(peer -> answeredWithin(peer, Engine.ELECTION_TIMEOUT_MS) && nextIndex(peer) > 0)
+            .filter(this::isAlive)
             .max(Comparator.comparingLong(this::nextIndex))
             .map(peer -> node.transferLeadershipTo(peer).isOk())
             .orElse(false);
   }
 
-  /** Whether a follower that is here, or was a moment ago, has yet to get that entry. */
-  boolean anyNeeds(long index) {
+  /** Whether a follower that has been silent for less than that has yet to get that entry. */
+  boolean anyNeeds(long index, Duration silence) {
     return node.isLeader(false)
         && group.otherPeers().stream()
-            .anyMatch(peer -> answeredWithin(peer, AWAY_MS) && nextIndex(peer) <= index);
+            .anyMatch(peer -> silentMs(peer) < silence.toMillis() && nextIndex(peer) <= index);
   }
 
-  private boolean answeredWithin(PeerId peer, long millis) {
-    return replicators.contains(peer)
-        && Utils.monotonicMs() - replicators.getLastRpcSendTimestamp(peer) < millis;
+  /** One that has never answered this leader has been silent since the election. */
+  private long silentMs(PeerId peer) {
+    return Utils.monotonicMs()
+        - (replicators.contains(peer)
+            ? replicators.getLastRpcSendTimestamp(peer)
+            : lastNotLeadingMs);
+  }
+
+  private boolean isAlive(PeerId peer) {
+    return nextIndex(peer) > 0 && silentMs(peer) < Engine.ELECTION_TIMEOUT_MS;
   }
 
   /** 0 until the follower has acknowledged something. */

@@ -16,16 +16,19 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** JRaft's replica, with the {@link RestartGuard} in front of everything that makes a promise. */
 final class GuardedNode extends NodeImpl {
   /** The latest message from a leader that this replica follows. */
   record Heard(String address, long term, long committedIndex, long atNanos) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedNode.class);
   private static final ErrorResponse NOT_NOW =
       ErrorResponse.newBuilder()
           .setErrorCode(RaftError.EBUSY.getNumber())
-          .setErrorMsg("Held back by the restart guard.")
+          .setErrorMsg("This replica is not ready.")
           .build();
   private static final long SYNC_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Engine.STEP_DOWN_MS);
@@ -141,16 +144,22 @@ final class GuardedNode extends NodeImpl {
           ? AppendEntriesResponse.newBuilder().setSuccess(false).setTerm(floorTerm).build()
           : NOT_NOW;
     }
-    if (request.getTerm() >= storage.term()) {
-      heard =
-          new Heard(
-              request.getServerId(),
-              request.getTerm(),
-              request.getCommittedIndex(),
-              System.nanoTime());
-      stopIfReplayedEntriesDiffer(request, done);
+    try {
+      if (request.getTerm() >= storage.term()) {
+        heard =
+            new Heard(
+                request.getServerId(),
+                request.getTerm(),
+                request.getCommittedIndex(),
+                System.nanoTime());
+        stopIfReplayedEntriesDiffer(request, done);
+      }
+      return super.handleAppendEntriesRequest(request, done);
+    } catch (RuntimeException e) {
+      // JRaft would log the entries, which hold patient data, and hold back all later answers.
+      LOG.warn("{} could not take entries", getNodeId(), e);
+      return NOT_NOW;
     }
-    return super.handleAppendEntriesRequest(request, done);
   }
 
   /**
@@ -159,7 +168,7 @@ final class GuardedNode extends NodeImpl {
    * both have finds that out first.
    */
   private void stopIfReplayedEntriesDiffer(AppendEntriesRequest request, RpcRequestClosure done) {
-    if (request.getEntriesCount() == 0 || !getNodeState().isActive()) {
+    if (request.getEntriesCount() == 0) {
       return;
     }
     long overlap =

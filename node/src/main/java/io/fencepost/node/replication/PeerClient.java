@@ -14,9 +14,11 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.impl.BoltRpcClient;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.NamedThreadFactory;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
@@ -33,8 +35,10 @@ class PeerClient extends BoltRpcClient {
       RequestVoteResponse.newBuilder().setGranted(false).setTerm(0).build();
   private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
   private static final int CONNECT_TIMEOUT_MS = 1_000;
+  private static final Duration SILENCE = Duration.ofSeconds(6);
 
   private final Map<Endpoint, Connection> connections = new ConcurrentHashMap<>();
+  private final Map<Endpoint, Long> answeredNanos = new ConcurrentHashMap<>();
   private final Set<Endpoint> connecting = ConcurrentHashMap.newKeySet();
   private final ExecutorService connector =
       Executors.newCachedThreadPool(new NamedThreadFactory("replication-connect-", true));
@@ -84,6 +88,7 @@ class PeerClient extends BoltRpcClient {
     try {
       Connection connection = getRpcClient().getConnection(peer.toString(), CONNECT_TIMEOUT_MS);
       if (connection != null) {
+        answeredNanos.put(peer, System.nanoTime());
         connections.put(peer, connection);
       }
     } catch (com.alipay.remoting.exception.RemotingException e) {
@@ -126,6 +131,31 @@ class PeerClient extends BoltRpcClient {
     if (!checkConnection(peer)) {
       throw new RemotingException("Not connected to " + peer);
     }
-    super.invokeAsync(peer, request, context, callback, timeoutMs);
+    super.invokeAsync(peer, request, context, watched(peer, callback), timeoutMs);
+  }
+
+  /**
+   * Drops a connection on which nothing is answered. After a partition TCP may wait minutes before
+   * it tries again, and all that is sent to a frozen peer piles up in memory.
+   */
+  private InvokeCallback watched(Endpoint peer, InvokeCallback callback) {
+    return new InvokeCallback() {
+      @Override
+      public void complete(@Nullable Object result, @Nullable Throwable error) {
+        long nowNanos = System.nanoTime();
+        if (error == null) {
+          answeredNanos.put(peer, nowNanos);
+        } else if (nowNanos - answeredNanos.getOrDefault(peer, nowNanos) > SILENCE.toNanos()) {
+          answeredNanos.put(peer, nowNanos);
+          closeConnection(peer);
+        }
+        callback.complete(result, error);
+      }
+
+      @Override
+      public Executor executor() {
+        return callback.executor();
+      }
+    };
   }
 }

@@ -60,6 +60,10 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
     snapshotEnd = snapshotEnd.merge(end);
   }
 
+  long snapshotBytes() {
+    return snapshots.latestBytes();
+  }
+
   long copiedBytes() {
     return snapshots.copiedBytes();
   }

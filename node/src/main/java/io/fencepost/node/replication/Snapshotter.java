@@ -12,6 +12,10 @@ final class Snapshotter {
   /** The log must not fill the disk for the sake of a follower that never catches up. */
   private static final Duration LONGEST_DELAY = Duration.ofMinutes(10);
 
+  private static final Duration PAUSE = Duration.ofSeconds(2);
+  private static final Duration RESTART = Duration.ofSeconds(30);
+  private static final long SMALL_SNAPSHOT_BYTES = 256L << 20;
+
   private final GuardedNode node;
   private final Followers followers;
   private final ReplicaStorage storage;
@@ -39,7 +43,7 @@ final class Snapshotter {
     long previousIndex = storage.snapshotIndex();
     if (wanted.get()
         && previousIndex > 0
-        && followers.anyNeeds(previousIndex)
+        && followers.anyNeeds(previousIndex, toleratedSilence())
         && nowNanos - lastUndelayedNanos < LONGEST_DELAY.toNanos()) {
       return;
     }
@@ -55,5 +59,10 @@ final class Snapshotter {
             underWay = false;
           });
     }
+  }
+
+  /** A small snapshot is sent in seconds, so no log is kept to spare a follower that is away. */
+  private Duration toleratedSilence() {
+    return storage.snapshotBytes() < SMALL_SNAPSHOT_BYTES ? PAUSE : RESTART;
   }
 }

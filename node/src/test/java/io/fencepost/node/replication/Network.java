@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.SPI;
 import java.util.Set;
@@ -19,6 +20,13 @@ public final class Network extends PeerRpcFactory {
   record Cut(String fromFolder, String toAddress, Class<?> type) {}
 
   static final Set<Cut> CUTS = ConcurrentHashMap.newKeySet();
+
+  private static final Set<String> SWALLOWING = ConcurrentHashMap.newKeySet();
+
+  /** The sender hears neither an answer nor a timeout, and so waits for good. */
+  static void swallowNextEntriesTo(String address) {
+    SWALLOWING.add(address);
+  }
 
   @Override
   public RpcClient createRpcClient(ConfigHelper<RpcClient> helper) {
@@ -45,6 +53,11 @@ public final class Network extends PeerRpcFactory {
               && cut.type().isInstance(request)) {
             throw new RemotingException("Cut by the test");
           }
+        }
+        if (request instanceof AppendEntriesRequest append
+            && append.getEntriesCount() > 0
+            && SWALLOWING.remove(peer.toString())) {
+          return;
         }
         super.invokeAsync(peer, request, context, callback, timeoutMs);
       }

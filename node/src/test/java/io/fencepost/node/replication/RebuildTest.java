@@ -56,6 +56,35 @@ class RebuildTest {
   }
 
   @Test
+  void aSnapshotReplacesALongerLogThatWasNeverCommitted() throws IOException {
+    try (Sites sites = new Sites(folder, 3)) {
+      sites.found();
+      Site a = sites.get(0);
+      sites.cutOff(a);
+      for (int i = 0; i < 50; i++) {
+        a.propose("lost");
+      }
+      await().until(() -> !a.leads());
+      a.stop();
+      sites.heal();
+      sites.write("second");
+      Sites.snapshot(sites.leader());
+      sites.write("third");
+      Sites.snapshot(sites.leader());
+
+      a.start();
+      sites.awaitEverywhere("first", "second", "third");
+      assertThat(a.state().loads).hasValue(1);
+      a.stop();
+      a.start();
+      await().until(a::leads);
+      sites.write("fourth");
+      sites.awaitEverywhere("first", "second", "third", "fourth");
+      assertThat(a.damagedFolder()).doesNotExist();
+    }
+  }
+
+  @Test
   void aDamagedReplicaIsMovedAsideAndRebuilt() throws IOException {
     try (Sites sites = new Sites(folder, 3)) {
       sites.found();

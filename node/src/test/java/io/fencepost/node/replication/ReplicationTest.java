@@ -120,6 +120,19 @@ class ReplicationTest {
   }
 
   @Test
+  void aFollowerWhoseStreamIsStuckHasItStartedAfresh() throws IOException {
+    try (Sites sites = new Sites(folder, 3)) {
+      sites.found();
+      Site a = sites.get(0);
+      Site c = sites.get(2);
+      Network.swallowNextEntriesTo(c.member.getReplicationAddress());
+      sites.write("second");
+      sites.awaitEverywhere("first", "second");
+      assertThat(a.leads()).isTrue();
+    }
+  }
+
+  @Test
   void aNodeOfAnotherClusterIsNeverHeard() throws IOException {
     try (Sites sites = new Sites(folder, 3)) {
       sites.get(0).found();
