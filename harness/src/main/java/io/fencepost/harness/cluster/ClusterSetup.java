@@ -26,9 +26,9 @@ final class ClusterSetup {
           "-XX:+ExitOnOutOfMemoryError");
   private static final List<String> NODE_COLLECTOR =
       List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
-  // Dozens of stores share one machine with the nodes.
+  // Dozens of stores share one machine with the nodes. See journal/stand-in-store.md.
   private static final List<String> STORE_OPTIONS =
-      List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC", "-XX:CICompilerCount=2");
+      List.of("-Xms96m", "-Xmn64m", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
   private static final List<String> INIT_OPTIONS =
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
