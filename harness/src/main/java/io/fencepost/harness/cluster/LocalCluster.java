@@ -249,11 +249,13 @@ public final class LocalCluster implements AutoCloseable {
     return layoutOf(entity).getReplicasList();
   }
 
+  public Charter charter() {
+    return Polling.first(ANSWER_LIMIT, () -> askAnyNode(Probes::charter))
+        .orElseThrow(LocalCluster::noAnswer);
+  }
+
   private ShardLayout layoutOf(String entity) {
-    Charter charter =
-        Polling.first(ANSWER_LIMIT, () -> askAnyNode(Probes::charter))
-            .orElseThrow(LocalCluster::noAnswer);
-    return KeyHash.shardOf(charter, entity);
+    return KeyHash.shardOf(charter(), entity);
   }
 
   /** Stops every process in good order, and keeps the data. */

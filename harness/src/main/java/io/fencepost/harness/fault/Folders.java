@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -41,6 +43,13 @@ public final class Folders {
           }
         });
     return Collections.unmodifiableNavigableMap(found);
+  }
+
+  /** The size of all files below the folder, counting hard links to one file once. */
+  public static long bytes(Path folder) throws IOException {
+    Map<Object, Long> sizes = new HashMap<>();
+    walk(folder).values().forEach(file -> sizes.put(file.fileKey(), file.size()));
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   public static void delete(Path path) throws IOException {
