@@ -39,6 +39,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DatabaseCommand.class,
       NodesCommand.class,
       StoreCommand.class,
+      BenchCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -1,0 +1,137 @@
+package io.fencepost.cli;
+
+import io.fencepost.harness.bench.Bench;
+import io.fencepost.harness.bench.Report;
+import io.fencepost.harness.bench.ReportTable;
+import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "bench",
+    description = {
+      "Runs a workload on a cluster that it starts, and checks every update against the databases.",
+      "Exits 0 only if the verdict is clean."
+    },
+    footer = {
+      "",
+      "Examples:",
+      "  fencepost bench workloads/smoke.json",
+      "  fencepost bench workloads/peak-short.json --scale 0.5 --report peak.json"
+    })
+final class BenchCommand implements Callable<Integer> {
+  @Spec CommandSpec command;
+
+  @Parameters(paramLabel = "FILE", description = "A workload: see workloads/FORMAT.md.")
+  Path file;
+
+  @Option(
+      names = "--report",
+      paramLabel = "OUT.json",
+      description = "Also writes all figures here.")
+  @Nullable Path reportFile;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "F",
+      description = "Multiplies rates, entities and clients. Default: 1.")
+  double scale = 1;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Where the cluster's folder is made. Default: the folder for temporary files.")
+  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "Uses loopback ports from P to P+999. Default: free ones.")
+  int port;
+
+  @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's heap. Default: 2g.")
+  String heap = "2g";
+
+  @Option(
+      names = "--node-option",
+      paramLabel = "JVMFLAG",
+      description = "A further option for each node's JVM. May be repeated.")
+  List<String> nodeOptions = new ArrayList<>();
+
+  @Option(names = "--keep", description = "Keeps the cluster's data and logs.")
+  boolean keep;
+
+  @Option(names = "--find-rate", hidden = true)
+  boolean findRate;
+
+  @Option(names = "--peer", hidden = true)
+  @Nullable String peer;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkOptions();
+    ClusterSpec.Builder nodes =
+        ClusterSpec.builder()
+            .basePort(port)
+            .nodeHeapMegabytes(heapMegabytes())
+            .addNodeOptions(nodeOptions);
+    Report report =
+        new Bench(workload(), scale, nodes, parent, keep)
+            .run(command.commandLine().getErr(), System.console() != null);
+    command.commandLine().getOut().println(ReportTable.of(report));
+    if (reportFile != null) {
+      report.writeJson(reportFile);
+    }
+    return report.verdict().ok() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private void checkOptions() {
+    if (findRate || peer != null) {
+      throw misuse((findRate ? "--find-rate" : "--peer") + " is not supported yet");
+    }
+    if (!Files.isReadable(file) || Files.isDirectory(file)) {
+      throw misuse("cannot read the workload " + file);
+    }
+    if (reportFile != null
+        && (Files.isDirectory(reportFile)
+            || !Files.isWritable(reportFile.toAbsolutePath().resolveSibling(".")))) {
+      throw misuse(
+          "cannot write the report to " + reportFile + "; name a file in an existing folder");
+    }
+  }
+
+  private Workload workload() throws IOException {
+    try {
+      return Workload.read(file);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private int heapMegabytes() {
+    String size = heap.toLowerCase(Locale.ROOT);
+    if (!size.matches("[1-9]\\d{0,5}[mg]")) {
+      throw misuse("--heap takes a size such as 512m or 2g, not " + heap);
+    }
+    int number = Integer.parseInt(size.substring(0, size.length() - 1));
+    return size.endsWith("g") ? number * 1024 : number;
+  }
+
+  private ParameterException misuse(String problem) {
+    return new ParameterException(command.commandLine(), problem);
+  }
+}

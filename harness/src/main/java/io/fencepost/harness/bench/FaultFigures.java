@@ -1,0 +1,87 @@
+package io.fencepost.harness.bench;
+
+import io.fencepost.harness.check.HistoryClock;
+import io.fencepost.harness.check.Operation;
+import io.fencepost.harness.fault.InjectedFault;
+import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.TrafficStream.Op;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.KeyHash;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds, after each fault, the longest time for which some shard saved no write. */
+final class FaultFigures {
+  /** Milliseconds of the timed run: those with a write saved, and those with a write waiting. */
+  private record ShardActivity(BitSet saved, BitSet wanted) {}
+
+  private final Recording recording;
+  private final Charter charter;
+  private final Map<Integer, ShardActivity> shards = new HashMap<>();
+
+  FaultFigures(Recording recording, Charter charter) {
+    this.recording = recording;
+    this.charter = charter;
+  }
+
+  void add(Operation operation) {
+    if (recording.faults().isEmpty()
+        || operation.op() == Op.READ
+        || operation.endedMicros() < recording.zeroMicros()) {
+      return;
+    }
+    int id = KeyHash.shardOf(charter, Draws.key(operation.entity())).getId();
+    ShardActivity shard =
+        shards.computeIfAbsent(id, unused -> new ShardActivity(new BitSet(), new BitSet()));
+    int ended = millis(operation.endedMicros());
+    shard.wanted().set(Math.min(ended, millis(operation.dueMicros())), ended + 1);
+    if (operation.isSavedWrite()) {
+      shard.saved().set(ended);
+    }
+  }
+
+  List<Report.Fault> report() {
+    return recording.faults().stream().map(this::report).toList();
+  }
+
+  /** A fault answers for the silences that begin before it is undone, or before the next begins. */
+  private Report.Fault report(InjectedFault fault) {
+    long untilNanos =
+        recording.faults().stream()
+            .mapToLong(InjectedFault::beganNanos)
+            .filter(began -> began > fault.endedNanos())
+            .min()
+            .orElse(HistoryClock.toNanoTime(recording.circumstances().untilMicros()));
+    int from = millis(HistoryClock.fromNanoTime(fault.beganNanos()));
+    int until = millis(HistoryClock.fromNanoTime(untilNanos) - 1_000_000);
+    int longest = 0;
+    for (ShardActivity shard : shards.values()) {
+      longest = Math.max(longest, longestSilence(shard, from, until));
+    }
+    return new Report.Fault(
+        fault.fault().atSeconds(),
+        fault.fault().kind().label(),
+        fault.fault().target(),
+        fault.victims(),
+        longest);
+  }
+
+  /** Time in which nobody wanted to write to the shard is not held against it. */
+  private static int longestSilence(ShardActivity shard, int from, int until) {
+    int longest = 0;
+    int start = shard.wanted().nextSetBit(from);
+    while (start >= 0 && start < until) {
+      int saved = shard.saved().nextSetBit(start);
+      int end = saved >= 0 ? saved : shard.wanted().length();
+      longest = Math.max(longest, end - start);
+      start = shard.wanted().nextSetBit(end + 1);
+    }
+    return longest;
+  }
+
+  private int millis(long micros) {
+    return (int) Math.max(0, (micros - recording.zeroMicros()) / 1000);
+  }
+}

@@ -1,0 +1,88 @@
+package io.fencepost.harness.bench;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fencepost.harness.check.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a benchmark found; {@code docs/benchmark.md} defines each figure. These names, in snake
+ * case, are the JSON report's. A figure is null if there was nothing to measure.
+ */
+public record Report(
+    String workload,
+    double scale,
+    Verdict verdict,
+    Map<String, Stream> streams,
+    Map<String, Database> databases,
+    List<Fault> faults,
+    Nodes nodes,
+    Generator generator,
+    Machine machine) {
+
+  /**
+   * The wait of a failed operation. JSON has no infinity, and null would pass a test for "below".
+   */
+  public static final double INFINITE_MILLIS = 1e9;
+
+  public record Stream(
+      long completed,
+      long failed,
+      long stalled,
+      long abandoned,
+      long reruns,
+      Map<String, Long> failures,
+      double perSecond,
+      @Nullable Double p50Ms,
+      @Nullable Double p99Ms,
+      @Nullable Double p999Ms,
+      @Nullable Double maxMs,
+      @Nullable Double busiestP99Ms,
+      @Nullable Double handoffP99Ms,
+      @Nullable Double expiryHandoffMaxMs,
+      List<StreamWindow> windows) {}
+
+  public record StreamWindow(double at, long completed, long failed, double p99Ms) {}
+
+  public record Database(
+      @Nullable Double lagP50Ms,
+      @Nullable Double lagP99Ms,
+      @Nullable Double freshP50Ms,
+      @Nullable Double freshP99Ms,
+      long peakPending,
+      @Nullable Double catchUpS,
+      List<DatabaseWindow> windows) {}
+
+  public record DatabaseWindow(int at, long pending, @Nullable Long reportedPending) {}
+
+  public record Fault(
+      double at,
+      @JsonProperty("do") String kind,
+      String target,
+      List<String> victims,
+      long unavailableMs) {}
+
+  public record Nodes(
+      double cpuUsPerOp, double cores, long peakHeapMb, long peakRssMb, long peakDiskMb) {}
+
+  /** Shows whether the benchmark measured itself. */
+  public record Generator(
+      double cores, @Nullable Double lateP99Ms, @Nullable Double lateMaxMs, long untimedFailures) {}
+
+  public record Machine(int cores, double fsyncP50Ms, double fsyncP99Ms, double roundTripMs) {}
+
+  public void writeJson(Path file) throws IOException {
+    ObjectMapper json =
+        new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+    ObjectNode tree = json.valueToTree(this);
+    tree.withObjectProperty("verdict").put("ok", verdict.ok());
+    Files.writeString(file, json.writerWithDefaultPrettyPrinter().writeValueAsString(tree) + "\n");
+  }
+}

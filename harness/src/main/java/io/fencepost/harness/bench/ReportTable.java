@@ -1,0 +1,169 @@
+package io.fencepost.harness.bench;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A report as people read it. A column with nothing in it is left out. */
+public final class ReportTable {
+  private static final String NOTHING = "-";
+
+  private ReportTable() {}
+
+  public static String of(Report report) {
+    String title = report.workload() + (report.scale() == 1 ? "" : " at scale " + report.scale());
+    List<String> sections = new ArrayList<>(List.of(title, streams(report), databases(report)));
+    if (!report.faults().isEmpty()) {
+      sections.add(faults(report));
+    }
+    sections.add(resources(report));
+    sections.add(report.verdict().toString());
+    return String.join("\n\n", sections);
+  }
+
+  private static String streams(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        row(
+            "stream (waits in ms)",
+            "completed",
+            "failed",
+            "stalled",
+            "abandoned",
+            "a second",
+            "p50",
+            "p99",
+            "p99.9",
+            "max",
+            "busiest p99",
+            "handoff p99",
+            "expiry max"));
+    StringBuilder failures = new StringBuilder();
+    report
+        .streams()
+        .forEach(
+            (name, stream) -> {
+              rows.add(
+                  row(
+                      name,
+                      stream.completed(),
+                      stream.failed(),
+                      stream.stalled() == 0 ? null : stream.stalled(),
+                      stream.abandoned() == 0 ? null : stream.abandoned(),
+                      Math.round(stream.perSecond()),
+                      stream.p50Ms(),
+                      stream.p99Ms(),
+                      stream.p999Ms(),
+                      stream.maxMs(),
+                      stream.busiestP99Ms(),
+                      stream.handoffP99Ms(),
+                      stream.expiryHandoffMaxMs()));
+              if (stream.failed() > 0) {
+                failures.append("\n").append(name + " failed with " + stream.failures());
+              }
+            });
+    return table(rows) + failures;
+  }
+
+  private static String databases(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        row(
+            "database (lag in ms)",
+            "p50",
+            "p99",
+            "peak pending",
+            "catch-up s",
+            "fresh p50",
+            "fresh p99"));
+    report
+        .databases()
+        .forEach(
+            (name, database) ->
+                rows.add(
+                    row(
+                        name,
+                        database.lagP50Ms(),
+                        database.lagP99Ms(),
+                        database.peakPending(),
+                        database.catchUpS(),
+                        database.freshP50Ms(),
+                        database.freshP99Ms())));
+    return table(rows);
+  }
+
+  private static String faults(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(row("fault", "hit", "at s", "unavailable ms"));
+    for (Report.Fault fault : report.faults()) {
+      rows.add(
+          row(
+              fault.kind() + " " + fault.target(),
+              String.join(",", fault.victims()),
+              fault.at(),
+              fault.unavailableMs()));
+    }
+    return table(rows);
+  }
+
+  private static String resources(Report report) {
+    Report.Nodes nodes = report.nodes();
+    Report.Generator generator = report.generator();
+    Report.Machine machine = report.machine();
+    return String.join(
+        "\n",
+        "Nodes:     %.1f cores, %.0f us an operation; each at most %,d MB heap, %,d MB resident, %,d MB disk"
+            .formatted(
+                nodes.cores(),
+                nodes.cpuUsPerOp(),
+                nodes.peakHeapMb(),
+                nodes.peakRssMb(),
+                nodes.peakDiskMb()),
+        "Generator: %.1f cores; started operations late by %s ms at p99, %s ms at most; %,d failed in the warm-up"
+            .formatted(
+                generator.cores(),
+                cell(generator.lateP99Ms()),
+                cell(generator.lateMaxMs()),
+                generator.untimedFailures()),
+        "Machine:   %d cores; fsync p50 %.2f ms, p99 %.2f ms; round trip %.3f ms"
+            .formatted(
+                machine.cores(),
+                machine.fsyncP50Ms(),
+                machine.fsyncP99Ms(),
+                machine.roundTripMs()));
+  }
+
+  private static List<String> row(@Nullable Object... values) {
+    return Arrays.stream(values).map(ReportTable::cell).toList();
+  }
+
+  private static String cell(@Nullable Object value) {
+    if (value instanceof Double number) {
+      return number == Report.INFINITE_MILLIS
+          ? "inf"
+          : (number < 10 ? "%.2f" : number < 1000 ? "%.1f" : "%,.0f").formatted(number);
+    }
+    if (value instanceof Long count) {
+      return "%,d".formatted(count);
+    }
+    return value == null ? NOTHING : value.toString();
+  }
+
+  private static String table(List<List<String>> rows) {
+    List<StringBuilder> lines = rows.stream().map(row -> new StringBuilder()).toList();
+    for (int column = 0; column < rows.get(0).size(); column++) {
+      int index = column;
+      List<String> cells = rows.stream().map(row -> row.get(index)).toList();
+      if (cells.stream().skip(1).allMatch(NOTHING::equals)) {
+        continue;
+      }
+      int width = cells.stream().mapToInt(String::length).max().orElseThrow();
+      String format = column == 0 ? "%-" + width + "s" : "  %" + width + "s";
+      for (int row = 0; row < rows.size(); row++) {
+        lines.get(row).append(format.formatted(cells.get(row)));
+      }
+    }
+    return String.join("\n", lines);
+  }
+}

@@ -1,0 +1,133 @@
+package io.fencepost.harness.bench;
+
+import io.fencepost.harness.check.Operation;
+import io.fencepost.harness.check.Operation.Outcome;
+import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Draws.Conduct;
+import io.fencepost.harness.workload.TrafficStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Sums up the timed operations of one stream. */
+final class StreamFigures {
+  private static final int WINDOWS_A_SECOND = 10;
+  private static final long WINDOW_MICROS = 1_000_000 / WINDOWS_A_SECOND;
+  private static final int BUSIEST_RANKS = 10;
+
+  private final TrafficStream stream;
+  private final Recording recording;
+  private final Draws draws;
+  private final int firstWindow;
+  private final List<Waits> windows = new ArrayList<>();
+  private final Waits waits = new Waits();
+  private final Waits busiestWaits = new Waits();
+  private final Waits handoffs = new Waits();
+  private final Waits expiryHandoffs = new Waits();
+  private final Map<String, Long> failures = new TreeMap<>();
+  private long stalled;
+  private long abandoned;
+  private long reruns;
+  private long lastEndedMicros;
+
+  StreamFigures(TrafficStream stream, Recording recording, Draws draws) {
+    this.stream = stream;
+    this.recording = recording;
+    this.draws = draws;
+    this.firstWindow = window(recording.micros(Math.max(0, stream.fromSeconds())));
+  }
+
+  void add(Operation operation) {
+    if (!Recording.isLastRun(operation)) {
+      reruns++;
+    } else if (isCountedApart(operation)) {
+      stalled += operation.conduct() == Conduct.STALL ? 1 : 0;
+      abandoned += operation.conduct() == Conduct.ABANDON ? 1 : 0;
+    } else {
+      addWait(operation);
+    }
+  }
+
+  /** A caller that was to freeze but never got the lock has failed like any other. */
+  static boolean isCountedApart(Operation operation) {
+    return operation.conduct() != Conduct.NORMAL && operation.shownMicros() != 0;
+  }
+
+  synchronized void addHandoff(long micros) {
+    handoffs.add(micros);
+  }
+
+  synchronized void addExpiryHandoff(long micros) {
+    expiryHandoffs.add(micros);
+  }
+
+  synchronized Report.Stream report() {
+    return new Report.Stream(
+        waits.finite(),
+        waits.infinite(),
+        stalled,
+        abandoned,
+        reruns,
+        failures,
+        perSecond(),
+        waits.millisAt(50),
+        waits.millisAt(99),
+        waits.millisAt(99.9),
+        waits.millisAt(100),
+        busiestWaits.millisAt(99),
+        handoffs.millisAt(99),
+        expiryHandoffs.millisAt(100),
+        windowReports());
+  }
+
+  private void addWait(Operation operation) {
+    int window = window(operation.dueMicros()) - firstWindow;
+    while (windows.size() <= window) {
+      windows.add(Waits.compact());
+    }
+    addWait(operation, waits);
+    addWait(operation, windows.get(window));
+    if (draws.rank(operation.id()) < stream.keys().firstRank() + BUSIEST_RANKS) {
+      addWait(operation, busiestWaits);
+    }
+    if (operation.outcome() != Outcome.SUCCEEDED) {
+      failures.merge(
+          operation.endedMicros() == 0 ? "NO_ANSWER" : operation.code().name(), 1L, Long::sum);
+    }
+    lastEndedMicros = Math.max(lastEndedMicros, operation.endedMicros());
+  }
+
+  private static void addWait(Operation operation, Waits waits) {
+    if (operation.outcome() == Outcome.SUCCEEDED) {
+      waits.add(operation.endedMicros() - operation.dueMicros());
+    } else {
+      waits.addInfinite();
+    }
+  }
+
+  /**
+   * Counts to the last answer, so that a system that falls behind does not show the rate offered.
+   */
+  private double perSecond() {
+    long fromMicros = recording.micros(Math.max(0, stream.fromSeconds()));
+    long untilMicros = stream.burst() > 0 ? 0 : recording.micros(stream.untilSeconds());
+    long spanMicros = Math.max(untilMicros, lastEndedMicros) - fromMicros;
+    return spanMicros <= 0 ? 0 : Math.round(waits.finite() * 1e7 / spanMicros) / 10.0;
+  }
+
+  private List<Report.StreamWindow> windowReports() {
+    List<Report.StreamWindow> reports = new ArrayList<>();
+    for (Waits window : windows) {
+      double at = (firstWindow + reports.size()) / (double) WINDOWS_A_SECOND;
+      double p99 = Objects.requireNonNullElse(window.millisAt(99), 0.0);
+      reports.add(new Report.StreamWindow(at, window.finite(), window.infinite(), p99));
+    }
+    return reports;
+  }
+
+  private int window(long micros) {
+    return (int) ((micros - recording.zeroMicros()) / WINDOW_MICROS);
+  }
+}
