@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodesCommand.class,
       StoreCommand.class,
       BenchCommand.class,
+      TortureCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -158,11 +158,13 @@ public final class Machine {
     return this::withdrawExcuse;
   }
 
-  /** Does what a service manager would. */
-  public synchronized void restartIfHalted() throws IOException {
-    if (noticeHalt()) {
+  /** Does what a service manager would. Returns whether it had halted. */
+  public synchronized boolean restartIfHalted() throws IOException {
+    boolean halted = noticeHalt();
+    if (halted) {
       launch();
     }
+    return halted;
   }
 
   public synchronized List<Halt> halts() {

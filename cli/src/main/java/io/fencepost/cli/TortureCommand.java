@@ -1,0 +1,73 @@
+package io.fencepost.cli;
+
+import io.fencepost.harness.fault.Folders;
+import io.fencepost.harness.torture.Outcome;
+import io.fencepost.harness.torture.Torture;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "torture",
+    description = {
+      "Runs a real cluster under load and under random faults, and checks every promise.",
+      "Exits with 0 only if none was broken and the cluster recovered by itself. Needs Linux and gcc."
+    },
+    footer = {"", "Example:", "  fencepost torture --seed 7 --seconds 120"})
+final class TortureCommand implements Callable<Integer> {
+  @Spec CommandSpec command;
+
+  @Option(names = "--seed", paramLabel = "S", description = "Fixes the faults. Default: random.")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--seconds", paramLabel = "N", description = "How long faults come. Default: 60.")
+  int seconds = 60;
+
+  @Option(names = "--rate", paramLabel = "R", description = "Operations a second. Default: 1000.")
+  int rate = Torture.DEFAULT_RATE;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Where to make the run's folder, which stays only if the run fails.")
+  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "Uses loopback ports from P to P+199. Default: free ones.")
+  int port;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (seconds < 1 || rate < 1) {
+      throw new ParameterException(command.commandLine(), "--seconds and --rate must be above 0");
+    }
+    PrintWriter out = command.commandLine().getOut();
+    Path folder =
+        Files.createTempDirectory(Files.createDirectories(parent), "torture-" + seed + "-");
+    boolean clean = false;
+    try {
+      Outcome outcome = new Torture(seed, seconds, rate, port).run(folder, out::println);
+      out.println(outcome);
+      clean = outcome.isClean();
+    } finally {
+      if (clean) {
+        Folders.delete(folder);
+      } else {
+        out.println("The data and logs are in " + folder + ". To do the same faults again:");
+        out.printf("  fencepost torture --seed %d --seconds %d --rate %d%n", seed, seconds, rate);
+      }
+    }
+    return clean ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,61 @@
+package io.fencepost.harness.torture;
+
+import io.fencepost.harness.fault.Undo;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+
+/** A {@link TallyClient} that can be frozen and killed. Its output gathers in one log. */
+final class ClientProcess {
+  private final ProcessBuilder launcher;
+  private Process process;
+  private int holds;
+  private int freezes;
+
+  ClientProcess(String endpoints, Path log) throws IOException {
+    launcher =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-UsePerfData",
+                TallyClient.class.getName(),
+                endpoints)
+            .redirectOutput(Redirect.appendTo(log.toFile()))
+            .redirectErrorStream(true);
+    launcher.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    process = launcher.start();
+  }
+
+  synchronized Undo freeze() throws IOException {
+    freezes++;
+    signal("STOP");
+    return this::thaw;
+  }
+
+  synchronized Undo kill() {
+    holds++;
+    process.destroyForcibly().onExit().join();
+    return this::release;
+  }
+
+  private synchronized void thaw() throws IOException {
+    if (--freezes == 0) {
+      signal("CONT");
+    }
+  }
+
+  private synchronized void release() throws IOException {
+    if (--holds == 0) {
+      process = launcher.start();
+    }
+  }
+
+  private void signal(String signal) throws IOException {
+    if (process.isAlive()) {
+      String command = "kill -s " + signal + " " + process.pid();
+      new ProcessBuilder("sh", "-c", command).start().onExit().join();
+    }
+  }
+}

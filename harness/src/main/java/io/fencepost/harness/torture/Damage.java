@@ -1,0 +1,91 @@
+package io.fencepost.harness.torture;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** What a failing disk does to files that were synced. Each method says what it did. */
+final class Damage {
+  private static final String LOG_FILES = "glob:**/shard-[0-9]/log/*";
+  private static final String SNAPSHOT_FILES = "glob:**/shard-[0-9]/snapshots/snapshot_*/*";
+
+  /** Files that nothing ever reads back. */
+  private static final String DIAGNOSTICS = "LOG.*|OPTIONS.*|IDENTITY";
+
+  private static final int MOST_TORN_BYTES = 20_000;
+  private static final int MOST_FLIPS = 3;
+
+  private Damage() {}
+
+  /** Loses the end of the log file that was written last, as a disk that lied about a sync would. */
+  static String tearLog(Path data, Random random) throws IOException {
+    List<Path> files = find(data, LOG_FILES);
+    if (files.isEmpty()) {
+      return "no log to tear";
+    }
+    Path newest = files.stream().max(Comparator.comparing(file -> file.toFile().lastModified())).orElseThrow();
+    long end = Math.max(0, endOfContent(newest) - 1 - random.nextInt(MOST_TORN_BYTES));
+    try (FileChannel file = FileChannel.open(newest, WRITE)) {
+      long size = file.size();
+      file.truncate(end);
+      if (random.nextBoolean()) {
+        file.write(ByteBuffer.allocate(1), size - 1); // The size survived, and the blocks did not.
+      }
+    }
+    return "tore " + data.relativize(newest) + " at byte " + end;
+  }
+
+  static String flipLogBits(Path data, Random random) throws IOException {
+    return flipBits(data, find(data, LOG_FILES), random);
+  }
+
+  static String flipSnapshotBits(Path data, Random random) throws IOException {
+    return flipBits(data, find(data, SNAPSHOT_FILES), random);
+  }
+
+  private static String flipBits(Path data, List<Path> files, Random random) throws IOException {
+    List<String> flipped = new ArrayList<>();
+    for (int flips = 1 + random.nextInt(MOST_FLIPS); flips > 0 && !files.isEmpty(); flips--) {
+      Path path = files.get(random.nextInt(files.size()));
+      long offset = random.nextLong(Math.max(1, endOfContent(path)));
+      try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+        ByteBuffer one = ByteBuffer.allocate(1);
+        file.read(one, offset);
+        one.put(0, (byte) (one.get(0) ^ (1 << random.nextInt(Byte.SIZE))));
+        file.write(one.clear(), offset);
+      }
+      flipped.add(data.relativize(path) + " at byte " + offset);
+    }
+    return "flipped a bit in " + flipped;
+  }
+
+  /** A log file may be filled with zeros ahead of its writer. */
+  private static long endOfContent(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int end = bytes.length;
+    while (end > 0 && bytes[end - 1] == 0) {
+      end--;
+    }
+    return end;
+  }
+
+  private static List<Path> find(Path data, String pattern) throws IOException {
+    try (Stream<Path> all = Files.walk(data)) {
+      return all.filter(data.getFileSystem().getPathMatcher(pattern)::matches)
+          .filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
+          .filter(file -> !file.getFileName().toString().matches(DIAGNOSTICS))
+          .sorted()
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.fencepost.harness.torture;
+
+import java.util.Locale;
+
+/** What torture can do, to whom, and how often compared with the rest. */
+enum Mischief {
+  KILL(Victim.NODE, 4),
+  RESTART(Victim.NODE, 2),
+  POWER_LOSS(Victim.NODE, 3),
+  POWER_LOSS_EVERYWHERE(Victim.NOBODY_IN_PARTICULAR, 3),
+  PAUSE(Victim.NODE, 5),
+  ISOLATE(Victim.NODE, 4),
+  /** It hears the others, but they do not hear it. */
+  MUTE(Victim.NODE, 3),
+  /** The others hear it, but it does not hear them. */
+  DEAFEN(Victim.NODE, 3),
+  /** Two nodes lose each other, and both still reach the third. */
+  CUT_PAIR(Victim.NODE, 3),
+  CUT_PAIR_ONE_WAY(Victim.NODE, 3),
+  SLOW_NETWORK(Victim.NODE, 3),
+  SLOW_SYNCS(Victim.NODE, 4),
+  FAIL_SYNCS(Victim.NODE, 2),
+  FULL_DISK(Victim.NODE, 2),
+  CRASH_IN_SNAPSHOT(Victim.NODE, 3),
+  WALL_CLOCK_JUMP(Victim.NODE, 2),
+  WIPE(Victim.DISK, 2),
+  ROLLBACK(Victim.DISK, 3),
+  CRASH_IN_TRANSFER(Victim.DISK, 2),
+  TEAR_LOG(Victim.DISK, 2),
+  FLIP_LOG_BITS(Victim.DISK, 2),
+  FLIP_SNAPSHOT_BITS(Victim.DISK, 2),
+  KILL_DATABASE(Victim.DATABASE, 3),
+  POWER_LOSS_AT_DATABASE(Victim.DATABASE, 3),
+  PAUSE_DATABASE(Victim.DATABASE, 3),
+  SLOW_DATABASE(Victim.DATABASE, 2),
+  FREEZE_CLIENT(Victim.CLIENT, 3),
+  KILL_CLIENT(Victim.CLIENT, 2);
+
+  enum Victim {
+    NODE,
+    /** A node that loses data which it had synced. */
+    DISK,
+    DATABASE,
+    CLIENT,
+    NOBODY_IN_PARTICULAR
+  }
+
+  final Victim victim;
+  final int weight;
+
+  Mischief(Victim victim, int weight) {
+    this.victim = victim;
+    this.weight = weight;
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

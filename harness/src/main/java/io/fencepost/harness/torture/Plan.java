@@ -1,0 +1,73 @@
+package io.fencepost.harness.torture;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+
+/**
+ * Everything that a seed decides about the faults. A longer plan begins with the shorter one.
+ *
+ * @param clockSpeedPercent how fast each node's monotonic clock runs, all through the run
+ */
+record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent) {
+  static final List<String> NODES = List.of("node-1", "node-2", "node-3");
+  static final List<String> CLIENTS = List.of("client-1", "client-2");
+
+  private static final List<Integer> CLOCK_SPEEDS = List.of(100, 100, 100, 50, 80, 125, 200);
+  private static final List<Mischief> BY_WEIGHT =
+      Arrays.stream(Mischief.values())
+          .flatMap(mischief -> Collections.nCopies(mischief.weight, mischief).stream())
+          .toList();
+
+  static Plan draw(long seed, double seconds, List<String> databases) {
+    // Random's algorithm is fixed for all Java versions, but close seeds begin alike.
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    Map<String, Integer> speeds = new HashMap<>();
+    NODES.forEach(node -> speeds.put(node, pick(CLOCK_SPEEDS, random)));
+    List<Step> steps = new ArrayList<>();
+    for (double at = gapSeconds(random); at < seconds; at += gapSeconds(random)) {
+      steps.add(drawStep(at, databases, random));
+    }
+    return new Plan(List.copyOf(steps), Map.copyOf(speeds));
+  }
+
+  /** One fault in three follows hard on the last, while the cluster is still reacting to that. */
+  private static double gapSeconds(Random random) {
+    return random.nextInt(3) == 0 ? between(0, 1.5, random) : between(2, 8, random);
+  }
+
+  private static Step drawStep(double atSeconds, List<String> databases, Random random) {
+    Mischief mischief = pick(BY_WEIGHT, random);
+    int node = random.nextInt(NODES.size());
+    String peer = NODES.get((node + 1 + random.nextInt(NODES.size() - 1)) % NODES.size());
+    String victim =
+        switch (mischief.victim) {
+          case NODE, DISK -> NODES.get(node);
+          case DATABASE -> pick(databases, random);
+          case CLIENT -> pick(CLIENTS, random);
+          case NOBODY_IN_PARTICULAR -> "";
+        };
+    double forSeconds =
+        switch (mischief) {
+          case KILL, RESTART, POWER_LOSS, POWER_LOSS_EVERYWHERE -> between(0, 5, random);
+          case WIPE, ROLLBACK, CRASH_IN_TRANSFER, TEAR_LOG, FLIP_LOG_BITS, FLIP_SNAPSHOT_BITS ->
+              between(0, 2, random);
+          case CRASH_IN_SNAPSHOT, KILL_DATABASE, PAUSE_DATABASE -> between(5, 20, random);
+          default -> between(0.5, 8, random);
+        };
+    return new Step(atSeconds, forSeconds, mischief, victim, peer, random.nextLong());
+  }
+
+  private static double between(double least, double most, Random random) {
+    return least + (most - least) * random.nextDouble();
+  }
+
+  private static <T> T pick(List<T> choices, Random random) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,59 @@
+package io.fencepost.harness.torture;
+
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.protocol.AdminGrpc;
+import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReplicaReport.Role;
+import io.fencepost.protocol.ReportRequest;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** What a node says of its own replicas. There are none if it does not answer. */
+record Replicas(List<ReplicaReport> reports) {
+  private static final int TIMEOUT_SECONDS = 3;
+
+  static Replicas of(ClusterProcess node) {
+    ManagedChannel channel =
+        Grpc.newChannelBuilder(node.address(), InsecureChannelCredentials.create()).build();
+    try {
+      return new Replicas(
+          AdminGrpc.newBlockingStub(channel)
+              .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .report(ReportRequest.getDefaultInstance())
+              .getReplicasList());
+    } catch (StatusRuntimeException unavailable) {
+      return new Replicas(List.of());
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  boolean haveCaughtUp() {
+    return !reports.isEmpty()
+        && reports.stream()
+            .allMatch(each -> each.getRole() == Role.FOLLOWER || each.getRole() == Role.LEADER);
+  }
+
+  @Override
+  public String toString() {
+    return reports.isEmpty()
+        ? "no answer"
+        : reports.stream().map(Replicas::describe).toList().toString();
+  }
+
+  private static String describe(ReplicaReport report) {
+    return "shard %d %s in term %d at %d of %d, leader '%s', waits for %s"
+        .formatted(
+            report.getShard(),
+            report.getRole(),
+            report.getTerm(),
+            report.getReplayedIndex(),
+            Math.max(report.getCommittedIndex(), report.getTargetIndex()),
+            report.getLeader(),
+            report.getWaitingForList());
+  }
+}

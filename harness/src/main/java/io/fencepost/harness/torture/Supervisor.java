@@ -1,0 +1,56 @@
+package io.fencepost.harness.torture;
+
+import io.fencepost.harness.fault.Machine;
+import io.fencepost.harness.fault.Machine.Halt;
+import io.fencepost.harness.fault.Timeline;
+import java.io.IOException;
+import java.util.List;
+
+/** Restarts what has halted, as a service manager would, and holds each halt to account. */
+final class Supervisor implements AutoCloseable {
+  private static final double POLL_SECONDS = 0.5;
+
+  /** A node's own decision to stop, and the SIGKILL of a planned crash. Anything else is a bug. */
+  private static final List<Integer> DELIBERATE_EXIT_CODES = List.of(1, 70, 128 + 9);
+
+  private final List<Machine> machines;
+  private final Findings findings;
+  private final Timeline timeline = new Timeline(System.nanoTime());
+
+  Supervisor(List<Machine> machines, Findings findings) {
+    this.machines = machines;
+    this.findings = findings;
+    timeline.run("supervisor", this::watch);
+  }
+
+  /** Returns how many halts there were. */
+  int reportHalts() {
+    List<Halt> halts = machines.stream().flatMap(machine -> machine.halts().stream()).toList();
+    for (Halt halt : halts) {
+      if (!halt.explained() || !DELIBERATE_EXIT_CODES.contains(halt.exitCode())) {
+        findings.violation(
+            "%s ended with exit code %d, which no fault explains.%s"
+                .formatted(halt.process(), halt.exitCode(), halt.logTail()));
+      }
+    }
+    return halts.size();
+  }
+
+  private int watch() throws IOException, InterruptedException {
+    int restarts = 0;
+    while (timeline.pass(POLL_SECONDS)) {
+      for (Machine machine : machines) {
+        if (machine.restartIfHalted()) {
+          restarts++;
+          findings.note(machine.name() + " had halted, and is started again");
+        }
+      }
+    }
+    return restarts;
+  }
+
+  @Override
+  public void close() {
+    timeline.finish();
+  }
+}

@@ -1,0 +1,113 @@
+package io.fencepost.harness.torture;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.client.Fencepost;
+import io.fencepost.client.FencepostException;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.cluster.Polling;
+import io.fencepost.protocol.AppliedWrite;
+import io.fencepost.protocol.RunningHash;
+import io.fencepost.targets.store.StoreClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The client processes, and the counters that they fight over. A killed client takes its history
+ * with it, but counters need none: their database must have applied 1, 2, 3 and so on, each with the
+ * version that its writer was told.
+ */
+final class Tally implements AutoCloseable {
+  static final String DATABASE = "tally";
+  static final List<String> COUNTERS = List.of("counter-1", "counter-2", "counter-3", "counter-4");
+
+  private record Acknowledged(String entity, int count, long version) {
+    static Acknowledged parse(String line) {
+      String[] words = line.split(" ", -1);
+      return new Acknowledged(words[1], Integer.parseInt(words[2]), Long.parseLong(words[3]));
+    }
+  }
+
+  private final LocalCluster cluster;
+  private final Map<String, ClientProcess> clients = new HashMap<>();
+  private final List<Acknowledged> acknowledged = new ArrayList<>();
+
+  Tally(LocalCluster cluster) throws IOException {
+    this.cluster = cluster;
+    for (String name : Plan.CLIENTS) {
+      clients.put(name, new ClientProcess(cluster.endpoints(), logOf(name)));
+    }
+  }
+
+  ClientProcess client(String name) {
+    return Objects.requireNonNull(clients.get(name));
+  }
+
+  /** Kills the clients, counts once more past whatever locks they held, and lists violations. */
+  List<String> check(Duration limit) throws IOException {
+    close();
+    for (String name : Plan.CLIENTS) {
+      Files.readAllLines(logOf(name)).stream()
+          .filter(line -> line.startsWith(TallyClient.SAVED + " "))
+          .forEach(line -> acknowledged.add(Acknowledged.parse(line)));
+    }
+    try (Fencepost fencepost = Fencepost.connect(cluster.endpoints());
+        StoreClient store = new StoreClient(cluster.process(DATABASE).address())) {
+      for (String counter : COUNTERS) {
+        Acknowledged last = Acknowledged.parse(TallyClient.addOne(fencepost, counter));
+        acknowledged.add(last);
+        if (!Polling.until(limit, () -> store.get(counter).getToken() >= last.version)) {
+          return List.of("stuck: " + last + " did not reach its database");
+        }
+      }
+      return compare(store);
+    } catch (FencepostException e) {
+      return List.of("stuck: a counter cannot be updated after healing: " + e.getMessage());
+    }
+  }
+
+  int acknowledgedUpdates() {
+    return acknowledged.size();
+  }
+
+  private List<String> compare(StoreClient store) {
+    List<String> violations = new ArrayList<>();
+    Map<String, List<AppliedWrite>> applied = new HashMap<>();
+    store.history(
+        0,
+        false,
+        write -> {
+          List<AppliedWrite> writes =
+              applied.computeIfAbsent(write.getEntity(), unused -> new ArrayList<>());
+          writes.add(write);
+          long wanted = RunningHash.ofValue(ByteString.copyFromUtf8("" + writes.size()));
+          if (COUNTERS.contains(write.getEntity()) && write.getValueHash() != wanted) {
+            violations.add(
+                "write %d of %s, token %d, holds another count"
+                    .formatted(writes.size(), write.getEntity(), write.getToken()));
+          }
+        });
+    for (Acknowledged update : acknowledged) {
+      List<AppliedWrite> writes = applied.getOrDefault(update.entity, List.of());
+      if (update.count > writes.size() || writes.get(update.count - 1).getToken() != update.version) {
+        violations.add(update + " is not what its database applied");
+      }
+    }
+    return violations;
+  }
+
+  private Path logOf(String client) {
+    return cluster.directory().resolve("logs").resolve(client + ".log");
+  }
+
+  @Override
+  public void close() {
+    clients.values().forEach(ClientProcess::kill);
+  }
+}

@@ -1,0 +1,78 @@
+package io.fencepost.harness.torture;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.fault.RiggedCluster;
+import io.fencepost.harness.fault.Rigging;
+import io.fencepost.harness.workload.Workload;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Real processes under load, with overlapping faults drawn from a seed; then healing, after which
+ * all must serve and drain with no operator, and the history must keep every promise. The seed
+ * fixes the faults and the traffic, though not how threads and processes interleave.
+ *
+ * @param rate operations a second
+ * @param basePort 0 picks free ports
+ */
+public record Torture(long seed, int seconds, int rate, int basePort) {
+  /** The rate of workload.json as it is written. */
+  public static final int DEFAULT_RATE = 1_000;
+
+  /** Leaves the cluster's data and logs in {@code folder}. */
+  public Outcome run(Path folder, Consumer<String> out) throws IOException, InterruptedException {
+    Workload workload = workload();
+    List<String> databases = new ArrayList<>(workload.databaseNames());
+    databases.add(Tally.DATABASE);
+    Plan plan = Plan.draw(seed, seconds, databases);
+    out.accept("Seed " + seed + ". Clock speeds in percent: " + new TreeMap<>(plan.clockSpeedPercent()));
+    plan.steps().forEach(step -> out.accept("  " + step));
+    try (RiggedCluster rigged =
+            new RiggedCluster(
+                folder, Torture::riggingOf, name -> plan.clockSpeedPercent().getOrDefault(name, 100));
+        LocalCluster cluster = LocalCluster.start(folder, spec(databases, rigged))) {
+      rigged.attach(cluster);
+      return new Trial(workload, plan, rigged, new Findings(out)).run();
+    }
+  }
+
+  private Workload workload() throws IOException {
+    try (InputStream file = Torture.class.getResourceAsStream("workload.json")) {
+      ObjectNode json = (ObjectNode) new ObjectMapper().readTree(file);
+      json.put("seed", seed).put("duration", seconds);
+      return Workload.parse(json.toString()).scaled((double) rate / DEFAULT_RATE);
+    }
+  }
+
+  /** Small thresholds, so that what is rare in production happens every few seconds. */
+  private ClusterSpec spec(List<String> databases, RiggedCluster rigged) {
+    return ClusterSpec.builder()
+        .nodes(Plan.NODES.size())
+        .databases(databases)
+        .basePort(basePort)
+        .history(ClusterSpec.History.BRIEF)
+        .environment(rigged::environment)
+        .nodeHeapMegabytes(1024)
+        // Nodes restart too often for the optimising compiler to earn its cores back.
+        .addNodeOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=4"))
+        .setting("snapshot_bytes", 1_500L * rate)
+        .setting("shelve_millis", 500)
+        .setting("token_block", 2_000)
+        .build();
+  }
+
+  private static Set<Rigging> riggingOf(ClusterProcess process) {
+    return process.isNode() ? EnumSet.allOf(Rigging.class) : Set.of(Rigging.DISK, Rigging.DELAYS);
+  }
+}

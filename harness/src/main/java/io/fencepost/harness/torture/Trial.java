@@ -1,0 +1,127 @@
+package io.fencepost.harness.torture;
+
+import static io.fencepost.harness.check.HistoryClock.nowMicros;
+
+import io.fencepost.harness.check.Checker;
+import io.fencepost.harness.check.Circumstances;
+import io.fencepost.harness.check.Circumstances.Outage;
+import io.fencepost.harness.check.History;
+import io.fencepost.harness.check.HistoryClock;
+import io.fencepost.harness.check.StoreContents;
+import io.fencepost.harness.check.Verdict;
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.cluster.Polling;
+import io.fencepost.harness.fault.Machine;
+import io.fencepost.harness.fault.RiggedCluster;
+import io.fencepost.harness.fault.Timeline;
+import io.fencepost.harness.traffic.Share;
+import io.fencepost.harness.traffic.StatusWatch;
+import io.fencepost.harness.traffic.Traffic;
+import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One torture run on a cluster that has just started: torment, heal, drain and check. */
+final class Trial {
+  /** Generous, because it must tell stuck from slow on two busy cores. */
+  private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(120);
+
+  private final Workload workload;
+  private final Plan plan;
+  private final RiggedCluster rigged;
+  private final LocalCluster cluster;
+  private final Findings findings;
+  private final History history = History.inMemory();
+
+  Trial(Workload workload, Plan plan, RiggedCluster rigged, Findings findings) {
+    this.workload = workload;
+    this.plan = plan;
+    this.rigged = rigged;
+    this.cluster = rigged.cluster();
+    this.findings = findings;
+  }
+
+  Outcome run() throws IOException, InterruptedException {
+    try (Supervisor supervisor = new Supervisor(machines(), findings);
+        Tally tally = new Tally(cluster);
+        StatusWatch status = new StatusWatch(cluster.endpoints())) {
+      Outage torment = torment(tally);
+      long checkedUpdates = 0;
+      if (recovers()) {
+        tally.check(RECOVERY_LIMIT).forEach(findings::violation);
+        checkedUpdates = tally.acknowledgedUpdates() + checkHistory(torment, status);
+      }
+      int halts = supervisor.reportHalts();
+      return findings.outcome(checkedUpdates, halts);
+    }
+  }
+
+  /** Returns once every fault is undone and every caller has its answer. */
+  private Outage torment(Tally tally) throws InterruptedException {
+    try (Traffic traffic = new Traffic(workload, cluster.endpoints(), Share.ALL, history)) {
+      traffic.awaitConnected();
+      long beganMicros = nowMicros();
+      long zeroMicros = beganMicros + (long) (workload.warmupSeconds() * 1e6);
+      Timeline timeline = new Timeline(HistoryClock.toNanoTime(zeroMicros));
+      Tormentor tormentor = new Tormentor(rigged, tally, timeline, findings);
+      traffic.start(zeroMicros);
+      plan.steps().forEach(tormentor::schedule);
+      try {
+        traffic.awaitLastArrival();
+      } finally {
+        timeline.finish();
+      }
+      findings.note("healed");
+      traffic.awaitOutcomes();
+      return new Outage(null, beganMicros, nowMicros());
+    }
+  }
+
+  private boolean recovers() {
+    List<ClusterProcess> nodes = cluster.nodes();
+    boolean recovered =
+        Polling.until(
+            RECOVERY_LIMIT, () -> nodes.stream().map(Replicas::of).allMatch(Replicas::haveCaughtUp));
+    if (!recovered) {
+      StringBuilder why = new StringBuilder("stuck: not every replica has caught up.");
+      nodes.forEach(node -> why.append("\n    " + node.name() + ": " + Replicas.of(node)));
+      findings.violation(why.toString());
+    }
+    return recovered;
+  }
+
+  /** Returns how many updates it checked. */
+  private long checkHistory(Outage torment, StatusWatch status) {
+    boolean drained = status.awaitDrained();
+    findings.note(drained ? "drained" : "not drained: " + cluster.tryStatus().orElse(null));
+    List<String> stores =
+        workload.databaseNames().stream().map(name -> cluster.process(name).address()).toList();
+    Circumstances circumstances =
+        new Circumstances(
+            torment.beganMicros(),
+            nowMicros(),
+            List.of(torment),
+            /* samples= */ List.of(),
+            drained,
+            /* skewMicros= */ 0);
+    Verdict verdict =
+        Checker.check(
+                workload, history, StoreContents.read(new Draws(workload), stores), circumstances)
+            .verdict();
+    verdict.violations().forEach(violation -> findings.violation(violation.toString()));
+    if (verdict.checkedUpdates() == 0) {
+      findings.violation("no update was acknowledged, so the run shows nothing");
+    }
+    return verdict.checkedUpdates();
+  }
+
+  private List<Machine> machines() {
+    return Stream.concat(cluster.nodes().stream(), cluster.databases().stream())
+        .map(process -> rigged.machine(process.name()))
+        .toList();
+  }
+}
