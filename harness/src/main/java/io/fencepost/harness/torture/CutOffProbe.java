@@ -31,7 +31,8 @@ final class CutOffProbe {
   private static final int HELD_GRANTS = 8;
 
   private static final String LOCK = "{\"lease_ms\": 10000}";
-  private static final String COMMIT = "{\"token\": %d, \"parts\": {\"" + Tally.DATABASE + "\": 1}}";
+  private static final String COMMIT =
+      "{\"token\": %d, \"parts\": {\"" + Tally.DATABASE + "\": 1}}";
   private static final String PATCH =
       "{\"parts\": {\"%s\": [{\"op\": \"increment\", \"path\": \"/n\", \"value\": 1}]}}"
           .formatted(Tally.DATABASE);

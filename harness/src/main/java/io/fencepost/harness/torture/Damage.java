@@ -27,13 +27,18 @@ final class Damage {
 
   private Damage() {}
 
-  /** Loses the end of the log file that was written last, as a disk that lied about a sync would. */
+  /**
+   * Loses the end of the log file that was written last, as a disk that lied about a sync would.
+   */
   static String tearLog(Path data, Random random) throws IOException {
     List<Path> files = find(data, LOG_FILES);
     if (files.isEmpty()) {
       return "no log to tear";
     }
-    Path newest = files.stream().max(Comparator.comparing(file -> file.toFile().lastModified())).orElseThrow();
+    Path newest =
+        files.stream()
+            .max(Comparator.comparing(file -> file.toFile().lastModified()))
+            .orElseThrow();
     long end = Math.max(0, endOfContent(newest) - 1 - random.nextInt(MOST_TORN_BYTES));
     try (FileChannel file = FileChannel.open(newest, WRITE)) {
       long size = file.size();

@@ -20,8 +20,8 @@ import java.util.Objects;
 
 /**
  * The client processes, and the counters that they fight over. A killed client takes its history
- * with it, but counters need none: their database must have applied 1, 2, 3 and so on, each with the
- * version that its writer was told.
+ * with it, but counters need none: their database must have applied 1, 2, 3 and so on, each with
+ * the version that its writer was told.
  */
 final class Tally implements AutoCloseable {
   static final String DATABASE = "tally";
@@ -95,7 +95,8 @@ final class Tally implements AutoCloseable {
         });
     for (Acknowledged update : acknowledged) {
       List<AppliedWrite> writes = applied.getOrDefault(update.entity, List.of());
-      if (update.count > writes.size() || writes.get(update.count - 1).getToken() != update.version) {
+      if (update.count > writes.size()
+          || writes.get(update.count - 1).getToken() != update.version) {
         violations.add(update + " is not what its database applied");
       }
     }

@@ -34,7 +34,8 @@ public final class TallyClient {
 
   private static void countForever(Fencepost fencepost) {
     while (true) {
-      String entity = Tally.COUNTERS.get(ThreadLocalRandom.current().nextInt(Tally.COUNTERS.size()));
+      String entity =
+          Tally.COUNTERS.get(ThreadLocalRandom.current().nextInt(Tally.COUNTERS.size()));
       try {
         System.out.println(addOne(fencepost, entity));
       } catch (FencepostException failed) {

@@ -107,7 +107,8 @@ final class Tormentor {
   private void destroyData(Step step, Random random) throws IOException, InterruptedException {
     Machine victim = rigged.machine(suspect.accuse(step.victim()));
     if (!victim.name().equals(step.victim())) {
-      findings.note(victim.name() + " has not caught up, so it takes the place of " + step.victim());
+      findings.note(
+          victim.name() + " has not caught up, so it takes the place of " + step.victim());
     }
     Undo restart = tamper(step, victim, random);
     boolean damaged =

@@ -36,11 +36,14 @@ public record Torture(long seed, int seconds, int rate, int basePort) {
     List<String> databases = new ArrayList<>(workload.databaseNames());
     databases.add(Tally.DATABASE);
     Plan plan = Plan.draw(seed, seconds, databases);
-    out.accept("Seed " + seed + ". Clock speeds in percent: " + new TreeMap<>(plan.clockSpeedPercent()));
+    out.accept(
+        "Seed " + seed + ". Clock speeds in percent: " + new TreeMap<>(plan.clockSpeedPercent()));
     plan.steps().forEach(step -> out.accept("  " + step));
     try (RiggedCluster rigged =
             new RiggedCluster(
-                folder, Torture::riggingOf, name -> plan.clockSpeedPercent().getOrDefault(name, 100));
+                folder,
+                Torture::riggingOf,
+                name -> plan.clockSpeedPercent().getOrDefault(name, 100));
         LocalCluster cluster = LocalCluster.start(folder, spec(databases, rigged))) {
       rigged.attach(cluster);
       return new Trial(workload, plan, rigged, new Findings(out)).run();

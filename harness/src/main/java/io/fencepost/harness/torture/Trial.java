@@ -85,7 +85,8 @@ final class Trial {
     List<ClusterProcess> nodes = cluster.nodes();
     boolean recovered =
         Polling.until(
-            RECOVERY_LIMIT, () -> nodes.stream().map(Replicas::of).allMatch(Replicas::haveCaughtUp));
+            RECOVERY_LIMIT,
+            () -> nodes.stream().map(Replicas::of).allMatch(Replicas::haveCaughtUp));
     if (!recovered) {
       StringBuilder why = new StringBuilder("stuck: not every replica has caught up.");
       nodes.forEach(node -> why.append("\n    " + node.name() + ": " + Replicas.of(node)));
