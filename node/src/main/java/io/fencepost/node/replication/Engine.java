@@ -35,6 +35,10 @@ final class Engine {
             // Bolt would say on the console that it logs through SLF4J.
             "sofa.middleware.log.internal.level",
             "ERROR",
+            // JRaft's generated classes predate protobuf 22, which would warn of each at every
+            // start.
+            "com.google.protobuf.use_unsafe_pre22_gencode",
+            true,
             "bolt.tp.min",
             4,
             // The buffer for a chunk of a snapshot grows by this much at a time, copying as it

@@ -137,23 +137,22 @@ final class GuardedNode extends NodeImpl {
 
   @Override
   public Message handleAppendEntriesRequest(AppendEntriesRequest request, RpcRequestClosure done) {
-    if (!guard.mayFollow(request.getTerm())) {
-      long floorTerm = guard.floor().term();
+    long knownTerm = Math.max(guard.floor().term(), storage.term());
+    if (request.getTerm() < knownTerm) {
       // The higher term makes a deposed leader step down.
-      return floorTerm > request.getTerm()
-          ? AppendEntriesResponse.newBuilder().setSuccess(false).setTerm(floorTerm).build()
-          : NOT_NOW;
+      return AppendEntriesResponse.newBuilder().setSuccess(false).setTerm(knownTerm).build();
     }
+    if (!guard.mayFollow(request.getTerm())) {
+      return NOT_NOW;
+    }
+    heard =
+        new Heard(
+            request.getServerId(),
+            request.getTerm(),
+            request.getCommittedIndex(),
+            System.nanoTime());
     try {
-      if (request.getTerm() >= storage.term()) {
-        heard =
-            new Heard(
-                request.getServerId(),
-                request.getTerm(),
-                request.getCommittedIndex(),
-                System.nanoTime());
-        stopIfReplayedEntriesDiffer(request, done);
-      }
+      stopIfReplayedEntriesDiffer(request, done);
       return super.handleAppendEntriesRequest(request, done);
     } catch (RuntimeException e) {
       // JRaft would log the entries, which hold patient data, and hold back all later answers.

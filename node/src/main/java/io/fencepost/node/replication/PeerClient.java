@@ -92,7 +92,9 @@ class PeerClient extends BoltRpcClient {
         connections.put(peer, connection);
       }
     } catch (com.alipay.remoting.exception.RemotingException e) {
-      LOG.debug("Cannot connect to {}", peer, e);
+      if (connections.remove(peer) != null) {
+        LOG.warn("Lost the replication connection to {}, and will keep trying", peer);
+      }
     } catch (InterruptedException closing) {
       Thread.currentThread().interrupt();
     } finally {
