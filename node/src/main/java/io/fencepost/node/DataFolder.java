@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.fencepost.protocol.Identity;
+import io.fencepost.targets.rocks.DurableFolders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -30,7 +31,7 @@ final class DataFolder implements AutoCloseable {
 
   static DataFolder lock(Path root) {
     try {
-      Files.createDirectories(root);
+      DurableFolders.create(root);
       FileChannel lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
       if (!tryLock(lock)) {
         lock.close();

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fencepost.node.Fatal;
+import io.fencepost.targets.rocks.DurableFolders;
 import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
@@ -42,8 +43,8 @@ final class ReplicaFolder {
   }
 
   void create() throws IOException {
-    createSynced(log());
-    createSynced(snapshots());
+    DurableFolders.create(log());
+    DurableFolders.create(snapshots());
   }
 
   boolean isFounder() {
@@ -111,15 +112,6 @@ final class ReplicaFolder {
       marker.force(true);
     }
     sync(root);
-  }
-
-  private static void createSynced(Path folder) throws IOException {
-    Path parent = folder.getParent();
-    if (parent != null && !Files.isDirectory(folder)) {
-      createSynced(parent);
-      Files.createDirectories(folder);
-      sync(parent);
-    }
   }
 
   void syncNames() throws IOException {

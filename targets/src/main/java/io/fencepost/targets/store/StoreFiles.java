@@ -8,10 +8,10 @@ import com.google.common.primitives.Longs;
 import io.fencepost.protocol.AppliedWrite;
 import io.fencepost.protocol.AppliedWrites;
 import io.fencepost.protocol.StoredEntity;
+import io.fencepost.targets.rocks.DurableFolders;
 import io.fencepost.targets.rocks.RocksLibrary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +72,7 @@ final class StoreFiles implements AutoCloseable {
     RocksLibrary.load();
     Path folder = data.resolve("store");
     try {
-      Files.createDirectories(folder);
+      DurableFolders.create(folder);
     } catch (IOException e) {
       throw new IOException("Cannot create " + folder + ". Choose a writable data folder.", e);
     }

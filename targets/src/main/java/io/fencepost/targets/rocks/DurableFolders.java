@@ -1,0 +1,24 @@
+package io.fencepost.targets.rocks;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** RocksDB syncs what is in its folder, but a power loss can still take the folder itself. */
+public final class DurableFolders {
+  private DurableFolders() {}
+
+  /**
+   * Makes the folder if need be, and the whole way to it durable. That a part of the way exists
+   * already says nothing: whoever made it may not have synced it.
+   */
+  public static void create(Path folder) throws IOException {
+    Path parent = Files.createDirectories(folder).toRealPath().getParent();
+    for (; parent != null && Files.isWritable(parent); parent = parent.getParent()) {
+      try (FileChannel names = FileChannel.open(parent)) {
+        names.force(true);
+      }
+    }
+  }
+}
