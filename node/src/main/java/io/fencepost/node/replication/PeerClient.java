@@ -86,6 +86,8 @@ class PeerClient extends BoltRpcClient {
 
   private void connectNow(Endpoint peer) {
     try {
+      // Bolt keeps for ever a connection that closed just as it opened, and then opens no other.
+      closeConnection(peer);
       Connection connection = getRpcClient().getConnection(peer.toString(), CONNECT_TIMEOUT_MS);
       if (connection != null) {
         answeredNanos.put(peer, System.nanoTime());
