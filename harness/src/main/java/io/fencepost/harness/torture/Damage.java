@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 
 /** What a failing disk does to files that were synced. Each method says what it did. */
 final class Damage {
-  private static final String LOG_FILES = "glob:**/shard-[0-9]/log/*";
-  private static final String SNAPSHOT_FILES = "glob:**/shard-[0-9]/snapshots/snapshot_*/*";
+  private static final String LOG_FILES = "glob:**/replica/log/*";
+  private static final String SNAPSHOT_FILES = "glob:**/replica/snapshots/snapshot_*/*";
 
   /** Files that nothing ever reads back. */
   private static final String DIAGNOSTICS = "LOG.*|OPTIONS.*|IDENTITY";

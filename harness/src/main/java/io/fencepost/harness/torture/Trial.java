@@ -83,16 +83,18 @@ final class Trial {
 
   private boolean recovers() {
     List<ClusterProcess> nodes = cluster.nodes();
-    boolean recovered =
-        Polling.until(
-            RECOVERY_LIMIT,
-            () -> nodes.stream().map(Replicas::of).allMatch(Replicas::haveCaughtUp));
+    boolean recovered = Polling.until(RECOVERY_LIMIT, () -> haveCaughtUp(nodes));
     if (!recovered) {
       StringBuilder why = new StringBuilder("stuck: not every replica has caught up.");
       nodes.forEach(node -> why.append("\n    " + node.name() + ": " + Replicas.of(node)));
       findings.violation(why.toString());
     }
     return recovered;
+  }
+
+  private static boolean haveCaughtUp(List<ClusterProcess> nodes) {
+    Polling.sleep(Duration.ofMillis(300)); // Each question opens a connection.
+    return nodes.stream().map(Replicas::of).allMatch(Replicas::haveCaughtUp);
   }
 
   /** Returns how many updates it checked. */
