@@ -32,6 +32,7 @@ final class Run implements AutoCloseable {
   private final FaultInjector injector;
   private final Progress progress;
   private final History history = History.inMemory();
+  private final long startedMicros = nowMicros();
   private final StatusWatch status;
   private final UsageWatch usage;
   private UsageWatch.Cpu timedCpu = new UsageWatch.Cpu(Duration.ZERO, Duration.ZERO);
@@ -115,8 +116,7 @@ final class Run implements AutoCloseable {
     boolean drained = drain(live);
     Circumstances circumstances =
         new Circumstances(
-            roundUp(zeroMicros - warmupMicros, StatusWatch.PERIOD_MICROS)
-                - StatusWatch.PERIOD_MICROS,
+            roundUp(startedMicros, StatusWatch.PERIOD_MICROS) - StatusWatch.PERIOD_MICROS,
             nowMicros(),
             faults.stream().map(Run::outage).toList(),
             status.samples(),

@@ -68,7 +68,6 @@ public final class Backlog {
     return micros < fromMicros ? 0 : totals.get(step(micros));
   }
 
-  /** Step 0 collects what happened before the warm-up. */
   private int step(long micros) {
     return (int) Math.max(0, Math.min(sent.length() - 1, (micros - fromMicros) / STEP_MICROS));
   }

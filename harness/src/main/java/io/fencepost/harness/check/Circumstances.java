@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What went on around a history. Times are those of {@link HistoryClock}.
  *
- * @param fromMicros when the warm-up began
+ * @param fromMicros before the first operation, the preload included
  * @param untilMicros when the wait for the queues to drain ended
  * @param drained whether the cluster then said that its queues were empty
  * @param skewMicros how far apart the recording processes' clocks may be; 0 for one process
