@@ -1,0 +1,109 @@
+package io.fencepost.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchCommandTest {
+  private static final String SMOKE = "../workloads/smoke.json";
+  private static final String TROUBLED =
+      """
+      {"name": "troubled", "seed": 1, "entities": 200, "preload": true, "clients": 4,
+       "warmup": 2, "duration": 8,
+       "databases": [{"name": "records"}, {"name": "lab"}],
+       "traffic": [
+         {"name": "frozen", "op": "update", "rate": 20, "keys": {"hot": 4, "skip": 1},
+          "touches": [1, 2], "bytes": [10, 50], "lease_ms": 300,
+          "stall": {"share": 0.05, "seconds": 1}, "abandon": 0.05},
+         {"name": "convoy", "op": "update", "writers": 12, "keys": {"hot": 1},
+          "touches": [1, 2], "bytes": [10, 50], "think_ms": [0, 2], "from": 0},
+         {"name": "large", "op": "patch", "burst": 2, "keys": {"zipf": 0, "skip": 10},
+          "touches": [2, 2], "bytes": [1048576, 1048576], "from": 1}],
+       "faults": [{"at": 1, "do": "kill", "target": "database:records", "for": 3},
+                  {"at": 4, "do": "kill", "target": "leader", "for": 2}]}
+      """;
+
+  @TempDir Path folder;
+  private Path data;
+
+  @BeforeEach
+  void nameTheDataFolder() {
+    data = folder.resolve("data");
+  }
+
+  @Test
+  void theSmokeWorkloadIsCleanAndLeavesNothingBehind() throws Exception {
+    JsonNode report = cleanReport(SMOKE, 0.1);
+
+    assertThat(report.at("/verdict/checked_updates").asLong()).isGreaterThan(1_000);
+    for (String stream : List.of("updates", "patches", "reads")) {
+      assertThat(report.at("/streams/" + stream + "/completed").asLong()).isPositive();
+      assertThat(report.at("/streams/" + stream + "/p999_ms").asDouble()).isPositive();
+    }
+    assertThat(report.at("/streams/updates/windows")).hasSize(100);
+    assertThat(report.at("/databases/records/lag_p99_ms").isNumber()).isTrue();
+    assertThat(report.at("/nodes/peak_heap_mb").asLong()).isPositive();
+    assertThat(data).isEmptyDirectory();
+  }
+
+  @Test
+  void frozenWritersConvoysAndFaultsAreCheckedAndReported() throws Exception {
+    JsonNode report = cleanReport(Files.writeString(folder.resolve("w.json"), TROUBLED), 1);
+
+    assertThat(report.at("/streams/frozen/stalled").asLong()).isPositive();
+    assertThat(report.at("/streams/frozen/abandoned").asLong()).isPositive();
+    assertThat(report.at("/streams/convoy/handoff_p99_ms").isNumber()).isTrue();
+    assertThat(report.at("/streams/large/completed").asLong()).isEqualTo(2);
+    assertThat(report.at("/databases/records/catch_up_s").isNumber()).isTrue();
+    assertThat(report.at("/faults/1/do").asText()).isEqualTo("kill");
+    assertThat(report.at("/faults/1/unavailable_ms").asLong()).isPositive();
+  }
+
+  @Test
+  void anInterruptedRunLeavesNothingBehind() throws Exception {
+    Path log = folder.resolve("log");
+    Process bench =
+        CommandRun.builder("bench", SMOKE, "--scale", 0.1, "--dir", data)
+            .redirectError(log.toFile())
+            .start();
+    try {
+      await().atMost(Duration.ofMinutes(3)).until(() -> Files.readString(log).contains("Warming"));
+      List<ProcessHandle> children = bench.descendants().toList();
+      bench.destroy();
+
+      assertThat(bench.waitFor(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(children).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+      assertThat(data).isEmptyDirectory();
+    } finally {
+      bench.destroyForcibly();
+    }
+  }
+
+  @Test
+  void whatDoesNotExistYetIsRefusedByName() throws Exception {
+    CommandRun run = CommandRun.of("bench", SMOKE, "--find-rate");
+
+    assertThat(run.exitCode()).isNotZero();
+    assertThat(run.err()).contains("--find-rate is not supported yet");
+  }
+
+  private JsonNode cleanReport(Object workload, double scale) throws Exception {
+    Path file = folder.resolve("report.json");
+    CommandRun run =
+        CommandRun.of("bench", workload, "--scale", scale, "--dir", data, "--report", file);
+    assertThat(run.assertSucceeded().out()).contains("Verdict: clean");
+    JsonNode report = new ObjectMapper().readTree(file.toFile());
+    assertThat(report.at("/verdict/ok").asBoolean()).isTrue();
+    return report;
+  }
+}
