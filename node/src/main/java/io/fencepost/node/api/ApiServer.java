@@ -51,7 +51,8 @@ public final class ApiServer implements AutoCloseable {
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)
             .build());
-    builder.serviceUnder("/v1/entities", new EntityService(host, admission));
+    EntityService entities = new EntityService(host, admission);
+    builder.serviceUnder("/v1/entities", entities).service("/v1/entities", entities);
     new OperatorPages(host, admission, new Metrics(exchange, admission)).addTo(builder);
     server = builder.build();
   }

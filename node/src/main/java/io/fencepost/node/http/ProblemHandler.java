@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class ProblemHandler implements ServerErrorHandler {
   @Override
   public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable cause) {
-    return Exceptions.peel(cause) instanceof Problem problem
-        ? problem.toResponse().toHttpResponse()
-        : null;
+    if (Exceptions.peel(cause) instanceof Problem problem) {
+      context.setShouldReportUnloggedExceptions(false);
+      return problem.toResponse().toHttpResponse();
+    }
+    return null;
   }
 
   @Override
@@ -46,7 +48,7 @@ public final class ProblemHandler implements ServerErrorHandler {
     return new Problem(
         status,
         Code.INVALID.name(),
-        "%s. Check the request line and headers, and percent-encode the key."
+        "%s. Check the request line and headers, and percent-encode the key. A path cannot carry control characters or a '..' segment."
             .formatted(description == null ? status.reasonPhrase() : description));
   }
 }
