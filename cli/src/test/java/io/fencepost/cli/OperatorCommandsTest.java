@@ -1,0 +1,111 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.node.status.ClusterStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class OperatorCommandsTest {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+
+  private final LocalCluster nodes = CLUSTER.processes();
+  private final HttpNode http = new HttpNode(nodes.process("node-1"));
+
+  @Test
+  void editWritesOnlyWhatDiffersAndNothingIfItsCommandFails() throws Exception {
+    long first = http.lock("edited");
+    http.commit("edited", first, "{\"records\": {\"dose\": 1.10}, \"pharmacy\": \"old\"}").ok();
+
+    String out =
+        run("edit", "edited", "--", "sh", "-c", "sed s/old/$FENCEPOST_TOKEN/")
+            .assertSucceeded()
+            .out();
+    assertThat(run("edit", "edited", "--", "sh", "-c", "sed s/dose/lost/; exit 3").exitCode())
+        .isNotZero();
+
+    String version = out.replaceAll("\\D", "");
+    assertThat(run("get", "edited").assertSucceeded().out())
+        .contains(
+            "\"version\":" + version,
+            "\"records\":{\"dose\":1.10}",
+            "\"pharmacy\":\"" + version + "\"");
+    eventually().until(() -> database("records").path("pending").asLong() == 0);
+    assertThat(CLUSTER.store("records").get("edited").getToken()).isEqualTo(first);
+  }
+
+  @Test
+  void patchPrintsTheChangedPartsAndGetFailsForAnUnwrittenEntity() throws Exception {
+    assertThat(run("get", "patched").exitCode()).isNotZero();
+    String patch =
+        "{\"parts\": {\"records\": [{\"op\": \"increment\", \"path\": \"/n\", \"value\": 2}]}}";
+
+    assertThat(run("patch", "patched", patch, "--if-version", "0").assertSucceeded().out())
+        .contains("\"parts\":{\"records\":{\"n\":2}}");
+  }
+
+  @Test
+  void aPausedDatabaseShowsItsLagUntilItIsResumed() throws Exception {
+    run("database", "pause", "records").assertSucceeded();
+    run("database", "cap", "records", "3000").assertSucceeded();
+    TestCluster.patients(9).forEach(key -> http.increment(key.replace("/", "%2F")).ok());
+
+    ClusterStatus status = ClusterStatus.fromJson(run("status", "--json").assertSucceeded().out());
+    assertThat(status.databases().get(0).pending()).isGreaterThanOrEqualTo(9);
+    assertThat(StatusText.of(status)).containsPattern("records +paused .*cap 3,000/s");
+
+    run("database", "resume", "records").assertSucceeded();
+    eventually().until(() -> database("records").path("pending").asLong() == 0);
+    assertThat(run("database", "pause", "recrods").err())
+        .contains("The databases are: records, pharmacy");
+  }
+
+  @Test
+  void theGuardIsOverriddenOnlyWithYesAndTokensThenLeap() throws Exception {
+    long before = http.increment("guarded").ok().path("version").asLong();
+    nodes.kill(nodes.nodes());
+    nodes.launch("node-2");
+    nodes.start("node-1");
+    eventually()
+        .until(
+            () ->
+                nodes
+                    .status()
+                    .path("nodes")
+                    .findValuesAsText("state")
+                    .equals(List.of("waiting", "waiting", "unreachable")));
+    assertThat(run("status").assertSucceeded().out()).contains("waits for node-3", "ALARM");
+
+    CommandRun unconfirmed = run("nodes", "override-guard");
+    assertThat(unconfirmed.exitCode()).isNotZero();
+    assertThat(unconfirmed.err()).contains("LOST FOR GOOD", "Silent: node-3");
+    run("nodes", "override-guard", "--yes").assertSucceeded();
+
+    nodes.awaitReady();
+    assertThat(http.increment("guarded").ok().path("version").asLong())
+        .isGreaterThan(before + (1L << 40));
+    nodes.up();
+  }
+
+  private JsonNode database(String name) {
+    return nodes
+        .status()
+        .path("databases")
+        .valueStream()
+        .filter(it -> it.path("name").asText().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private CommandRun run(String... arguments) throws IOException, InterruptedException {
+    List<String> all = new ArrayList<>(List.of(arguments));
+    all.add(all.contains("--") ? all.indexOf("--") : all.size(), "--dir=" + nodes.directory());
+    return CommandRun.of(all.toArray());
+  }
+}

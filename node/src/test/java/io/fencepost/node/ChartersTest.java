@@ -1,0 +1,54 @@
+package io.fencepost.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ChartersTest {
+  private static final Map<String, String> DATABASES = Map.of("records", "db:1");
+
+  @Test
+  void spreadsEqualShardsOverConsecutiveNodes() {
+    Charter charter = Charters.draft("c", members("a", "b", "c", "d"), 4, DATABASES);
+
+    assertThat(charter.getShardsList())
+        .allMatch(it -> it.getRange().getUntil() - it.getRange().getFrom() == KeyHash.SPACE / 4)
+        .extracting(it -> String.join("", it.getReplicasList()))
+        .containsExactly("abc", "bcd", "cda", "dab");
+    assertThat(charter.getDatabases(0).getId()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesWhatCouldNotWork() {
+    assertThatThrownBy(() -> Charters.draft("c", members("a", "a"), 1, DATABASES))
+        .hasMessageContaining("Two nodes are called a");
+    assertThatThrownBy(() -> Charters.draft("c", members("a"), 0, DATABASES))
+        .hasMessageContaining("shards");
+    assertThatThrownBy(() -> Charters.draft("c", members("a"), 1, Map.of("a/b", "db:1")))
+        .hasMessageContaining("'a/b' is not allowed");
+    assertThatThrownBy(() -> Charters.draft("c", members("a"), 1, Map.of("a", "db:1", "b", "db:1")))
+        .hasMessageContaining("Two databases are at db:1");
+    Charter withAGap =
+        Charters.draft("c", members("a"), 2, DATABASES).toBuilder().removeShards(1).build();
+    assertThatThrownBy(() -> Charters.checked(withAGap)).hasMessageContaining("every key");
+  }
+
+  private static List<Member> members(String... names) {
+    return Stream.of(names)
+        .map(
+            it ->
+                Member.newBuilder()
+                    .setName(it)
+                    .setAddress(it + ":1")
+                    .setReplicationAddress(it + ":2")
+                    .build())
+        .toList();
+  }
+}

@@ -1,0 +1,99 @@
+package io.fencepost.node.routing;
+
+import static io.fencepost.core.Failures.forGood;
+import static io.fencepost.core.Failures.ofThisCopy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Commit;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Lock;
+import io.fencepost.protocol.Patch;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.WriteId;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CopiesTest {
+  private final Copies commit =
+      copiesOf(Request.newBuilder().setCommit(Commit.getDefaultInstance()));
+  private final Copies patch = copiesOf(Request.newBuilder().setPatch(Patch.getDefaultInstance()));
+  private final Copies lock =
+      copiesOf(Request.newBuilder().setLock(Lock.newBuilder().setWaitMs(500)));
+
+  @Test
+  void aWriteThatNoLeaderTookIsRefused() {
+    assertThat(answer(commit, ofThisCopy(Code.NOT_LEADER, ""))).isEmpty();
+    assertThat(commit.givenUp().getFailure().getCode()).isEqualTo(Code.NO_QUORUM);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "UNRECOGNIZED", mode = EnumSource.Mode.EXCLUDE)
+  void noFailureOfALaterCopySettlesALostOne(Code code) {
+    commit.lost();
+    assertThat(answer(commit, ofThisCopy(code, "")).orElse(Code.OUTCOME_UNKNOWN))
+        .isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(commit.givenUp().getFailure().getCode()).isEqualTo(Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void theLeadersRefusalForGoodSettlesALostCopy() {
+    commit.lost();
+    assertThat(answer(commit, forGood(Code.FENCED, ""))).contains(Code.FENCED);
+  }
+
+  @Test
+  void aRefusalOfOneCopyNeverGetsACodeThatCallersTakeAsFinal() {
+    assertThat(answer(commit, ofThisCopy(Code.BACKLOG_FULL, ""))).contains(Code.BUSY);
+  }
+
+  @Test
+  void aCommitOlderThanItsReceiptIsUnknown() {
+    assertThat(answer(commit, ofThisCopy(Code.TOO_OLD, ""))).contains(Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aPatchThatIsTooOldTakesANewIdentityDatedByTheLog() {
+    WriteId first = patch.next(0).getPatch().getWriteId();
+    Response tooOld =
+        Response.newBuilder()
+            .setFailure(ofThisCopy(Code.TOO_OLD, ""))
+            .setLogTimeMs(700_000)
+            .build();
+
+    assertThat(patch.answered(tooOld)).isEmpty();
+    WriteId second = patch.next(1).getPatch().getWriteId();
+    assertThat(second.getSequence()).isNotEqualTo(first.getSequence());
+    assertThat(second.getBornMs()).isGreaterThanOrEqualTo(700_000);
+  }
+
+  @Test
+  void aPatchWithALostCopyKeepsItsIdentity() {
+    WriteId first = patch.next(0).getPatch().getWriteId();
+    patch.lost();
+
+    assertThat(patch.next(1).getPatch().getWriteId()).isEqualTo(first);
+    assertThat(answer(patch, ofThisCopy(Code.TOO_OLD, ""))).contains(Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aLostLockIsAskedForAgainWithWhatIsLeftOfItsWait() {
+    lock.lost();
+    assertThat(lock.next(200).getLock().getWaitMs()).isEqualTo(300);
+    assertThat(lock.next(900).getLock().getWaitMs()).isZero();
+    assertThat(lock.givenUp().getFailure().getCode()).isEqualTo(Code.NO_QUORUM);
+  }
+
+  private static Copies copiesOf(Request.Builder request) {
+    return new Copies(request.build(), 0, new WriteIds());
+  }
+
+  private static Optional<Code> answer(Copies copies, Failure failure) {
+    return copies
+        .answered(Response.newBuilder().setFailure(failure).build())
+        .map(it -> it.getFailure().getCode());
+  }
+}
