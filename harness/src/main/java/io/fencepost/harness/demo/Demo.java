@@ -53,7 +53,7 @@ public final class Demo {
     if (narrator.allChecksHeld()) {
       delete(folder);
       narrator.end(
-          "All is well. Next, try a cluster of your own: ./fencepost cluster up --dir data");
+          "All is well. For a cluster of your own: ./fencepost cluster up --dir /tmp/fencepost");
     } else {
       narrator.end("The demo FAILED. Its logs and data are in " + folder);
     }
