@@ -12,7 +12,7 @@ import java.util.Map;
 
 /** Every setting of JRaft and Bolt. journal/replication-adapter.md has the reasons at length. */
 final class Engine {
-  static final int ELECTION_TIMEOUT_MS = 400;
+  static final int ELECTION_TIMEOUT_MS = 350;
 
   /** Longer than an election, so that a leader that merely paused is not the one to give up. */
   static final int STEP_DOWN_MS = 800;
@@ -105,7 +105,7 @@ final class Engine {
     raft.setEnableLogEntryChecksum(true);
     raft.setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
     raft.setMaxElectionDelayMs(ELECTION_TIMEOUT_MS / 2);
-    raft.setElectionHeartbeatFactor(8);
+    raft.setElectionHeartbeatFactor(7);
     raft.setOpenStatistics(false);
     raft.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
     // Heartbeats queue behind entries on the same connection.

@@ -43,7 +43,7 @@ final class Followers {
     }
   }
 
-  /** Drops all that either side holds about the stream to that follower; it then starts afresh. */
+  /** Drops the stream, and its connection, to that follower; it then starts afresh. */
   void restartSending(String follower) {
     PeerId peer = group.peer(follower);
     node.whileLeading(

@@ -155,7 +155,7 @@ final class GuardedNode extends NodeImpl {
       stopIfReplayedEntriesDiffer(request, done);
       return super.handleAppendEntriesRequest(request, done);
     } catch (RuntimeException e) {
-      // JRaft would log the entries, which hold patient data, and hold back all later answers.
+      // JRaft would log the entries, which hold patient data.
       LOG.warn("{} could not take entries", getNodeId(), e);
       return NOT_NOW;
     }

@@ -8,7 +8,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequestProcessor;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.impl.BoltRpcServer;
-import com.alipay.sofa.jraft.rpc.impl.core.AppendEntriesRequestProcessor;
 import com.alipay.sofa.jraft.rpc.impl.core.GetFileRequestProcessor;
 import com.alipay.sofa.jraft.rpc.impl.core.InstallSnapshotRequestProcessor;
 import com.alipay.sofa.jraft.rpc.impl.core.RequestVoteRequestProcessor;
@@ -48,7 +47,7 @@ final class PeerServer implements AutoCloseable {
           new SynchronousQueue<>(),
           new NamedThreadFactory("replication-call-", true));
 
-  private final AppendEntriesRequestProcessor appends = new AppendEntriesRequestProcessor(handlers);
+  private final AppendProcessor appends = new AppendProcessor(handlers);
 
   PeerServer(
       Endpoint address, String listenHost, Function<ReplicaCall, Optional<ReplicaMark>> answer) {
@@ -56,7 +55,6 @@ final class PeerServer implements AutoCloseable {
     CallSerializer.register();
     this.address = address;
     server = new BoltRpcServer(new RpcServer(listenHost, address.getPort(), true));
-    server.registerConnectionClosedEventListener(appends);
     server.registerProcessor(appends);
     server.registerProcessor(new RequestVoteRequestProcessor(handlers));
     server.registerProcessor(new TimeoutNowRequestProcessor(handlers));
@@ -79,7 +77,7 @@ final class PeerServer implements AutoCloseable {
   public void close() {
     NodeManager.getInstance().removeAddress(address);
     server.shutdown();
-    appends.destroy();
+    appends.close();
     handlers.shutdown();
   }
 
