@@ -88,6 +88,10 @@ final class Timers {
       return set;
     }
 
+    boolean isDue() {
+      return set && dueNanos <= loop.nanos();
+    }
+
     void cancel() {
       if (set) {
         set = false;

@@ -17,27 +17,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class Turn {
   /**
-   * No caller starts later than this after the grant. One that is still running then gets as long
-   * again, before the updates that are ready go without it.
+   * A turn's time is counted in ticks, each from the moment that the last was noticed. So a pause
+   * of the whole process costs one tick, and does not send quick callers to the back of a long
+   * queue.
    */
-  static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  /** No caller starts after this many. One tick later, the updates that are ready go alone. */
+  static final int TICKS_TO_START = 2;
 
   /** No caller starts once the commit is this large. */
   static final int FULL_BYTES = 1 << 20;
 
   private final Lines lines;
-  private final Timers timers;
   private final Tenure tenure;
   private final long firstToken;
-  private final long lastStartNanos;
-  private final Timers.Timer patience;
+  private final Timers.Timer nextTick;
   private final Deque<Caller> notStarted;
   private final List<Done> awaitingCommit = new ArrayList<>(1);
   private final List<Update> updates = new ArrayList<>(1);
   private EntityRecord record;
   private long bytes;
   private @Nullable Caller running;
-  private boolean overdue;
+  private int ticks;
   private boolean committing;
 
   private record Done(Caller caller, Result result, @Nullable Throwable thrown) {
@@ -52,13 +54,11 @@ final class Turn {
 
   Turn(Router router, Lines lines, Granted granted, Deque<Caller> callers) {
     this.lines = lines;
-    timers = router.timers();
     tenure = new Tenure(router, callers.getFirst().entity, granted);
     firstToken = granted.getToken();
     record = EntityRecord.of(granted.getRecord());
     notStarted = callers;
-    lastStartNanos = timers.nanos() + PATIENCE_NANOS;
-    patience = timers.create(this::losePatience);
+    nextTick = router.timers().create(this::tick);
   }
 
   static RefusedException unfinished() {
@@ -72,7 +72,7 @@ final class Turn {
       tenure.keepRenewing(this::end);
     }
     if (notStarted.size() > 1) {
-      patience.setAt(lastStartNanos);
+      nextTick.setAfter(TICK_NANOS);
     }
     run(notStarted.removeFirst());
   }
@@ -136,27 +136,31 @@ final class Turn {
   }
 
   private void proceed() {
-    if (notStarted.isEmpty() || bytes >= FULL_BYTES || timers.nanos() >= lastStartNanos) {
+    // Functions that run on the loop itself would keep its timers from firing.
+    if (!notStarted.isEmpty() && nextTick.isDue()) {
+      tick();
+    }
+    if (notStarted.isEmpty() || bytes >= FULL_BYTES) {
       end();
     } else {
       run(notStarted.removeFirst());
     }
   }
 
-  private void losePatience() {
-    if (overdue) {
-      end();
-      return;
+  private void tick() {
+    ticks++;
+    if (ticks == TICKS_TO_START) {
+      sendBackNotStarted();
     }
-    overdue = true;
-    sendBackNotStarted();
-    if (!updates.isEmpty()) {
-      patience.setAfter(PATIENCE_NANOS);
+    if (ticks <= TICKS_TO_START) {
+      nextTick.setAfter(TICK_NANOS);
+    } else if (!updates.isEmpty()) {
+      end();
     }
   }
 
   private void end() {
-    patience.cancel();
+    nextTick.cancel();
     if (running != null) {
       running.runAloneFromNowOn();
       running.setTurn(null);

@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SharedGrantTest extends ScriptedCluster {
-  private static final Duration PATIENCE = Duration.ofNanos(Turn.PATIENCE_NANOS);
+  private static final Duration LONGEST_TURN =
+      Duration.ofNanos((Turn.TICKS_TO_START + 1) * Turn.TICK_NANOS);
   private static final RuntimeException ALLERGY = new IllegalArgumentException("allergy");
 
   private final List<CompletableFuture<Change>> slowRuns = new ArrayList<>();
@@ -43,6 +44,15 @@ class SharedGrantTest extends ScriptedCluster {
           CompletableFuture<Change> run = new CompletableFuture<>();
           slowRuns.add(run);
           return run;
+        });
+  }
+
+  private void writerThatHoldsTheLoopFor(Duration time) {
+    client.updateAsync(
+        PATIENT,
+        record -> {
+          loop.freeze(time);
+          return noteVersion(record);
         });
   }
 
@@ -149,7 +159,7 @@ class SharedGrantTest extends ScriptedCluster {
     var slow = slowWriter();
     var after = writer();
     first.grantNext(10);
-    loop.advance(PATIENCE.multipliedBy(2));
+    loop.advance(LONGEST_TURN);
     Request nextLock = first.expect(LOCK);
     first.save(first.expect(COMMIT));
     first.grant(nextLock, 20, 64);
@@ -184,6 +194,28 @@ class SharedGrantTest extends ScriptedCluster {
     finishSlowRun(0);
     first.expect(LOCK);
     assertThat(stuck).isNotDone();
+  }
+
+  @Test
+  void onePauseOfTheWholeProcessDoesNotCutATurnShort() {
+    writer();
+    writerThatHoldsTheLoopFor(Duration.ofMillis(100));
+    writer();
+    writer();
+    first.grantNext(10);
+    loop.runDueTasks();
+    assertThat(values(first.expect(COMMIT))).hasSize(4);
+  }
+
+  @Test
+  void callersThatAreAllSlowOnTheLoopItselfStillHaveBoundedTurns() {
+    for (int i = 0; i < 10; i++) {
+      writerThatHoldsTheLoopFor(Duration.ofNanos(Turn.TICK_NANOS));
+    }
+    first.grantNext(10);
+    loop.advance(LONGEST_TURN);
+    first.expect(LOCK);
+    assertThat(values(first.expect(COMMIT))).hasSize(Turn.TICKS_TO_START);
   }
 
   @Test
