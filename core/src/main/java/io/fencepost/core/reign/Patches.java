@@ -13,7 +13,7 @@ import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.Response;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +48,7 @@ final class Patches implements Turns {
   private final Map<String, Integer> databaseIds;
 
   /** The patches that are waiting or in flight, each with the further copies that wait for it. */
-  private final Map<Identity, List<Call>> open = new HashMap<>();
+  private final Map<Identity, List<Call>> open = new LinkedHashMap<>();
 
   /** Those that have left the lock's queue but are not yet in the log. */
   private final Set<Waiter> running = new LinkedHashSet<>();
