@@ -41,6 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StoreCommand.class,
       BenchCommand.class,
       TortureCommand.class,
+      SimulateCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -1,0 +1,214 @@
+package io.fencepost.harness.sim;
+
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A department database: conditional writes, and everything that can go wrong around them. */
+final class DatabaseModel {
+  private static final int MAX_BATCHES_IN_FLIGHT = 4;
+  private static final int MAX_BATCH_WRITES = 2_000;
+  private static final int FULL_BATCH_BYTES = 1 << 20;
+  private static final long TIME_OUT_MICROS = 800 * World.MILLISECOND;
+  private static final long STRANGE_TOKEN = 1L << 52;
+
+  enum Health {
+    UP,
+    SLOW,
+    DOWN,
+    /** Offers time out, and some are applied all the same, even afterwards. */
+    HANGING,
+    /** Each offer meets one of the above. */
+    FLAPPING
+  }
+
+  private record Offer(int reign, List<Write> writes) {}
+
+  /** What it should come to hold. */
+  final Deliveries expected;
+
+  private final World world;
+  private final Database listing;
+  private final Map<String, Long> tokens = new HashMap<>();
+  private final List<Offer> inFlight = new ArrayList<>();
+  private final Set<Long> rejected = new HashSet<>();
+  private final Set<String> tamperedWith = new HashSet<>();
+  private Health health = Health.UP;
+  private boolean picky;
+
+  DatabaseModel(World world, int id, String name) {
+    this.world = world;
+    listing = Database.newBuilder().setId(id).setName(name).build();
+    expected = new Deliveries(name);
+  }
+
+  Database listing() {
+    return listing;
+  }
+
+  String name() {
+    return listing.getName();
+  }
+
+  void become(Health next) {
+    world.tell(() -> name() + " is " + next);
+    health = next;
+  }
+
+  /** A picky database rejects about one value in seven, and always the same ones. */
+  void setPicky(boolean picky) {
+    this.picky = picky;
+  }
+
+  /** As if from an old copy: each entity loses up to three updates. */
+  void goBackInTime() {
+    world.tell(() -> name() + " is restored from an old copy");
+    for (String entity : expected.entities()) {
+      setToken(entity, expected.appliedToken(entity, (int) world.between(0, 3)));
+    }
+  }
+
+  /** With a token that the shard never committed: just above the present one, or far above. */
+  void takeStrangersWrite(String entity) {
+    world.tell(() -> "a stranger writes " + entity + " in " + name());
+    long near = expected.appliedToken(entity, 0) + 1;
+    setToken(entity, expected.hasPassedOver(entity, near) ? near : STRANGE_TOKEN);
+  }
+
+  /** What an operator does before retrying the parked chains. */
+  void repair() {
+    world.tell(() -> name() + " is repaired");
+    picky = false;
+    tamperedWith.forEach(entity -> tokens.put(entity, expected.appliedToken(entity, 0)));
+  }
+
+  boolean gaveCauseFor(ParkedChain chain) {
+    return chain.getReason() == ParkedChain.Reason.REJECTED
+        ? rejected.contains(chain.getToken())
+        : tamperedWith.contains(chain.getEntity());
+  }
+
+  void offer(Node node, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
+    Offer offer = new Offer(node.reign(), writes);
+    admit(offer, node);
+    Health met = health == Health.FLAPPING ? world.pick(List.of(Health.values())) : health;
+    long usualMicros = (met == Health.SLOW ? 150 : 2) * World.MILLISECOND;
+    Runnable fail = () -> finish(offer, () -> failed.accept("The database is " + met));
+    switch (met) {
+      case UP, SLOW ->
+          world.after(
+              world.delay(usualMicros),
+              () -> {
+                List<Answer> answers = apply(node, writes);
+                node.later(
+                    world.delay(usualMicros), () -> finish(offer, () -> done.accept(answers)));
+              });
+      case DOWN -> node.later(world.delay(usualMicros), fail);
+      case HANGING, FLAPPING -> {
+        node.later(TIME_OUT_MICROS, fail);
+        applyUnheard(node, writes, world.between(0, 4 * TIME_OUT_MICROS));
+      }
+    }
+  }
+
+  private void applyUnheard(Node node, List<Write> writes, long afterMicros) {
+    if (afterMicros < 2 * TIME_OUT_MICROS) {
+      if (afterMicros > TIME_OUT_MICROS) {
+        world.saw(Sighting.APPLIED_AFTER_TIME_OUT);
+      }
+      world.after(afterMicros, () -> apply(node, writes));
+    }
+  }
+
+  private void admit(Offer offer, Node node) {
+    offer.writes().forEach(expected::checkCommitted);
+    if (!node.wasSupportedSince(world.nowMicros())) {
+      world.saw(Sighting.DELIVERY_BY_DEPOSED_LEADER);
+    }
+    Set<String> entities = new HashSet<>();
+    long bytes = 0;
+    for (Write write : offer.writes()) {
+      Rule.BOUNDS.require(bytes < FULL_BATCH_BYTES, "a batch for %s has too many bytes", name());
+      entities.add(write.getEntity());
+      bytes += write.getValue().size();
+    }
+    Rule.BOUNDS.require(offer.writes().size() <= MAX_BATCH_WRITES, "a batch is too long");
+    if (bytes >= FULL_BATCH_BYTES || offer.writes().size() == MAX_BATCH_WRITES) {
+      world.saw(Sighting.BATCH_FULL);
+    }
+    int batches = 1;
+    for (Offer other : inFlight) {
+      if (other.reign() == offer.reign()) {
+        batches++;
+        boolean overlaps = other.writes().stream().anyMatch(w -> entities.contains(w.getEntity()));
+        Rule.ORDER.require(!overlaps, "two batches for %s share an entity", name());
+      }
+    }
+    Rule.BOUNDS.require(batches <= MAX_BATCHES_IN_FLIGHT, "%d batches are in flight", batches);
+    inFlight.add(offer);
+  }
+
+  private void finish(Offer offer, Runnable callback) {
+    int place = inFlight.indexOf(offer);
+    inFlight.remove(place);
+    if (place > 0 && inFlight.get(place - 1).reign() == offer.reign()) {
+      world.saw(Sighting.BATCH_OVERTOOK_ANOTHER);
+    }
+    callback.run();
+  }
+
+  private List<Answer> apply(Node node, List<Write> writes) {
+    List<Answer> answers = new ArrayList<>();
+    for (Write write : writes) {
+      Answer.Verdict verdict = consider(write);
+      long token = tokens.getOrDefault(write.getEntity(), 0L);
+      answers.add(Answer.newBuilder().setVerdict(verdict).setToken(token).build());
+      world.tell(
+          () ->
+              "%s -> %s: %s %d after %d is %s, at %d"
+                  .formatted(
+                      node,
+                      name(),
+                      write.getEntity(),
+                      write.getToken(),
+                      write.getPrevious(),
+                      verdict,
+                      token));
+    }
+    return answers;
+  }
+
+  private Answer.Verdict consider(Write write) {
+    long held = tokens.getOrDefault(write.getEntity(), 0L);
+    if (write.getToken() <= held) {
+      world.saw(Sighting.ANSWER_STALE);
+      return Answer.Verdict.STALE;
+    }
+    if (write.getPrevious() != held) {
+      world.saw(Sighting.ANSWER_GAP);
+      return Answer.Verdict.GAP;
+    }
+    if (picky && Values.countOf(write.getValue()) % 7 == 3) {
+      rejected.add(write.getToken());
+      return Answer.Verdict.REJECTED;
+    }
+    tokens.put(write.getEntity(), write.getToken());
+    expected.applied(write, tamperedWith.contains(write.getEntity()));
+    return Answer.Verdict.APPLIED;
+  }
+
+  private void setToken(String entity, long token) {
+    if (token != tokens.getOrDefault(entity, 0L)) {
+      tamperedWith.add(entity);
+      tokens.put(entity, token);
+    }
+  }
+}

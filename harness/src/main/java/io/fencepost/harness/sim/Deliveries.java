@@ -1,0 +1,130 @@
+package io.fencepost.harness.sim;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The committed updates for one database, and how far the database has come with them. */
+final class Deliveries {
+  /** Committed updates that the database has never applied. */
+  record Lag(long entries, long valueBytes, long oldestLogMillis) {}
+
+  private record Due(Write write, Chain chain, int place, int logSize, long logMillis) {
+    boolean isApplied() {
+      return place < chain.applied;
+    }
+  }
+
+  private static final class Chain {
+    final List<Long> tokens = new ArrayList<>();
+    int applied;
+
+    /** The token of the last of its first so many updates. */
+    long tokenAfter(int updates) {
+      return updates <= 0 ? 0 : tokens.get(updates - 1);
+    }
+  }
+
+  private final String database;
+  private final Map<String, Chain> chains = new LinkedHashMap<>();
+  private final Map<Long, Due> byToken = new HashMap<>();
+  private final List<Due> inLogOrder = new ArrayList<>();
+  private int firstUnapplied;
+
+  Deliveries(String database) {
+    this.database = database;
+  }
+
+  /** The update is in the log's last entry, which brought the log to that size. */
+  void add(String entity, long token, ByteString value, int logSize, long logMillis) {
+    Chain chain = chains.computeIfAbsent(entity, first -> new Chain());
+    Write write =
+        Write.newBuilder()
+            .setEntity(entity)
+            .setToken(token)
+            .setPrevious(chain.tokenAfter(chain.tokens.size()))
+            .setValue(value)
+            .build();
+    Due due = new Due(write, chain, chain.tokens.size(), logSize, logMillis);
+    chain.tokens.add(token);
+    byToken.put(token, due);
+    inLogOrder.add(due);
+  }
+
+  void checkCommitted(Write write) {
+    Rule.ORDER.require(
+        dueFor(write).write().equals(write),
+        "%s was offered update %d with the wrong value or predecessor",
+        database,
+        write.getToken());
+  }
+
+  /** Only a database that went back in time may apply an update again. */
+  void applied(Write write, boolean mayRepeat) {
+    Due due = dueFor(write);
+    if (!mayRepeat || !due.isApplied()) {
+      Rule.ORDER.require(
+          due.place() == due.chain().applied++,
+          "%s applied update %d twice or out of turn",
+          database,
+          write.getToken());
+    }
+  }
+
+  Set<String> entities() {
+    return chains.keySet();
+  }
+
+  /** The entity's token as it was so many applied updates ago. */
+  long appliedToken(String entity, int updatesAgo) {
+    Chain chain = chains.get(entity);
+    return chain == null ? 0 : chain.tokenAfter(chain.applied - updatesAgo);
+  }
+
+  /** Whether the entity's chain has gone beyond that token without using it. */
+  boolean hasPassedOver(String entity, long token) {
+    Chain chain = chains.get(entity);
+    return chain != null
+        && chain.tokenAfter(chain.tokens.size()) > token
+        && !chain.tokens.contains(token);
+  }
+
+  List<String> laggingEntities() {
+    return chains.entrySet().stream()
+        .filter(chain -> chain.getValue().applied < chain.getValue().tokens.size())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Among the log's first so many entries. */
+  Lag lagWithin(int logSize) {
+    while (firstUnapplied < inLogOrder.size() && inLogOrder.get(firstUnapplied).isApplied()) {
+      firstUnapplied++;
+    }
+    long entries = 0;
+    long bytes = 0;
+    long oldestMillis = Long.MAX_VALUE;
+    for (Due due : inLogOrder.subList(firstUnapplied, inLogOrder.size())) {
+      if (due.logSize() <= logSize && !due.isApplied()) {
+        entries++;
+        bytes += due.write().getValue().size();
+        oldestMillis = Math.min(oldestMillis, due.logMillis());
+      }
+    }
+    return new Lag(entries, bytes, oldestMillis);
+  }
+
+  private Due dueFor(Write write) {
+    Due due = byToken.get(write.getToken());
+    if (due == null) {
+      throw Rule.DURABLE.broken(
+          "%s was offered update %d, which is not committed", database, write.getToken());
+    }
+    return due;
+  }
+}

@@ -1,0 +1,76 @@
+package io.fencepost.harness.sim;
+
+import io.fencepost.core.port.Storage;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's tables, with a running sum of their rows by which replicas are compared. */
+final class MemoryStorage implements Storage {
+  private final Map<Table, TreeMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
+  private long fingerprint;
+
+  long fingerprint() {
+    return fingerprint;
+  }
+
+  MemoryStorage copy() {
+    MemoryStorage copy = new MemoryStorage();
+    copy.replaceWith(this);
+    return copy;
+  }
+
+  void replaceWith(MemoryStorage other) {
+    tables.clear();
+    other.tables.forEach((table, rows) -> tables.put(table, new TreeMap<>(rows)));
+    fingerprint = other.fingerprint;
+  }
+
+  TreeMap<byte[], byte[]> rows(Table table) {
+    return tables.computeIfAbsent(table, empty -> new TreeMap<>(Arrays::compareUnsigned));
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return rows(table).get(key);
+  }
+
+  @Override
+  public void put(Table table, byte[] key, byte[] value) {
+    fingerprint += hash(key, value) - hash(key, rows(table).put(key, value));
+  }
+
+  @Override
+  public void delete(Table table, byte[] key) {
+    fingerprint -= hash(key, rows(table).remove(key));
+  }
+
+  @Override
+  public void deleteRange(Table table, byte[] from, byte[] until) {
+    List.copyOf(rows(table).subMap(from, until).keySet()).forEach(key -> delete(table, key));
+  }
+
+  @Override
+  public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
+    for (Map.Entry<byte[], byte[]> row : rows(table).subMap(from, until).entrySet()) {
+      if (!visitor.visit(row.getKey(), row.getValue())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long hash(byte[] key, byte @Nullable [] value) {
+    if (value == null) {
+      return 0;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(key);
+    checksum.update(value);
+    return checksum.getValue();
+  }
+}

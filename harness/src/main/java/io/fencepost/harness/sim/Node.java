@@ -1,0 +1,301 @@
+package io.fencepost.harness.sim;
+
+import io.fencepost.core.Shard;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.port.Storage;
+import io.fencepost.core.port.Workers;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.ShardImage;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One replica: the production {@link Shard}, driven as a real node drives it. */
+final class Node {
+  private static final HashRange ALL_KEYS = HashRange.newBuilder().setUntil(1L << 32).build();
+  private static final long DISK_BUDGET_BYTES = 1L << 40;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  record Snapshot(int replayed, ShardImage image, MemoryStorage tables) {}
+
+  private final String name;
+  private final Cluster cluster;
+  private final World world;
+  private final double clockSpeed;
+  private final MemoryStorage storage = new MemoryStorage();
+
+  /** What came in while the process was frozen. */
+  private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+
+  private Shard shard;
+  private @Nullable Snapshot snapshot;
+  private long clockOriginNanos;
+  private boolean up = true;
+  private int life;
+  private long frozenUntilMicros;
+  private long tickDueMicros = NEVER;
+  private int replayed;
+  private int hearsUpTo = Integer.MAX_VALUE;
+  private boolean replayDue;
+  private long noticesSent;
+  private long lastNoticeTaken;
+  private int reign;
+  private long supportedMicros = -1;
+
+  Node(String name, Cluster cluster, double clockSpeed) {
+    this.name = name;
+    this.cluster = cluster;
+    this.clockSpeed = clockSpeed;
+    world = cluster.world;
+    shard = newShard();
+  }
+
+  Shard shard() {
+    return shard;
+  }
+
+  MemoryStorage storage() {
+    return storage;
+  }
+
+  boolean isUp() {
+    return up;
+  }
+
+  boolean isServing() {
+    return up && shard.isServing();
+  }
+
+  /** Goes up with every crash. */
+  int life() {
+    return life;
+  }
+
+  int replayed() {
+    return replayed;
+  }
+
+  /** Tells its reigns apart, from each other and from all others. 0 if it does not serve. */
+  int reign() {
+    return isServing() ? reign : 0;
+  }
+
+  long clockNanos() {
+    return clockOriginNanos + (long) (world.nowMicros() * 1_000 * clockSpeed);
+  }
+
+  void supportedNow() {
+    supportedMicros = world.nowMicros();
+  }
+
+  /** Whether a majority has stood behind it at any time since then. */
+  boolean wasSupportedSince(long micros) {
+    return cluster.log.hasMajority(this) || supportedMicros >= micros;
+  }
+
+  /** Runs the task on the shard's thread, unless the process crashes first. */
+  void later(long micros, Runnable task) {
+    int born = life;
+    world.after(
+        micros,
+        () -> {
+          if (up && life == born) {
+            inbox.add(task);
+            work();
+          }
+        });
+  }
+
+  void tellLeads(long term, long afterMicros) {
+    int earlierEntries = cluster.log.size();
+    notice(
+        afterMicros,
+        () -> {
+          replayUpTo(earlierEntries);
+          shard.beganLeading(term, world.chance(0.02) ? Shard.FORGOTTEN_TOKENS : 0);
+        });
+    hearAgain();
+  }
+
+  void tellStopped(long afterMicros) {
+    notice(afterMicros, () -> shard.stoppedLeading());
+  }
+
+  /** It may never learn of the last few entries that it got committed. */
+  void stopHearing() {
+    hearsUpTo = (int) world.between(replayed, cluster.log.size());
+  }
+
+  void hearAgain() {
+    hearsUpTo = Integer.MAX_VALUE;
+    logGrew();
+  }
+
+  void logGrew() {
+    if (!replayDue && up) {
+      replayDue = true;
+      int known = cluster.log.size();
+      later(
+          world.delay(cluster.log.leader() == this ? 100 : 50 * World.MILLISECOND),
+          () -> {
+            replayDue = false;
+            replayUpTo(Math.min(hearsUpTo, isServing() ? known : cluster.log.size()));
+            if (replayed < Math.min(hearsUpTo, cluster.log.size())) {
+              logGrew();
+            }
+          });
+    }
+  }
+
+  void freeze(long micros) {
+    world.tell(() -> this + " freezes for " + micros / World.MILLISECOND + " ms");
+    frozenUntilMicros = world.nowMicros() + micros;
+    later(micros, () -> {});
+  }
+
+  void advanceClock(long micros) {
+    world.tell(() -> this + "'s clock leaps by " + micros / World.MILLISECOND + " ms");
+    clockOriginNanos += micros * 1_000;
+  }
+
+  Snapshot takeSnapshot() {
+    snapshot = new Snapshot(replayed, shard.image(), storage.copy());
+    return snapshot;
+  }
+
+  /** A leader never gets one, and nobody gets one that is behind its own state. */
+  void install(Snapshot other) {
+    if (other.replayed() > replayed && cluster.log.leader() != this) {
+      world.saw(Sighting.SNAPSHOT_INSTALLED);
+      snapshot = other;
+      restore(other);
+    }
+  }
+
+  void crash() {
+    world.tell(() -> this + " crashes");
+    world.saw(Sighting.CRASH);
+    up = false;
+    life++;
+    inbox.clear();
+    cluster.log.crashed(this);
+  }
+
+  void restart(boolean diskLost) {
+    world.tell(() -> this + " starts again" + (diskLost ? " on an empty disk" : ""));
+    up = true;
+    frozenUntilMicros = 0;
+    tickDueMicros = NEVER;
+    replayDue = false;
+    replayed = 0;
+    storage.replaceWith(new MemoryStorage());
+    shard = newShard();
+    snapshot = diskLost ? null : snapshot;
+    if (snapshot != null) {
+      restore(snapshot);
+    }
+    hearAgain();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  private Shard newShard() {
+    clockOriginNanos = world.between(-(1L << 60), 1L << 60);
+    Ports ports =
+        new Ports(
+            this::clockNanos,
+            cluster.log.portOf(this),
+            storage,
+            (database, writes, answered, failed) ->
+                cluster.database(database.getName()).offer(this, writes, answered, failed),
+            workers(200),
+            workers(3 * World.MILLISECOND),
+            DISK_BUDGET_BYTES);
+    List<Database> databases = cluster.databases.stream().map(DatabaseModel::listing).toList();
+    return new Shard(ALL_KEYS, databases, cluster.settings, ports);
+  }
+
+  /** The work reads at one moment, and its result comes back at a later one. */
+  private Workers workers(long usualMicros) {
+    return new Workers() {
+      @Override
+      public <T> void run(Supplier<T> work, Consumer<T> done) {
+        later(
+            world.delay(usualMicros),
+            () -> {
+              T result = work.get();
+              later(world.delay(usualMicros), () -> done.accept(result));
+            });
+      }
+    };
+  }
+
+  private void restore(Snapshot from) {
+    world.tell(() -> this + " loads a snapshot of " + from.replayed() + " entries");
+    if (!from.tables().rows(Storage.Table.BACKLOG).isEmpty()) {
+      world.saw(Sighting.SNAPSHOT_WITH_BACKLOG_RESTORED);
+    }
+    storage.replaceWith(from.tables());
+    shard.restore(from.image());
+    replayed = from.replayed();
+  }
+
+  /** News about leadership is late, but never overtaken by older news. */
+  private void notice(long afterMicros, Runnable task) {
+    long number = ++noticesSent;
+    later(
+        afterMicros,
+        () -> {
+          if (number > lastNoticeTaken) {
+            lastNoticeTaken = number;
+            task.run();
+          }
+        });
+  }
+
+  private void replayUpTo(int size) {
+    while (replayed < size) {
+      LogEntry entry = cluster.log.get(replayed++);
+      shard.replay(entry);
+      if (entry.hasBeginReign()) {
+        reign = replayed;
+      }
+      cluster.replicas.check(this);
+    }
+  }
+
+  private void work() {
+    if (world.nowMicros() < frozenUntilMicros) {
+      return;
+    }
+    while (!inbox.isEmpty()) {
+      inbox.remove().run();
+    }
+    if (shard.isServing()) {
+      // Now and then more comes in before the thread gets round to its tick.
+      tickIn(world.chance(0.1) ? 100 : (long) (shard.tick() / clockSpeed / 1_000) + 1);
+    }
+  }
+
+  private void tickIn(long micros) {
+    long nowMicros = world.nowMicros();
+    if (tickDueMicros <= nowMicros || nowMicros + micros < tickDueMicros) {
+      long dueMicros = nowMicros + micros;
+      tickDueMicros = dueMicros;
+      world.after(
+          micros,
+          () -> {
+            if (up && tickDueMicros == dueMicros) {
+              work();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.fencepost.harness.sim;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run: clients in a storm of faults, and then recovery. */
+public final class Simulation {
+  private Simulation() {}
+
+  /**
+   * Throws if a rule is broken, or if the core stops itself. The same seed always gives the same
+   * run.
+   *
+   * @param trace takes the story, line by line
+   */
+  public static Tally run(long seed, @Nullable Consumer<String> trace) {
+    World world = new World(seed, trace);
+    Scenario scenario = Scenario.draw(world);
+    world.tell(scenario::toString);
+    Cluster cluster =
+        new Cluster(
+            world,
+            scenario.settings(),
+            scenario.databases(),
+            clockSpeed(world),
+            clockSpeed(world),
+            clockSpeed(world));
+    Storm storm = new Storm(cluster, scenario);
+    List<Client> clients =
+        IntStream.rangeClosed(1, scenario.clients())
+            .mapToObj(number -> new Client(number, cluster, scenario))
+            .toList();
+    world.runFor(scenario.stormMicros());
+    storm.end();
+    clients.forEach(Client::stop);
+    new Recovery(cluster).run(clients);
+    return world.tally;
+  }
+
+  private static double clockSpeed(World world) {
+    return world.oneOf(50, 99, 100, 101, 200) / 100.0;
+  }
+}

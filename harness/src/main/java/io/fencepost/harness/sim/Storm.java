@@ -1,0 +1,191 @@
+package io.fencepost.harness.sim;
+
+import io.fencepost.protocol.QueueControl;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Overlapping faults, at random, until it is told to end. */
+final class Storm {
+  private final Cluster cluster;
+  private final Scenario scenario;
+  private final World world;
+  private final LogModel log;
+  private final List<Runnable> faults = new ArrayList<>();
+  private boolean over;
+
+  Storm(Cluster cluster, Scenario scenario) {
+    this.cluster = cluster;
+    this.scenario = scenario;
+    world = cluster.world;
+    log = cluster.log;
+    List<Runnable> all =
+        List.of(
+            this::cutOffLeader,
+            this::elect,
+            this::crash,
+            this::freeze,
+            this::leapClock,
+            this::snapshot,
+            log::dropNextProposal,
+            () -> log.interruptLeader(1),
+            this::sickenDatabase,
+            this::sickenDatabase,
+            this::makePicky,
+            this::tamper,
+            this::meddle);
+    for (Runnable fault : all) {
+      faults.addAll(Collections.nCopies(world.oneOf(0, 0, 1, 1, 3), fault));
+    }
+    faults.add(this::snapshot);
+    log.setRoundMicros(world.oneOf(300, 1_000, 1_000, 10_000));
+    world.setLateness(scenario.mishaps());
+    strikeLater();
+  }
+
+  /** Faults of nodes and of the log end by themselves. Those of databases are left as they are. */
+  void end() {
+    over = true;
+    world.setLateness(0);
+  }
+
+  private void strikeLater() {
+    world.after(
+        world.between(0, 2 * scenario.faultGapMicros()),
+        () -> {
+          if (!over) {
+            cluster.nodes.forEach(cluster.replicas::checkedReport);
+            world.pick(faults).run();
+            strikeLater();
+          }
+        });
+  }
+
+  private void cutOffLeader() {
+    long term = log.term();
+    log.cutOffLeader();
+    world.after(
+        aWhile() / 2,
+        () -> {
+          if (log.term() == term && log.leader() != null && world.chance(0.3)) {
+            log.reconnectLeader();
+          } else if (log.term() == term) {
+            elect();
+          }
+        });
+  }
+
+  /** The old leader finds out late, and may or may not replay its successor's entries first. */
+  private void elect() {
+    List<Node> candidates = cluster.nodes.stream().filter(Node::isUp).toList();
+    if (candidates.isEmpty()) {
+      world.after(aWhile(), this::elect);
+      return;
+    }
+    Node old = log.leader();
+    if (old != null) {
+      old.stopHearing();
+      old.tellStopped(aWhile());
+      world.after(aWhile(), old::hearAgain);
+    }
+    log.elect(world.pick(candidates));
+  }
+
+  private void crash() {
+    Node node = anyNode();
+    if (!node.isUp()) {
+      return;
+    }
+    if (node == log.leader()) {
+      world.after(aWhile() / 4, this::elect);
+    }
+    node.crash();
+    world.after(aWhile(), () -> node.restart(world.chance(0.2)));
+  }
+
+  private void freeze() {
+    Node node = anyNode();
+    node.freeze(aWhile());
+    if (node == log.leader() && world.chance(0.5)) {
+      cutOffLeader();
+    }
+  }
+
+  private void leapClock() {
+    anyNode().advanceClock(world.anyMagnitude(10 * World.MILLISECOND, 20 * World.SECOND));
+  }
+
+  private void snapshot() {
+    Node source = anyNode();
+    if (source.isUp()) {
+      Node.Snapshot snapshot = source.takeSnapshot();
+      Node other = world.pick(cluster.nodes);
+      other.later(1, () -> other.install(snapshot));
+    }
+  }
+
+  private void sickenDatabase() {
+    DatabaseModel database = world.pick(cluster.databases);
+    database.become(world.pick(List.of(DatabaseModel.Health.values())));
+    unlessOverAfter(2 * aWhile(), () -> database.become(DatabaseModel.Health.UP));
+  }
+
+  private void makePicky() {
+    DatabaseModel database = world.pick(cluster.databases);
+    database.setPicky(true);
+    repairLater(database);
+  }
+
+  private void tamper() {
+    DatabaseModel database = world.pick(cluster.databases);
+    if (world.chance(0.5)) {
+      database.goBackInTime();
+    } else {
+      database.takeStrangersWrite(world.pick(scenario.entities()));
+    }
+    repairLater(database);
+  }
+
+  private void repairLater(DatabaseModel database) {
+    unlessOverAfter(
+        2 * aWhile(),
+        () -> {
+          database.repair();
+          cluster.control(anyNode(), controlOf(database).setRetryParked(true));
+        });
+  }
+
+  private void meddle() {
+    QueueControl.Builder control = controlOf(world.pick(cluster.databases));
+    switch (world.oneOf(0, 1, 2)) {
+      case 0 -> control.setPaused(world.chance(0.5));
+      case 1 -> control.setCatchUpCap(world.oneOf(0, 5, 100));
+      default -> control.setRetryParked(true);
+    }
+    cluster.control(anyNode(), control);
+  }
+
+  private void unlessOverAfter(long micros, Runnable action) {
+    world.after(
+        micros,
+        () -> {
+          if (!over) {
+            action.run();
+          }
+        });
+  }
+
+  /** Most often the leader. */
+  private Node anyNode() {
+    Node leader = log.leader();
+    return leader != null && world.chance(0.6) ? leader : world.pick(cluster.nodes);
+  }
+
+  private long aWhile() {
+    return world.anyMagnitude(5 * World.MILLISECOND, 1_500 * World.MILLISECOND);
+  }
+
+  private static QueueControl.Builder controlOf(DatabaseModel database) {
+    return QueueControl.newBuilder().setDatabase(database.name());
+  }
+}
