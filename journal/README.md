@@ -13,6 +13,7 @@ that it is arithmetic or somebody else's.
 | [The restart guard](restart-guard.md) | An old disk loses acknowledged writes in plain Raft, so every start distrusts the disk |
 | [The wire](wire.md) | A gRPC stream, for a fifth of a core more than a protocol of our own |
 | [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |
+| [Real processes](real-processes.md) | Tests kill what operators run, and the obvious test of the main rule would have proved nothing |
 
 The experiments behind the first decisions are kept in the history, with their raw output:
 
