@@ -1,0 +1,1 @@
+"""A black-box checker, written from Fencepost's documents without sight of its code."""
