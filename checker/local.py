@@ -38,7 +38,8 @@ class LocalCluster:
         began = self.clock.now()
         time.sleep(FAULT_S)
         names = [target["name"] for target in targets]
-        self.faults.append({"fault": fault, "targets": names, "from": began, "to": self.clock.now()})
+        ended = self.clock.now()
+        self.faults.append({"fault": fault, "targets": names, "from": began, "to": ended})
 
     def pause(self, members, fault, targets):
         try:

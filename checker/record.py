@@ -1,4 +1,4 @@
-"""The record of a run: a folder of JSON lines, split by entity so that it is checked in parallel."""
+"""The record of a run: a folder of JSON lines, split by entity to be checked in parallel."""
 
 import json
 import time
