@@ -1,9 +1,13 @@
 package io.fencepost.node.api;
 
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
+import io.grpc.Status;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the memory of all requests that this node has taken on and not yet answered. */
@@ -61,6 +65,28 @@ final class Admission {
     Ticket ticket = new Ticket(mayWait);
     exchange.log().whenComplete().thenRun(ticket::close);
     return ticket;
+  }
+
+  /**
+   * Counts a large gRPC message while it is still arriving. Small ones pass, so that a node that is
+   * full still tells its peers that it is alive.
+   */
+  HttpResponse admitWhileArriving(
+      HttpService calls, ServiceRequestContext exchange, HttpRequest request) throws Exception {
+    Ticket ticket = ticket(exchange, false);
+    AtomicLong arrivedBytes = new AtomicLong();
+    HttpRequest counted =
+        request.peekData(
+            data -> {
+              if (arrivedBytes.addAndGet(data.length()) > CALL_OVERHEAD_BYTES
+                  && !ticket.tryAdd(data.length())) {
+                throw Status.RESOURCE_EXHAUSTED
+                    .withDescription(BUSY.getDetail())
+                    .asRuntimeException();
+              }
+            });
+    exchange.updateRequest(counted);
+    return calls.serve(exchange, counted);
   }
 
   final class Ticket {

@@ -50,7 +50,8 @@ public final class ApiServer implements AutoCloseable {
             .addService(new AdminService(host))
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)
-            .build());
+            .build(),
+        calls -> calls.decorate(admission::admitWhileArriving));
     EntityService entities = new EntityService(host, admission);
     builder.serviceUnder("/v1/entities", entities).service("/v1/entities", entities);
     new OperatorPages(host, admission, new Metrics(exchange, admission)).addTo(builder);

@@ -40,6 +40,8 @@ final class CoordinatorService {
 
   private void call(Request request, StreamObserver<Response> observer) {
     ServiceRequestContext context = ServiceRequestContext.current();
+    // Callers hang up on a waiting lock as a matter of course.
+    context.setShouldReportUnloggedExceptions(false);
     Admission.Ticket ticket = admission.ticket(context, Admission.mayWait(request));
     CompletableFuture<Response> answer = submit(request, ticket, ApiServer.callerName(context));
     ((ServerCallStreamObserver<Response>) observer).setOnCancelHandler(() -> answer.cancel(false));

@@ -13,6 +13,7 @@ import io.fencepost.node.routing.Router;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
+import io.grpc.Status;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +31,12 @@ final class ExchangeService implements HttpService {
   private static final Logger LOG = LoggerFactory.getLogger(ExchangeService.class);
   private static final ResponseHeaders HEADERS =
       ResponseHeaders.of(HttpStatus.OK, HttpHeaderNames.CONTENT_TYPE, "application/grpc");
+  private static final ResponseHeaders NO_ROOM =
+      HEADERS.toBuilder()
+          .addInt("grpc-status", Status.Code.RESOURCE_EXHAUSTED.value())
+          .add("grpc-message", Admission.BUSY.getDetail())
+          .endOfStream(true)
+          .build();
 
   private final Host host;
   private final Admission admission;
@@ -47,6 +54,9 @@ final class ExchangeService implements HttpService {
 
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+    if (!admission.ticket(context, false).tryAdd(0)) {
+      return HttpResponse.of(NO_ROOM);
+    }
     HttpResponseWriter out = HttpResponse.streaming();
     out.write(HEADERS);
     ExchangeStream stream =

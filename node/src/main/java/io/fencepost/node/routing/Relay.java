@@ -29,7 +29,8 @@ final class Relay {
   }
 
   /** A copy on its way to a node, which was believed to lead in that term. */
-  private record Flight(String node, long term, CompletableFuture<Response> answer) {}
+  private record Flight(
+      String node, long term, long sentAtMillis, CompletableFuture<Response> answer) {}
 
   private final Copies copies;
   private final ShardLayout shard;
@@ -84,7 +85,7 @@ final class Relay {
     Request copy = copies.next(setbacks == 0 ? 0 : elapsedMillis());
     CompletableFuture<Response> answer =
         sender.send(node, copy, ANSWER_TIMEOUT.plusMillis(copies.waitMillis()));
-    flight = new Flight(node, leader.get().getTerm(), answer);
+    flight = new Flight(node, leader.get().getTerm(), elapsedMillis(), answer);
     answer.whenCompleteAsync(this::landed, loop);
   }
 
@@ -107,6 +108,13 @@ final class Relay {
   }
 
   private void landed(@Nullable Response response, @Nullable Throwable failure) {
+    // A copy that stood in line for long had found a leader, so this is a new election to wait for.
+    long nowMillis = elapsedMillis();
+    if (flight != null
+        && nowMillis - flight.sentAtMillis > PATIENCE_MILLIS
+        && nowMillis < copies.waitMillis()) {
+      giveUpAtMillis = nowMillis + PATIENCE_MILLIS;
+    }
     flight = null;
     if (response != null) {
       hint = response.getFailure().getLeader();

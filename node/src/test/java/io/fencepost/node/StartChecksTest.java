@@ -1,0 +1,44 @@
+package io.fencepost.node;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fencepost.core.Settings;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Identity;
+import io.fencepost.protocol.Member;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class StartChecksTest {
+  private static final Member SELF = Member.newBuilder().setName("a").setAddress("a:1").build();
+  private static final NodeConfig CONFIG =
+      new NodeConfig(
+          SELF, Path.of("d"), List.of("b:1", "c:1"), "a", Optional.empty(), Settings.DEFAULTS);
+
+  @Test
+  void aFolderIsForeignOnlyIfAMajorityBelongsToAnotherCluster() {
+    assertThatThrownBy(
+            () -> StartChecks.peersAgree(CONFIG, of("old"), List.of(of("new"), of("new"))))
+        .hasMessageContaining("belongs to cluster old, but the peers belong to new");
+    assertThatNoException()
+        .isThrownBy(() -> StartChecks.peersAgree(CONFIG, of("old"), List.of(of("new"))));
+  }
+
+  @Test
+  void aFolderThatKnowsTheNodeAtAnotherAddressIsRefused() {
+    Identity moved =
+        of("c").toBuilder().setMember(SELF.toBuilder().setAddress("elsewhere:1")).build();
+    assertThatThrownBy(() -> StartChecks.folderIsOwn(CONFIG, moved))
+        .hasMessageContaining("elsewhere:1");
+  }
+
+  private static Identity of(String cluster) {
+    return Identity.newBuilder()
+        .setMember(SELF)
+        .setCharter(Charter.newBuilder().setClusterId(cluster))
+        .build();
+  }
+}
