@@ -12,6 +12,8 @@ that it is arithmetic or somebody else's.
 | [The engine](engine.md) | SOFAJRaft, of four libraries. The favourite gave stale reads |
 | [The restart guard](restart-guard.md) | An old disk loses acknowledged writes in plain Raft, so every start distrusts the disk |
 | [The wire](wire.md) | A gRPC stream, for a fifth of a core more than a protocol of our own |
+| [Founding](founding.md) | Two steps, so that an empty disk is never taken for a founder, nor a founder for an empty disk |
+| [Forwarding](forwarding.md) | A frozen leader is given up when its successor is known, not after a time-out |
 | [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |
 | [Real processes](real-processes.md) | Tests kill what operators run, and the obvious test of the main rule would have proved nothing |
 
