@@ -184,12 +184,15 @@ final class Turn {
   }
 
   private void failed(FencepostException failure) {
+    // Running singly costs each caller a whole round of the leader's queue, so it is only for
+    // finding out which update was at fault.
+    boolean blameless = failure.isRefusal(Code.FENCED) || failure.isRefusal(Code.BUSY);
     boolean unknown = failure instanceof UnknownOutcomeException;
-    boolean blameless =
-        updates.size() > 1 || failure.isRefusal(Code.FENCED) || failure.isRefusal(Code.BUSY);
     List<Caller> again = new ArrayList<>();
     for (Done done : awaitingCommit) {
-      if (done.result.changed() && (unknown || !blameless)) {
+      if (blameless || !done.result.changed()) {
+        again.add(done.caller);
+      } else if (unknown || updates.size() == 1) {
         done.caller.fail(failure);
       } else {
         done.caller.runAloneFromNowOn();

@@ -154,6 +154,20 @@ class SharedGrantTest extends ScriptedCluster {
   }
 
   @Test
+  void afterALostGrantCallersRunAgainTogether() {
+    var writers = List.of(writer(), writer(), writer());
+    first.grantNext(10);
+    first.refuseForGood(first.expect(COMMIT), Code.FENCED);
+    first.expect(RELEASE);
+
+    first.grantNext(20);
+    first.save(first.expect(COMMIT));
+    for (int i = 0; i < writers.size(); i++) {
+      assertSaved(writers.get(i), 20 + i);
+    }
+  }
+
+  @Test
   void slowCallerIsLeftBehindAndThenGetsThroughAlone() {
     var before = writer();
     var slow = slowWriter();
