@@ -63,14 +63,8 @@ final class Chains {
     nextPosition = Math.max(nextPosition, line.start());
     for (; nextPosition < line.end() && byEntity.size() < MAX_CHAINS; nextPosition++) {
       QueueEntry entry = line.get(nextPosition);
-      if (entry != null && !queue.isParked(entry.entity())) {
-        Chain chain =
-            byEntity.computeIfAbsent(
-                entry.entity(), key -> new Chain(key, queue.backlogCount() > 0));
-        if (!chain.parked) {
-          chain.fresh.add(entry);
-          file(chain);
-        }
+      if (entry != null) {
+        takeUp(entry);
       }
     }
   }
@@ -96,11 +90,11 @@ final class Chains {
     if (chain.listed || chain.inFlight) {
       return;
     }
-    if (chain.canSend()) {
+    if (!chain.parked && chain.canSend()) {
       list(chain, chain.fresh.isEmpty() ? readyOld : readyFresh);
-    } else if (chain.behind) {
+    } else if (!chain.parked && chain.behind) {
       list(chain, chain.fresh.isEmpty() ? behindOld : behindFresh);
-    } else if (chain.unreplayed == 0) {
+    } else if (chain.fresh.isEmpty() && chain.unreplayed == 0) {
       forget(chain);
     }
   }
@@ -114,11 +108,14 @@ final class Chains {
     }
   }
 
-  /** Lets go of the chain's entries. They stay in the queue. */
+  /**
+   * The chain keeps its entries of the line until they are shelved. Otherwise, once it is retried,
+   * a later entry could be confirmed and trimmed ahead of them.
+   */
   void park(Chain chain) {
     chain.parked = true;
-    chain.behind = false;
-    chain.fresh.clear();
+    chain.behind = true;
+    chain.doubted = 0;
     dropFetchedThrough(chain, Long.MAX_VALUE);
   }
 
@@ -126,7 +123,7 @@ final class Chains {
   void shelved(QueueEntry entry) {
     shelvedDuringFetch = true;
     Chain chain = byEntity.get(entry.entity());
-    if (chain != null && !chain.parked && entry.token() > chain.confirmed) {
+    if (chain != null && entry.token() > chain.confirmed) {
       if (!chain.fresh.isEmpty() && chain.fresh.getFirst().token() == entry.token()) {
         chain.fresh.removeFirst();
       }
@@ -170,6 +167,16 @@ final class Chains {
     finishedDuringFetch.forEach(chain -> chain.listed = false);
     finishedDuringFetch.forEach(this::file);
     finishedDuringFetch.clear();
+  }
+
+  private void takeUp(QueueEntry entry) {
+    Chain chain =
+        byEntity.computeIfAbsent(entry.entity(), key -> new Chain(key, queue.backlogCount() > 0));
+    if (chain.unreplayed == 0) {
+      chain.parked = queue.isParked(chain.entity);
+    }
+    chain.fresh.add(entry);
+    file(chain);
   }
 
   private static void list(Chain chain, ArrayDeque<Chain> list) {

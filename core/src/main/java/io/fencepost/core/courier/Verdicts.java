@@ -53,7 +53,7 @@ final class Verdicts {
       }
       case GAP -> {
         if (entry.previous() > chain.confirmed && queue.holds(chain.entity, entry.previous())) {
-          // The predecessor was shelved or passed over meanwhile. It has to go first.
+          // The predecessor is still in the queue. It has to go first.
           chain.behind = true;
         } else {
           boolean lacks = held < entry.previous();
