@@ -180,7 +180,7 @@ public final class Reign {
             .setBornMs(oldestMillis)
             .setToken(Math.max(horizon.getToken(), receipts.tokenAt(oldestMillis)));
     if (nowMillis - horizon.getKeyPeriodFromMs() >= settings.idempotencyKeyMillis()) {
-      next.setKeyPeriod(horizon.getKeyPeriod() + 1).setKeyPeriodFromMs(nowMillis);
+      next.setKeyPeriod(horizon.getKeyPeriod() + 1);
     }
     movingHorizon = true;
     context

@@ -70,12 +70,14 @@ public final class Receipts {
     }
   }
 
-  void advance(ReceiptHorizon next) {
+  /** A period of keys begins only now, since receipts were filed under the last until now. */
+  void advance(ReceiptHorizon next, long timeMillis) {
     dropBelow(BY_TOKEN, horizon.getToken(), next.getToken());
     dropBelow(BY_WRITE_ID, horizon.getBornMs(), next.getBornMs());
     dropBelow(BY_KEY, horizon.getKeyPeriod() - 1, next.getKeyPeriod() - 1);
     tokenAtMillis.values().removeIf(token -> token <= next.getToken());
-    horizon = next;
+    boolean beginsPeriod = next.getKeyPeriod() > horizon.getKeyPeriod();
+    horizon = beginsPeriod ? next.toBuilder().setKeyPeriodFromMs(timeMillis).build() : next;
   }
 
   ReceiptsImage image() {

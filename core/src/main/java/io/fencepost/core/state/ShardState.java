@@ -109,7 +109,7 @@ public final class ShardState {
     }
     entry.getControlsList().forEach(this::control);
     if (entry.hasHorizon()) {
-      receipts.advance(entry.getHorizon());
+      receipts.advance(entry.getHorizon(), timeMillis);
     }
     return allSaved ? Replayed.APPLIED : Replayed.REFUSED_INTENT;
   }
