@@ -100,20 +100,25 @@ final class Sites implements AutoCloseable {
             });
   }
 
-  /** Returns once the snapshot is stored. */
+  /** Returns once a snapshot of all that is committed is stored, and every other one is gone. */
   static void snapshot(Site site) {
-    int before = site.state().saves.get();
+    long committedIndex = site.report().getCommittedIndex();
     await()
         .until(
             () -> {
+              List<String> folders = snapshotFolders(site);
+              if (folders.size() == 1
+                  && folders.get(0).startsWith("snapshot_")
+                  && Long.parseLong(folders.get(0).substring("snapshot_".length()))
+                      >= committedIndex) {
+                return true;
+              }
               site.log().snapshot();
-              return site.state().saves.get() > before;
+              return false;
             });
-    await()
-        .until(() -> snapshotFolders(site).size() == 1 && !snapshotFolders(site).contains("temp"));
   }
 
-  static List<String> snapshotFolders(Site site) {
+  private static List<String> snapshotFolders(Site site) {
     try (Stream<Path> folders = Files.list(site.folder.resolve("snapshots"))) {
       return folders.map(each -> each.getFileName().toString()).toList();
     } catch (IOException e) {
