@@ -53,6 +53,10 @@ On a 32-core machine that other work kept at a load average over 100, so the tim
 | --- | --- |
 | a made-up clean history, 0.3 of `outage.json`: 21.6 million updates on 2.7 million entities | checked in 27 s on 6 threads, 101 s of CPU; 7.5 GB resident at most, a 3 GB heap included |
 | `peak-short.json --scale 0.5`: 0.8 million updates | 2 s to read 28 stores, 6 s to check and sum up |
+| the generator at 8,000 updates/s, by thread | about 9 µs an update to draw and pace it, and 100 µs on the client's network threads |
+
+So the client's default of one network thread for four cores would stop near 80,000 updates/s on 32
+cores, and `bench` gives it one for two. No run has yet shown what the generator can really reach.
 
 `CheckerTest` has at least one bad history for each rule, and asserts that no other rule fires.
 

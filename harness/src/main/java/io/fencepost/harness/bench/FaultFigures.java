@@ -14,6 +14,9 @@ import java.util.Map;
 
 /** Finds, after each fault, the longest time for which some shard saved no write. */
 final class FaultFigures {
+  /** A silence that begins this shortly before a fault is that fault's doing. */
+  private static final int SAME_MOMENT_MILLIS = 200;
+
   /** Milliseconds of the timed run: those with a write saved, and those with a write waiting. */
   private record ShardActivity(BitSet saved, BitSet wanted) {}
 
@@ -46,16 +49,15 @@ final class FaultFigures {
     return recording.faults().stream().map(this::report).toList();
   }
 
-  /** A fault answers for the silences that begin before it is undone, or before the next begins. */
+  /** A fault answers for the silences that begin before the next fault does. */
   private Report.Fault report(InjectedFault fault) {
-    long untilNanos =
+    int from = beganMillis(fault);
+    int until =
         recording.faults().stream()
-            .mapToLong(InjectedFault::beganNanos)
-            .filter(began -> began > fault.endedNanos())
+            .mapToInt(other -> beganMillis(other) - SAME_MOMENT_MILLIS)
+            .filter(began -> began > from)
             .min()
-            .orElse(HistoryClock.toNanoTime(recording.circumstances().untilMicros()));
-    int from = millis(HistoryClock.fromNanoTime(fault.beganNanos()));
-    int until = millis(HistoryClock.fromNanoTime(untilNanos) - 1_000_000);
+            .orElse(Integer.MAX_VALUE);
     int longest = 0;
     for (ShardActivity shard : shards.values()) {
       longest = Math.max(longest, longestSilence(shard, from, until));
@@ -79,6 +81,10 @@ final class FaultFigures {
       start = shard.wanted().nextSetBit(end + 1);
     }
     return longest;
+  }
+
+  private int beganMillis(InjectedFault fault) {
+    return millis(HistoryClock.fromNanoTime(fault.beganNanos()));
   }
 
   private int millis(long micros) {

@@ -36,6 +36,7 @@ final class LiveFigures {
   String queued() {
     return status
         .latest()
+        .filter(sample -> sample.answeredMicros() > nowMicros() - 3 * StatusWatch.PERIOD_MICROS)
         .map(sample -> "%,d queued".formatted(sample.pending()))
         .orElse("no status");
   }
