@@ -50,6 +50,19 @@ final class RestartGuard {
     return true;
   }
 
+  /**
+   * Takes the log of a floor that was learned later, if that is lower, and says whether it was. Any
+   * floor learned since the start bounds what was forgotten before it, as another restart's would.
+   */
+  synchronized boolean lowerTo(Mark later) {
+    Mark known = floor;
+    if (known == null || later.logIndex() == 0 || !later.logIsBehind(known)) {
+      return false;
+    }
+    floor = new Mark(known.term(), later.logTerm(), later.logIndex());
+    return true;
+  }
+
   synchronized List<String> waitingFor() {
     return floor == null ? List.copyOf(unheard) : List.of();
   }

@@ -21,6 +21,9 @@ final class Upkeep {
 
   private static final Duration REMINDER = Duration.ofSeconds(10);
 
+  /** How often a replica without a leader asks whether its floor still exists. */
+  private static final Duration FLOOR_REVIEW = Duration.ofSeconds(3);
+
   private final Group group;
   private final GuardedNode node;
   private final RestartGuard guard;
@@ -29,6 +32,7 @@ final class Upkeep {
   private final Calls calls;
   private final Progress progress = new Progress(System.nanoTime());
   private long remindedNanos = System.nanoTime();
+  private long reviewedNanos = System.nanoTime();
   private volatile long lastWaitingNanos = System.nanoTime();
   private volatile boolean leaving;
   private volatile long committedIndex;
@@ -74,6 +78,39 @@ final class Upkeep {
       follow(nowNanos, heard.get());
     } else {
       progress.leaderless(nowNanos);
+      reviewFloor(nowNanos);
+    }
+  }
+
+  /**
+   * The floor may be an entry that was never committed, on a disk that has been lost since. Nobody
+   * could then ever be elected. So a replica below its floor asks all the others again.
+   */
+  private void reviewFloor(long nowNanos) {
+    if (nowNanos - reviewedNanos < FLOOR_REVIEW.toNanos()) {
+      return;
+    }
+    reviewedNanos = nowNanos;
+    Mark own = storage.syncedMark();
+    if (guard.acceptsLogOf(own)) {
+      return;
+    }
+    RestartGuard review = new RestartGuard(group.others());
+    review.hear(group.self(), own, false);
+    for (String other : group.others()) {
+      calls.send(
+          other,
+          Purpose.LEARN_MARK,
+          mark -> {
+            review.hear(other, Mark.of(mark), false);
+            if (guard.lowerTo(review.floor())) {
+              LOG.warn(
+                  "Shard {}: a replica has lost the end of its log, which no other has. The shard"
+                      + " goes on from entry {}. Nothing acknowledged is lost, unless two disks were.",
+                  group.shard(),
+                  review.floor().logIndex());
+            }
+          });
     }
   }
 

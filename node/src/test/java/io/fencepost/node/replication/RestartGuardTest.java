@@ -39,6 +39,15 @@ class RestartGuardTest {
   }
 
   @Test
+  void aLaterFloorLowersOnlyTheLogAndNeverToNothing() {
+    hear(new Mark(7, 2, 5), "b", "a", "c", "d", "e");
+    assertThat(guard.lowerTo(FAR_AHEAD)).isFalse();
+    assertThat(guard.lowerTo(Mark.ORIGIN)).isFalse();
+    assertThat(guard.lowerTo(new Mark(3, 2, 4))).isTrue();
+    assertThat(guard.floor()).isEqualTo(new Mark(7, 2, 4));
+  }
+
+  @Test
   void emptyDisksAreAskedAgainUntilOneHasTheShard() {
     hear(Mark.ORIGIN, "b", "a", "c", "d", "e");
     assertThat(guard.waitingFor()).containsExactly("a", "c", "d", "e");

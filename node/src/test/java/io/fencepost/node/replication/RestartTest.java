@@ -76,6 +76,30 @@ class RestartTest {
   }
 
   @Test
+  void aFloorThatOnlyALostDiskReachedDoesNotBlockElectionsForEver() throws IOException {
+    sites.awaitEverywhere("first");
+    for (Site other : List.of(b, c)) {
+      a.cutTo(other, AppendEntriesRequest.class);
+      a.cutTo(other, RequestVoteRequest.class);
+    }
+    a.propose("never committed");
+    b.stop();
+    c.stop();
+    await().until(() -> !a.leads());
+    b.start();
+    c.start();
+    await()
+        .until(() -> b.report().getRole() != Role.WAITING && c.report().getRole() != Role.WAITING);
+    a.stop();
+    a.wipeDisk();
+
+    sites.heal();
+    a.start();
+    sites.write("second");
+    sites.awaitEverywhere("first", "second");
+  }
+
+  @Test
   void anOldDiskDoesNotVoteForALaggardThatNeverRestarted() throws IOException {
     keepOldDiskOfB();
     sites.cutOff(c);
