@@ -27,3 +27,36 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
 - **Found** by freezing the leader of a loaded group again and again: 8 of 17 failovers took over a second, 5 of them over two.
 - **Fix.** `AppendProcessor` replaces that processor, and has no state that belongs to a connection. With that, and an election timeout 50 ms shorter, 12 of 12 took under 750 ms.
 - **Kept found** by no test of its own yet: it shows only as a slow failover. See [replication-adapter.md](replication-adapter.md).
+
+## A power loss took whole folders
+
+- **What:** the stand-in store synced every write, but never the folder that holds its folder. After a
+  power loss it came back empty, and had lost all that it had confirmed. A node had the same hole:
+  `shards/` was not synced after a shard's folder was made in it, so the node lost its replicas. ext4
+  happens to hide both; POSIX does not promise that.
+- **Found by:** `fencepost torture`, seed 1 (the store) and seed 2 (the node), in the first two runs.
+- **Fix:** `DurableFolders.create` syncs the whole way to a folder, also the parts that existed.
+- **Kept found by:** `TortureTest` seed 1, and `WorkloadFaultsTest`, which cuts the power of a store and
+  of all nodes.
+
+## A replica never connected to a peer again
+
+- **What:** two replicas stayed out of their shards for good after healing, one waiting for a peer that
+  was up. Every attempt to connect failed, while other shards between the same nodes were connected.
+  The explanation that fits is that Bolt keeps a connection in its pool if it closed just as it opened,
+  and then opens no other. A proxy in front of a dead node behaves so, and so does a crash.
+- **Found by:** `fencepost torture --seed 2 --seconds 40`, as a stuck cluster.
+- **Fix:** `PeerClient` empties the pool before each attempt.
+- **Kept found by:** `TortureTest` seed 2. It is a race, so not every run of that seed meets it.
+
+## One wiped disk blocked elections for ever
+
+- **What:** a hole in the [restart guard](restart-guard.md)'s rule itself. A leads, and stores an entry that
+  it never commits. B and C restart, hear of that entry, and from then on vote only for a log that has
+  it. Then A's disk is wiped. No such log exists any more, and the shard stays down with two good disks.
+- **Found by:** `WorkloadFaultsTest`: power loss on all nodes, then a pause and a wipe of one. A shard
+  never served again. That run's logs were lost, so the cause was reasoned out, and then shown by the
+  test below, which failed before the fix.
+- **Fix:** a replica that has no leader and is below its floor asks all the others again every 3 s, and
+  takes the lower floor. That is exactly as safe as restarting it, which is what an operator would have done.
+- **Kept found by:** `RestartTest.aFloorThatOnlyALostDiskReachedDoesNotBlockElectionsForEver`.

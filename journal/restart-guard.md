@@ -68,9 +68,15 @@ at a clean shutdown, and a counter kept outside the disk.
 Three wiped disks look just like a new cluster, so founding one is an explicit step with a cluster
 id.
 
-## Wrong guess
+## Wrong guesses
 
 That guarding votes is enough. A rolled-back node does its damage by acknowledging, too.
+
+That the floor, once heard, can stay. It may be an entry that was never committed, on a disk that is
+lost next, and then nobody can be elected ([bugs](bugs.md)). So a replica that is below its floor and
+has no leader asks all the others again. If the entry was committed after all, then both disks that
+held it are gone, and the shard goes on without it and logs a warning: the survivors cannot tell the
+two cases apart.
 
 ## Limits of the evidence
 
