@@ -60,3 +60,12 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
 - **Fix:** a replica that has no leader and is below its floor asks all the others again every 3 s, and
   takes the lower floor. That is exactly as safe as restarting it, which is what an operator would have done.
 - **Kept found by:** `RestartTest.aFloorThatOnlyALostDiskReachedDoesNotBlockElectionsForEver`.
+
+## A flipped bit kept a node from ever starting
+
+- **What:** the check of the log at a start read only RocksDB's default column family. JRaft keeps the
+  group's members in another. Damage there passed the check, JRaft failed to open the log, and the
+  node blamed a full disk and exited, at every start, where it should have rebuilt from its peers.
+- **Found by:** `fencepost torture --seed 20 --seconds 90`, as a stuck cluster.
+- **Fix:** `RocksLog.verify` reads every column family.
+- **Kept found by:** `RebuildTest.damageToTheLogsTableOfMembersIsRebuiltToo`, and `TortureTest` seed 20.

@@ -14,6 +14,7 @@ class TortureTest {
   @CsvSource({
     "1, 40, a power loss took a store's whole folder",
     "2, 40, a replica never connected to a peer again",
+    "20, 90, a flipped bit kept a node from ever starting",
   })
   void keepsEveryPromiseAndRecoversByItself(
       long seed, int seconds, String bug, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)

@@ -5,9 +5,14 @@ import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.util.StorageOptionsFactory;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -52,9 +57,19 @@ final class RocksLog extends RocksDBLogStorage {
       }
       return;
     }
-    try (Options options = new Options();
-        RocksDB db = RocksDB.openReadOnly(options, folder.log().toString())) {
-      db.verifyChecksum();
+    String path = folder.log().toString();
+    try (Options listing = new Options();
+        DBOptions options = new DBOptions();
+        ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()) {
+      // JRaft keeps the group's members in a column family of their own.
+      List<ColumnFamilyDescriptor> families = new ArrayList<>();
+      families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions));
+      RocksDB.listColumnFamilies(listing, path).stream()
+          .filter(name -> !Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY))
+          .forEach(name -> families.add(new ColumnFamilyDescriptor(name, familyOptions)));
+      try (RocksDB db = RocksDB.openReadOnly(options, path, families, new ArrayList<>())) {
+        db.verifyChecksum();
+      }
     } catch (RocksDBException e) {
       if (isDamage(e)) {
         throw new DamagedDataException("the log cannot be read", e);

@@ -2,10 +2,12 @@ package io.fencepost.node.replication;
 
 import static io.fencepost.node.replication.Sites.await;
 import static io.fencepost.node.replication.Sites.forAWhile;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.google.common.io.MoreFiles;
 import io.fencepost.protocol.ReplicaReport.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,6 +115,29 @@ class RebuildTest {
       try (Stream<Path> folders = Files.list(folder)) {
         assertThat(folders).hasSize(4);
       }
+    }
+  }
+
+  @Test
+  void damageToTheLogsTableOfMembersIsRebuiltToo() throws IOException {
+    try (Sites sites = new Sites(folder, 3)) {
+      sites.found();
+      sites.awaitEverywhere("first");
+      Site c = sites.get(2);
+      c.stop();
+      c.start(); // RocksDB turns its write-ahead log into tables.
+      c.stop();
+      for (Path file : MoreFiles.listFiles(c.folder.resolve("log"))) {
+        if (file.toString().endsWith(".sst")
+            && Files.readString(file, ISO_8859_1).contains("Configuration")) {
+          c.flipBit(file.getFileName().toString());
+        }
+      }
+
+      c.start();
+
+      assertThat(c.damagedFolder()).exists();
+      sites.awaitEverywhere("first");
     }
   }
 
