@@ -41,6 +41,10 @@ public final class Operations {
           require(false, index, "an op: add, remove, replace, move, copy, test or increment");
     }
     require(isPointer(operation.path("path")), index, "a pointer such as /a/b as path");
+    if (operation.path("op").asText().equals("move")) {
+      String inside = operation.path("from").asText() + "/";
+      require(!operation.path("path").asText().startsWith(inside), index, "a path outside from");
+    }
   }
 
   private static boolean isPointer(JsonNode node) {

@@ -3,6 +3,7 @@ package io.fencepost.core.patch;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.fabric8.zjsonpatch.CompatibilityFlags;
 import io.fabric8.zjsonpatch.JsonPatch;
@@ -12,6 +13,7 @@ import io.fencepost.protocol.Limits;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.EnumSet;
+import java.util.List;
 
 /**
  * Carries out one patch on one part. The library does what RFC 6902 asks; this adds {@code
@@ -109,13 +111,39 @@ public final class PartPatcher {
     if (workBytes > MAX_WORK_BYTES || partBytes > 4L * Limits.MAX_PART_BYTES) {
       throw new PatchRefused(Code.TOO_LARGE, "it is too much work at once; use a lock and commit");
     }
-    ArrayNode single = NODES.arrayNode(1).add(operation);
+    // The library lets some paths pass that lead nowhere, such as "-" in an array.
+    String source =
+        switch (operation.path("op").asText()) {
+          case "remove", "replace" -> operation.path("path").asText();
+          case "move", "copy" -> operation.path("from").asText();
+          default -> "";
+        };
+    if (part.at(source).isMissingNode()) {
+      throw badPath(index);
+    }
+    ArrayNode single = NODES.arrayNode(1).add(escapedAgain(operation));
     try {
       part = JsonPatch.apply(single, part, STRICT);
     } catch (RuntimeException failed) {
       // The library's own message may quote the part, and some bad paths are not its own exception.
-      throw new PatchRefused(Code.INVALID, "a path of operation " + index + " is not in the part");
+      throw badPath(index);
     }
+  }
+
+  /** The library unescapes a pointer's last name twice, and so would take "~01" for "/". */
+  private static JsonNode escapedAgain(JsonNode operation) {
+    ObjectNode copy = NODES.objectNode().setAll((ObjectNode) operation);
+    for (String field : List.of("path", "from")) {
+      String pointer = operation.path(field).asText();
+      int lastName = pointer.lastIndexOf('/') + 1;
+      copy.put(
+          field, pointer.substring(0, lastName) + pointer.substring(lastName).replace("~0", "~00"));
+    }
+    return copy;
+  }
+
+  private static PatchRefused badPath(int index) {
+    return new PatchRefused(Code.INVALID, "a path of operation " + index + " is not in the part");
   }
 
   private static boolean isHuge(BigDecimal number) {

@@ -1,0 +1,112 @@
+package io.fencepost.core;
+
+import static io.fencepost.core.Requests.PATIENT;
+import static io.fencepost.core.Requests.commit;
+import static io.fencepost.core.Requests.increment;
+import static io.fencepost.core.Requests.lock;
+import static io.fencepost.core.Requests.part;
+import static io.fencepost.core.Requests.patch;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.Part;
+import io.fencepost.protocol.Response;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BoundsTest {
+  @Test
+  void aFullQueueTurnsAwayOnlyItsOwnEntitysCallers() {
+    LoneShard shard = new LoneShard(Map.of("maxWaitersPerEntity", 1));
+    long token = shard.ask(lock(PATIENT)).getGranted().getToken();
+    long waiter = shard.send(lock(PATIENT));
+
+    assertBusy(shard.ask(lock(PATIENT)));
+    assertBusy(shard.ask(patch("key", increment("records"))));
+    assertThat(shard.ask(lock("patient/7")).hasGranted()).isTrue();
+
+    shard.ask(commit(token, part("records", "{}")));
+    assertThat(shard.answerTo(waiter).hasGranted()).isTrue();
+  }
+
+  @Test
+  void aPatchThatWasTurnedAwayCanBeSentAgain() {
+    LoneShard shard = new LoneShard(Map.of("maxWaitersPerEntity", 0));
+    shard.ask(lock(PATIENT));
+    assertBusy(shard.ask(patch("key", increment("records"))));
+
+    shard.pass(ofSeconds(3));
+
+    assertThat(shard.ask(patch("key", increment("records"))).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aHotEntityLeavesRoomForOthersToWait() {
+    LoneShard shard = new LoneShard(Map.of("maxWaiters", 100));
+    for (int caller = 0; caller < 100; caller++) {
+      shard.send(lock(PATIENT));
+    }
+    assertBusy(shard.ask(lock(PATIENT)));
+
+    shard.ask(lock("patient/7"));
+    long waiter = shard.send(lock("patient/7"));
+    shard.pass(ofSeconds(3));
+
+    assertThat(shard.answerTo(waiter).hasGranted()).isTrue();
+  }
+
+  @Test
+  void abandonedLocksFillTheTableOnlyUntilTheirLeasesEnd() {
+    LoneShard shard = new LoneShard(Map.of("maxLocks", 2));
+    shard.ask(lock("patient/1"));
+    shard.ask(lock("patient/2"));
+    assertBusy(shard.ask(lock(PATIENT)));
+
+    shard.pass(ofSeconds(3));
+
+    assertThat(shard.ask(lock(PATIENT)).hasGranted()).isTrue();
+  }
+
+  @Test
+  void aFullBacklogRefusesWholeUpdatesThatNameItsDatabaseAndNoOthers() {
+    LoneShard shard = new LoneShard(Map.of("backlogBudgetBytes", 10_000));
+    Part large = part("pharmacy", "\"" + "x".repeat(9_500) + "\"");
+    assertThat(update(shard, large).hasSaved()).isTrue();
+
+    Failure commit = update(shard, part("records", "1"), part("pharmacy", "1")).getFailure();
+    Failure patch = shard.ask(patch("key", increment("pharmacy"))).getFailure();
+
+    assertThat(List.of(commit, patch))
+        .allMatch(failure -> failure.getCode() == Code.BACKLOG_FULL && failure.getSettled());
+    Granted next = shard.ask(lock(PATIENT)).getGranted();
+    assertThat(next.getRecord().getPartsList()).containsExactly(large);
+    assertThat(shard.ask(commit(next.getToken(), part("records", "1"))).hasSaved()).isTrue();
+
+    shard.bringPharmacyBack();
+    shard.pass(ofSeconds(1));
+    assertThat(update(shard, part("pharmacy", "1")).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aCommitToAnUnknownDatabaseLeavesTheGrantStanding() {
+    LoneShard shard = new LoneShard(Map.of());
+    long token = shard.ask(lock(PATIENT)).getGranted().getToken();
+
+    assertThat(shard.ask(commit(token, part("morgue", "1"))).getFailure().getCode())
+        .isEqualTo(Code.UNKNOWN_DATABASE);
+    assertThat(shard.ask(commit(token, part("records", "1"))).hasSaved()).isTrue();
+  }
+
+  private static Response update(LoneShard shard, Part... parts) {
+    return shard.ask(commit(shard.ask(lock(PATIENT)).getGranted().getToken(), parts));
+  }
+
+  private static void assertBusy(Response response) {
+    assertThat(response.getFailure().getCode()).isEqualTo(Code.BUSY);
+    assertThat(response.getFailure().getSettled()).isFalse();
+  }
+}

@@ -1,0 +1,165 @@
+package io.fencepost.core;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fencepost.core.port.Databases;
+import io.fencepost.core.port.Log;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.port.Storage;
+import io.fencepost.core.port.Workers;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.Write;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A leader whose log commits at once, on a hand-driven clock. Only "records" is reachable. */
+final class LoneShard implements Log, Databases, Workers, Caller {
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final Map<Long, Response> responses = new HashMap<>();
+  private final Tables tables = new Tables();
+  private final Shard shard;
+  private long nowNanos;
+  private long lastId;
+  private boolean pharmacyUp;
+
+  /** The default settings, but for these. */
+  LoneShard(Map<String, Integer> changes) {
+    ObjectMapper mapper = new ObjectMapper();
+    ObjectNode settings = mapper.valueToTree(Settings.DEFAULTS);
+    changes.forEach(settings::put);
+    shard =
+        new Shard(
+            HashRange.newBuilder().setUntil(1L << 32).build(),
+            List.of(
+                Database.newBuilder().setId(1).setName("records").build(),
+                Database.newBuilder().setId(2).setName("pharmacy").build()),
+            mapper.convertValue(settings.put("roundMicros", 0), Settings.class),
+            new Ports(() -> nowNanos, this, tables, this, this, this, 1L << 30));
+    shard.beganLeading(1, 0);
+    settle();
+  }
+
+  /** The answer, or an empty one if the request has to wait. */
+  Response ask(Request.Builder request) {
+    return answerTo(send(request));
+  }
+
+  long send(Request.Builder request) {
+    shard.handle(Call.of(request.setId(++lastId).build(), this));
+    settle();
+    return lastId;
+  }
+
+  Response answerTo(long id) {
+    return responses.getOrDefault(id, Response.getDefaultInstance());
+  }
+
+  void pass(Duration time) {
+    for (long millis = 0; millis < time.toMillis(); millis += 10) {
+      nowNanos += 10_000_000;
+      settle();
+    }
+  }
+
+  void bringPharmacyBack() {
+    pharmacyUp = true;
+  }
+
+  int receipts() {
+    return tables.rows(Storage.Table.RECEIPTS).size();
+  }
+
+  @Override
+  public void propose(long term, LogEntry entry) {
+    tasks.add(() -> shard.replay(entry));
+  }
+
+  @Override
+  public void confirm(long term, Runnable confirmed) {
+    tasks.add(confirmed);
+  }
+
+  @Override
+  public void offer(
+      Database database, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
+    Answer.Builder applied = Answer.newBuilder().setVerdict(Answer.Verdict.APPLIED);
+    List<Answer> answers =
+        writes.stream().map(w -> applied.setToken(w.getToken()).build()).toList();
+    boolean up = pharmacyUp || database.getName().equals("records");
+    tasks.add(up ? () -> done.accept(answers) : () -> failed.accept("It is down"));
+  }
+
+  @Override
+  public <T> void run(Supplier<T> work, Consumer<T> done) {
+    tasks.add(() -> done.accept(work.get()));
+  }
+
+  @Override
+  public void answer(Response response) {
+    responses.put(response.getId(), response);
+  }
+
+  @Override
+  public boolean isGone() {
+    return false;
+  }
+
+  @Override
+  public String name() {
+    return "caller";
+  }
+
+  private void settle() {
+    for (shard.tick(); !tasks.isEmpty(); shard.tick()) {
+      tasks.remove().run();
+    }
+  }
+
+  private static final class Tables implements Storage {
+    private final Map<Table, TreeMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
+
+    TreeMap<byte[], byte[]> rows(Table table) {
+      return tables.computeIfAbsent(table, empty -> new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      return rows(table).get(key);
+    }
+
+    @Override
+    public void put(Table table, byte[] key, byte[] value) {
+      rows(table).put(key, value);
+    }
+
+    @Override
+    public void delete(Table table, byte[] key) {
+      rows(table).remove(key);
+    }
+
+    @Override
+    public void deleteRange(Table table, byte[] from, byte[] until) {
+      rows(table).subMap(from, until).clear();
+    }
+
+    @Override
+    public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
+      return rows(table).subMap(from, until).entrySet().stream()
+          .allMatch(row -> visitor.visit(row.getKey(), row.getValue()));
+    }
+  }
+}

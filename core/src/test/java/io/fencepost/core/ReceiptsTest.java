@@ -1,0 +1,94 @@
+package io.fencepost.core;
+
+import static io.fencepost.core.Requests.PATIENT;
+import static io.fencepost.core.Requests.commit;
+import static io.fencepost.core.Requests.increment;
+import static io.fencepost.core.Requests.lock;
+import static io.fencepost.core.Requests.part;
+import static io.fencepost.core.Requests.patch;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Saved;
+import io.fencepost.protocol.WriteId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ReceiptsTest {
+  private final LoneShard shard =
+      new LoneShard(
+          Map.of("receiptMillis", 10_000, "maxHoldMillis", 2_000, "idempotencyKeyMillis", 30_000));
+
+  @Test
+  void aCommitSentAgainGetsTheSameAnswerAndOtherContentIsRefused() {
+    long token = shard.ask(lock(PATIENT)).getGranted().getToken();
+    shard.ask(commit(token, part("records", "1")));
+    shard.pass(ofSeconds(10));
+
+    assertThat(shard.ask(commit(token, part("records", "1"))).getSaved().getVersion())
+        .isEqualTo(token);
+    assertThat(shard.ask(commit(token, part("records", "2"))).getFailure().getCode())
+        .isEqualTo(Code.REQUEST_REUSED);
+  }
+
+  @Test
+  void aCommitOlderThanEveryReceiptIsUnknownRatherThanRefused() {
+    long token = shard.ask(lock(PATIENT)).getGranted().getToken();
+    shard.ask(commit(token, part("records", "1")));
+    shard.pass(ofSeconds(6));
+    shard.ask(commit(shard.ask(lock(PATIENT)).getGranted().getToken(), part("records", "2")));
+    shard.pass(ofSeconds(20));
+
+    Failure failure = shard.ask(commit(token, part("records", "1"))).getFailure();
+
+    assertThat(failure.getCode()).isEqualTo(Code.TOO_OLD);
+    assertThat(failure.getSettled()).isFalse();
+  }
+
+  @Test
+  void aPatchOlderThanEveryReceiptDoesNotRunAgain() {
+    Request.Builder patch = patch("", increment("records"));
+    patch.getPatchBuilder().setWriteId(WriteId.newBuilder().setClient(7).setSequence(1));
+    Saved saved = shard.ask(patch).getSaved();
+    shard.pass(ofSeconds(10));
+    assertThat(shard.ask(patch).getSaved()).isEqualTo(saved);
+
+    shard.pass(ofSeconds(10));
+
+    assertThat(shard.ask(patch).getFailure().getCode()).isEqualTo(Code.TOO_OLD);
+    assertThat(shard.receipts()).isZero();
+  }
+
+  @Test
+  void aRefusedPatchStaysRefusedOnceItsConditionHolds() {
+    Request.Builder patch = patch("second", increment("records"));
+    patch.getPatchBuilder().setIfVersion(2);
+    assertThat(shard.ask(patch).getFailure().getCode()).isEqualTo(Code.PRECONDITION_FAILED);
+    assertThat(shard.ask(patch("first", increment("records"))).getSaved().getVersion())
+        .isEqualTo(2);
+
+    assertThat(shard.ask(patch).getFailure().getCode()).isEqualTo(Code.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void everyKeyLastsItsWholeTimeAndIsThenLetGo() {
+    List<Saved> answers = new ArrayList<>();
+    for (int tenth = 0; tenth < 1_000; tenth++) {
+      answers.add(shard.ask(patch("key-" + tenth, increment("records"))).getSaved());
+      int oldest = Math.max(0, tenth - 299);
+      assertThat(shard.ask(patch("key-" + oldest, increment("records"))).getSaved())
+          .isEqualTo(answers.get(oldest));
+      shard.pass(Duration.ofMillis(100));
+    }
+
+    shard.pass(ofSeconds(70));
+
+    assertThat(shard.receipts()).isZero();
+  }
+}
