@@ -74,8 +74,12 @@ final class Patches implements Turns {
       copies.add(call);
     } else if (copies != null) {
       call.fail(Failures.busy("Many copies of this patch are in flight."));
-    } else if (receipts.isBeyondHorizon(identity) || isFromTheFuture(identity)) {
-      answer(call, Response.newBuilder().setFailure(Outcomes.TOO_OLD));
+    } else if (receipts.isBeyondHorizon(identity)) {
+      answerTooOld(call);
+    } else if (isFromTheFuture(identity)) {
+      // Or this leader is deposed and its time has fallen behind, while its successor has a
+      // receipt.
+      reign.confirmations().then(call, () -> answerTooOld(call));
     } else if (reign.proposals().isFull() || running.size() >= reign.settings().maxWaiters()) {
       call.fail(Outcomes.LOG_FULL);
     } else {
@@ -239,6 +243,10 @@ final class Patches implements Turns {
     if (copies != null) {
       copiesToRetry.addAll(copies);
     }
+  }
+
+  private void answerTooOld(Call call) {
+    answer(call, Response.newBuilder().setFailure(Outcomes.TOO_OLD));
   }
 
   private void answer(Call call, Response.Builder response) {
