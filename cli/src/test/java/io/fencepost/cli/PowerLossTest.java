@@ -1,0 +1,69 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.PATIENCE;
+import static io.fencepost.cli.TestCluster.patients;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.client.Change;
+import io.fencepost.client.Fencepost;
+import io.fencepost.client.Options;
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.fault.RiggedCluster;
+import io.fencepost.harness.fault.Rigging;
+import io.fencepost.harness.fault.Undo;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A kill leaves the page cache intact, so only a loss of power can show that a sync is missing. */
+class PowerLossTest {
+  @Test
+  void whatWasAcknowledgedSurvivesWhenEveryNodeLosesPower(@TempDir Path folder) throws Exception {
+    try (RiggedCluster rig = new RiggedCluster(folder, any -> Set.of(Rigging.DISK), any -> 100);
+        LocalCluster cluster = start(folder, rig)) {
+      Map<String, Long> acknowledged = new HashMap<>();
+      try (Fencepost client = connect(cluster)) {
+        for (String patient : patients(50)) {
+          acknowledged.put(
+              patient, client.update(patient, record -> Change.put("pharmacy", "1")).version());
+        }
+      }
+
+      List<String> nodes = cluster.nodes().stream().map(ClusterProcess::name).toList();
+      List<Undo> outage = new ArrayList<>(List.of(rig.killTogether(nodes)));
+      for (String node : nodes) {
+        outage.add(rig.machine(node).losePower(0, new Random(1)));
+      }
+      Undo.all(outage).run();
+
+      try (Fencepost client = connect(cluster)) {
+        acknowledged.forEach(
+            (patient, version) ->
+                assertThat(client.get(patient).version())
+                    .as("the acknowledged version of %s after the power came back", patient)
+                    .isEqualTo(version));
+      }
+    }
+  }
+
+  private static LocalCluster start(Path folder, RiggedCluster rig) {
+    ClusterSpec spec =
+        ClusterSpec.builder().shards(1).databases("pharmacy").environment(rig::environment).build();
+    LocalCluster cluster = LocalCluster.start(folder, spec);
+    rig.attach(cluster);
+    return cluster;
+  }
+
+  private static Fencepost connect(LocalCluster cluster) {
+    Options patient = Options.DEFAULTS.withTimeout(PATIENCE);
+    return Fencepost.builder(cluster.endpoints()).options(patient).connect();
+  }
+}
