@@ -164,11 +164,8 @@ final class AnswerCheck {
         request.hasPatch()
             ? request.getPatch().getWriteId().getBornMs()
             : leases.askedLogMillis(request.getCommit().getToken());
-    // To a deposed leader, whose log time has fallen behind, a new patch is from the future.
-    boolean mayBeFromTheFuture =
-        request.hasPatch() && !exchange.node().wasSupportedSince(world.nowMicros());
     Rule.OUTCOMES.require(
-        truth.logMillis() - bornMillis >= settings.receiptMillis() || mayBeFromTheFuture,
+        truth.logMillis() - bornMillis >= settings.receiptMillis(),
         "a write was called too old after %d ms",
         truth.logMillis() - bornMillis);
   }

@@ -25,6 +25,7 @@ final class LogModel {
   private long proposals;
   private boolean cutOff;
   private boolean dropsNextProposal;
+  private long stalledUntilMicros;
   private long roundMicros = World.MILLISECOND;
 
   LogModel(World world, Consumer<LogEntry> onCommit) {
@@ -127,6 +128,12 @@ final class LogModel {
     }
   }
 
+  /** As slow syncs do: proposals wait, while rounds that confirm the leader go on. */
+  void stallCommits(long micros) {
+    world.tell(() -> "commits stall for " + micros / World.MILLISECOND + " ms");
+    stalledUntilMicros = Math.max(stalledUntilMicros, world.nowMicros() + micros);
+  }
+
   /** Later ones are committed all the same. */
   void dropNextProposal() {
     dropsNextProposal = true;
@@ -143,7 +150,7 @@ final class LogModel {
     long serial = ++proposals;
     uncommitted.add(new Proposal(serial, entry));
     world.after(
-        world.delay(roundMicros),
+        Math.max(0, stalledUntilMicros - world.nowMicros()) + world.delay(roundMicros),
         () -> {
           if (leader != null && !cutOff) {
             commitThrough(serial);

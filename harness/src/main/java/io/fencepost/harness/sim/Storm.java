@@ -28,6 +28,7 @@ final class Storm {
             this::leapClock,
             this::snapshot,
             log::dropNextProposal,
+            () -> log.stallCommits(aWhile()),
             () -> log.interruptLeader(1),
             this::sickenDatabase,
             this::sickenDatabase,

@@ -1,0 +1,48 @@
+package io.fencepost.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+  private static final int SEEDS = 8_000;
+
+  @Test
+  void noSeedBreaksARuleAndEveryRareThingHappens() throws InterruptedException {
+    Campaign campaign = new Campaign(1, SEEDS);
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    Optional<Campaign.Finding> finding = campaign.run(threads, null, passed -> {});
+
+    if (finding.isPresent()) {
+      throw new AssertionError(finding.get().describe(), finding.get().cause());
+    }
+    assertThat(Sighting.values()).allMatch(sighting -> campaign.tally().runs(sighting) > 0);
+  }
+
+  /** See journal/bugs.md. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_505, 10_836, 944})
+  void seedsThatOnceFoundABugPass(long seed) {
+    Simulation.run(seed, null);
+  }
+
+  @Test
+  void oneSeedGivesOneTrace() {
+    for (long seed = 1; seed <= 20; seed++) {
+      assertThat(traceOf(seed)).hasSizeGreaterThan(100).isEqualTo(traceOf(seed));
+    }
+    assertThat(traceOf(1)).isNotEqualTo(traceOf(2));
+  }
+
+  private static List<String> traceOf(long seed) {
+    List<String> trace = new ArrayList<>();
+    Simulation.run(seed, trace::add);
+    return trace;
+  }
+}
