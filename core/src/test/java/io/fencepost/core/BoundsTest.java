@@ -13,6 +13,7 @@ import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Part;
+import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,16 @@ class BoundsTest {
     assertThat(shard.ask(commit(token, part("morgue", "1"))).getFailure().getCode())
         .isEqualTo(Code.UNKNOWN_DATABASE);
     assertThat(shard.ask(commit(token, part("records", "1"))).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aTurnCannotUseMoreTokensThanItWasGranted() {
+    LoneShard shard = new LoneShard(Map.of());
+    Request.Builder turn =
+        commit(shard.ask(lock(PATIENT)).getGranted().getToken(), part("records", "1"));
+    turn.getCommitBuilder().addUpdatesBuilder().addParts(part("records", "2"));
+
+    assertThat(shard.ask(turn).getFailure().getCode()).isEqualTo(Code.INVALID);
   }
 
   private static Response update(LoneShard shard, Part... parts) {

@@ -16,15 +16,11 @@ import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A leader whose log commits at once, on a hand-driven clock. Only "records" is reachable. */
 final class LoneShard implements Log, Databases, Workers, Caller {
@@ -126,40 +122,6 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private void settle() {
     for (shard.tick(); !tasks.isEmpty(); shard.tick()) {
       tasks.remove().run();
-    }
-  }
-
-  private static final class Tables implements Storage {
-    private final Map<Table, TreeMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
-
-    TreeMap<byte[], byte[]> rows(Table table) {
-      return tables.computeIfAbsent(table, empty -> new TreeMap<>(Arrays::compareUnsigned));
-    }
-
-    @Override
-    public byte @Nullable [] get(Table table, byte[] key) {
-      return rows(table).get(key);
-    }
-
-    @Override
-    public void put(Table table, byte[] key, byte[] value) {
-      rows(table).put(key, value);
-    }
-
-    @Override
-    public void delete(Table table, byte[] key) {
-      rows(table).remove(key);
-    }
-
-    @Override
-    public void deleteRange(Table table, byte[] from, byte[] until) {
-      rows(table).subMap(from, until).clear();
-    }
-
-    @Override
-    public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
-      return rows(table).subMap(from, until).entrySet().stream()
-          .allMatch(row -> visitor.visit(row.getKey(), row.getValue()));
     }
   }
 }

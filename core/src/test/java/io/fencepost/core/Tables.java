@@ -1,0 +1,43 @@
+package io.fencepost.core;
+
+import io.fencepost.core.port.Storage;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Storage in memory. */
+final class Tables implements Storage {
+  private final Map<Table, TreeMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
+
+  TreeMap<byte[], byte[]> rows(Table table) {
+    return tables.computeIfAbsent(table, empty -> new TreeMap<>(Arrays::compareUnsigned));
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return rows(table).get(key);
+  }
+
+  @Override
+  public void put(Table table, byte[] key, byte[] value) {
+    rows(table).put(key, value);
+  }
+
+  @Override
+  public void delete(Table table, byte[] key) {
+    rows(table).remove(key);
+  }
+
+  @Override
+  public void deleteRange(Table table, byte[] from, byte[] until) {
+    rows(table).subMap(from, until).clear();
+  }
+
+  @Override
+  public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
+    return rows(table).subMap(from, until).entrySet().stream()
+        .allMatch(row -> visitor.visit(row.getKey(), row.getValue()));
+  }
+}
