@@ -29,6 +29,13 @@ class PowerLossTest {
   void whatWasAcknowledgedSurvivesWhenEveryNodeLosesPower(@TempDir Path folder) throws Exception {
     try (RiggedCluster rig = new RiggedCluster(folder, any -> Set.of(Rigging.DISK), any -> 100);
         LocalCluster cluster = start(folder, rig)) {
+      List<String> nodes = cluster.nodes().stream().map(ClusterProcess::name).toList();
+      // A restart flushes the log so far. Nodes that lost all of it would only refuse to serve.
+      try (Fencepost client = connect(cluster)) {
+        client.update("patient/first", record -> Change.put("pharmacy", "1"));
+      }
+      rig.killTogether(nodes).run();
+
       Map<String, Long> acknowledged = new HashMap<>();
       try (Fencepost client = connect(cluster)) {
         for (String patient : patients(50)) {
@@ -37,7 +44,6 @@ class PowerLossTest {
         }
       }
 
-      List<String> nodes = cluster.nodes().stream().map(ClusterProcess::name).toList();
       List<Undo> outage = new ArrayList<>(List.of(rig.killTogether(nodes)));
       for (String node : nodes) {
         outage.add(rig.machine(node).losePower(0, new Random(1)));
