@@ -1,8 +1,11 @@
 package io.fencepost.cli;
 
 import io.fencepost.harness.bench.Bench;
+import io.fencepost.harness.bench.LocalNodes;
+import io.fencepost.harness.bench.MachineProbe;
 import io.fencepost.harness.bench.Report;
 import io.fencepost.harness.bench.ReportTable;
+import io.fencepost.harness.bench.Subject;
 import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
@@ -11,10 +14,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -24,20 +29,27 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = {
-      "Runs a workload on a cluster that it starts, and checks every update against the databases.",
+      "Runs a workload on a cluster that it starts or is given, and checks every update against the databases.",
       "Exits 0 only if the verdict is clean."
     },
     footer = {
       "",
       "Examples:",
       "  fencepost bench workloads/smoke.json",
-      "  fencepost bench workloads/peak-short.json --scale 0.5 --report peak.json"
+      "  fencepost bench workloads/peak-short.json --scale 0.5 --report peak.json",
+      "  fencepost bench workloads/peak.json --nodes a:7400,b:7400,c:7400 --load-machines 2",
+      "  fencepost bench --join d"
     })
 final class BenchCommand implements Callable<Integer> {
   @Spec CommandSpec command;
 
-  @Parameters(paramLabel = "FILE", description = "A workload: see workloads/FORMAT.md.")
-  Path file;
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "A workload: see workloads/FORMAT.md.")
+  @Nullable Path file;
+
+  @Mixin BenchMachines machines;
 
   @Option(
       names = "--report",
@@ -60,7 +72,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       paramLabel = "P",
-      description = "Uses loopback ports from P to P+999. Default: free ones.")
+      description = "Uses ports from P to P+999. Default: free ones, or 7500 with other machines.")
   int port;
 
   @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's heap. Default: 2g.")
@@ -75,8 +87,13 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--keep", description = "Keeps the cluster's data and logs.")
   boolean keep;
 
-  @Option(names = "--find-rate", hidden = true)
+  @Option(
+      names = "--find-rate",
+      description = "Finds the most that holds p99 <= 20 ms and lag p99 <= 250 ms for 30 s.")
   boolean findRate;
+
+  @Option(names = "--probe", description = "Only measures this machine: the sync time of --dir.")
+  boolean probe;
 
   @Option(names = "--peer", hidden = true)
   @Nullable String peer;
@@ -84,14 +101,24 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
+    if (probe) {
+      command.commandLine().getOut().println(ReportTable.of(MachineProbe.measure(parent)));
+      return ExitCode.OK;
+    }
+    Bench.Place place =
+        new Bench.Place(
+            machines.setup(port),
+            parent,
+            keep,
+            command.commandLine().getErr(),
+            System.console() != null);
+    if (machines.leader != null) {
+      return Bench.join(machines.leader, place) ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
     ClusterSpec.Builder nodes =
-        ClusterSpec.builder()
-            .basePort(port)
-            .nodeHeapMegabytes(heapMegabytes())
-            .addNodeOptions(nodeOptions);
-    Report report =
-        new Bench(workload(), scale, nodes, parent, keep)
-            .run(command.commandLine().getErr(), System.console() != null);
+        ClusterSpec.builder().nodeHeapMegabytes(heapMegabytes()).addNodeOptions(nodeOptions);
+    Subject subject = machines.givenNodes().orElse(new LocalNodes(nodes));
+    Report report = new Bench(workload(), scale, findRate, subject).run(place);
     command.commandLine().getOut().println(ReportTable.of(report));
     if (reportFile != null) {
       report.writeJson(reportFile);
@@ -100,11 +127,12 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private void checkOptions() {
-    if (findRate || peer != null) {
-      throw misuse((findRate ? "--find-rate" : "--peer") + " is not supported yet");
+    if (peer != null) {
+      throw misuse("--peer is not supported yet");
     }
-    if (!Files.isReadable(file) || Files.isDirectory(file)) {
-      throw misuse("cannot read the workload " + file);
+    Optional<String> problem = machines.problem();
+    if (problem.isPresent()) {
+      throw misuse(problem.get());
     }
     if (reportFile != null
         && (Files.isDirectory(reportFile)
@@ -115,6 +143,9 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Workload workload() throws IOException {
+    if (file == null || !Files.isReadable(file) || Files.isDirectory(file)) {
+      throw misuse(file == null ? "name a workload FILE" : "cannot read the workload " + file);
+    }
     try {
       return Workload.read(file);
     } catch (IllegalArgumentException e) {

@@ -1,9 +1,16 @@
 package io.fencepost.cli;
 
+import com.google.common.net.HostAndPort;
+import io.fencepost.node.Charters;
 import io.fencepost.node.Node;
 import io.fencepost.node.NodeConfig;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -19,19 +26,71 @@ import picocli.CommandLine.Option;
       "  {\"name\": \"node-1\", \"data\": \"/var/lib/fencepost\",",
       "   \"address\": \"host-a:7400\", \"replication_address\": \"host-a:7401\",",
       "   \"peers\": [\"host-b:7400\", \"host-c:7400\"]}",
-      "  $ fencepost node --config node-1.json"
+      "  $ fencepost node --config node-1.json",
+      "  $ fencepost node --address host-a:7400 --peers host-b:7400,host-c:7400 --data node"
     })
 final class NodeCommand implements Runnable {
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "See docs/configuration.md.")
-  private Path config;
+  @ArgGroup(multiplicity = "1")
+  private Source source;
+
+  static final class Source {
+    @Option(names = "--config", paramLabel = "FILE", description = "See docs/configuration.md.")
+    private @Nullable Path file;
+
+    @ArgGroup(exclusive = false)
+    private @Nullable Brief brief;
+
+    NodeConfig config() {
+      return file != null ? NodeConfig.read(file) : Objects.requireNonNull(brief).config();
+    }
+  }
+
+  /** All that a node on a fresh machine needs, in place of a file. */
+  static final class Brief {
+    @Option(
+        names = "--address",
+        required = true,
+        paramLabel = "HOST:PORT",
+        description =
+            "Where others reach this node, and its name. Replication takes the next port.")
+    private String address;
+
+    @Option(
+        names = "--peers",
+        required = true,
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "The other nodes. This one may be among them.")
+    private List<String> peers;
+
+    @Option(names = "--data", required = true, paramLabel = "FOLDER")
+    private Path data;
+
+    @Option(names = "--listen", paramLabel = "HOST", description = "Default: the address's host.")
+    private @Nullable String listenHost;
+
+    NodeConfig config() {
+      HostAndPort api = HostAndPort.fromString(Charters.checkAddress("The address", address));
+      return NodeConfig.of(
+          Map.of(
+              "name",
+              api.getHost() + "-" + api.getPort(),
+              "data",
+              data.toAbsolutePath().toString(),
+              "address",
+              address,
+              "replication_address",
+              HostAndPort.fromParts(api.getHost(), api.getPort() + 1).toString(),
+              "peers",
+              peers,
+              "listen",
+              listenHost != null ? listenHost : api.getHost()));
+    }
+  }
 
   @Override
   public void run() {
-    Node node = Node.start(NodeConfig.read(config));
+    Node node = Node.start(source.config());
     Thread stop = new Thread(node::close, "stop");
     Runtime.getRuntime().addShutdownHook(stop);
     try {

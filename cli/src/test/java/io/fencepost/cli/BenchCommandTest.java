@@ -91,10 +91,10 @@ class BenchCommandTest {
 
   @Test
   void whatDoesNotExistYetIsRefusedByName() throws Exception {
-    CommandRun run = CommandRun.of("bench", SMOKE, "--find-rate");
+    CommandRun run = CommandRun.of("bench", SMOKE, "--peer", "etcd");
 
     assertThat(run.exitCode()).isNotZero();
-    assertThat(run.err()).contains("--find-rate is not supported yet");
+    assertThat(run.err()).contains("--peer is not supported yet");
   }
 
   private JsonNode cleanReport(Object workload, double scale) throws Exception {

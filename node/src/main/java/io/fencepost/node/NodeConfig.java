@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -67,6 +68,11 @@ public record NodeConfig(
     } catch (IllegalArgumentException wrong) {
       throw new StartException(file + ": " + wrong.getMessage(), wrong);
     }
+  }
+
+  /** Takes the keys and values that a file would have. */
+  public static NodeConfig of(Map<String, Object> keys) {
+    return of(JSON.valueToTree(keys), Path.of("config").toAbsolutePath());
   }
 
   private static NodeConfig of(JsonNode json, Path file) {

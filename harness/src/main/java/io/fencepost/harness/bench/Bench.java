@@ -1,43 +1,69 @@
 package io.fencepost.harness.bench;
 
-import io.fencepost.harness.cluster.ClusterSpec;
-import io.fencepost.harness.cluster.LocalCluster;
-import io.fencepost.harness.fault.FaultInjector;
+import io.fencepost.harness.crew.Crew;
+import io.fencepost.harness.crew.Joiner;
+import io.fencepost.harness.crew.OwnMachine;
+import io.fencepost.harness.rate.RateSearch;
+import io.fencepost.harness.workload.SteadyTraffic;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 
 /**
- * Runs a workload on a cluster of real processes that it starts for the purpose.
+ * Runs a workload on a cluster of real processes, and checks it.
  *
  * @param scale multiplies the workload's rates, entities and clients
- * @param nodes says what the nodes are like; the databases are the workload's
- * @param parent where the cluster's folder is made
- * @param keep whether that folder outlives the run
+ * @param findRate whether to search for the highest rate, instead of sending the workload's own
  */
-public record Bench(
-    Workload workload, double scale, ClusterSpec.Builder nodes, Path parent, boolean keep) {
+public record Bench(Workload workload, double scale, boolean findRate, Subject subject) {
 
-  /** Tells its progress on {@code log}. */
-  public Report run(PrintWriter log, boolean isTerminal) throws IOException, InterruptedException {
+  /**
+   * What this machine lends to a run.
+   *
+   * @param parent where the run's folder is made
+   * @param keep whether that folder outlives the run
+   * @param log takes the progress
+   */
+  public record Place(
+      OwnMachine.Setup setup, Path parent, boolean keep, PrintWriter log, boolean isTerminal) {}
+
+  public Report run(Place place) throws IOException, InterruptedException {
     Workload scaled = workload.scaled(scale);
-    nodes.databases(scaled.databaseNames()).history(ClusterSpec.History.BRIEF);
-    try (RunFolder folder = new RunFolder(parent, keep, log);
-        Progress progress = new Progress(log, isTerminal);
-        FaultInjector injector = new FaultInjector(folder.path(), scaled.faults())) {
-      ClusterSpec spec = nodes.environment(injector::environment).build();
+    if (findRate) {
+      SteadyTraffic.check(scaled);
+    }
+    try (RunFolder folder = new RunFolder(place.parent(), place.keep(), place.log());
+        Progress progress = new Progress(place.log(), place.isTerminal());
+        Crew crew = new Crew(new OwnMachine(folder.path(), place.setup()))) {
       Report.Machine machine = MachineProbe.measure(folder.path());
-      progress.begin(
-          "Starting %d nodes and %d databases".formatted(spec.nodes(), spec.databases().size()));
-      try (LocalCluster cluster = LocalCluster.start(folder.path(), spec);
-          Run run = new Run(scaled, cluster, injector, progress)) {
-        Report report = run.perform(scale, machine);
+      try (Run run =
+          new Run(scaled, subject.deploy(scaled, crew, progress::begin), crew, progress)) {
+        run.prepare();
+        RateSearch.Result search = findRate ? run.findRate() : null;
+        if (search == null) {
+          run.play(scaled);
+        }
+        Report report = run.check(scale, machine, search, folder.path());
+        crew.dismiss(report.verdict().ok());
         if (report.verdict().ok()) {
           folder.forgetLogs();
         }
         return report;
       }
+    }
+  }
+
+  /** Takes part in the run that {@code leader} leads, and tells whether its verdict was clean. */
+  public static boolean join(String leader, Place place) throws IOException {
+    try (RunFolder folder = new RunFolder(place.parent(), place.keep(), place.log());
+        Progress progress = new Progress(place.log(), place.isTerminal());
+        OwnMachine machine = new OwnMachine(folder.path(), place.setup())) {
+      boolean clean = new Joiner(machine, progress::begin).join(leader);
+      if (clean) {
+        folder.forgetLogs();
+      }
+      return clean;
     }
   }
 }

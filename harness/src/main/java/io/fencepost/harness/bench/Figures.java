@@ -35,6 +35,7 @@ final class Figures {
     recording.history().forEach(this::add);
     Handoffs handoffs = new Handoffs(recording, streams);
     recording.history().forEachEntity(recording.workload().entities(), handoffs::measure);
+    // The rounds of a rate search repeat the names, and the last round's streams are what is left.
     for (int i = 0; i < streams.size(); i++) {
       streamReports.put(recording.workload().traffic().get(i).name(), streams.get(i).report());
     }

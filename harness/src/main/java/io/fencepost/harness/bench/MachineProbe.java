@@ -5,21 +5,26 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Measures the idle machine, since an update can be no faster than its sync and round trips. */
-final class MachineProbe {
+public final class MachineProbe {
   private static final int MOST_SAMPLES = 500;
   private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int CONNECTIONS = 31;
+  private static final int CONNECT_MILLIS = 5_000;
   private static final int APPEND_BYTES = 4096;
 
   private interface Step {
@@ -28,13 +33,28 @@ final class MachineProbe {
 
   private MachineProbe() {}
 
-  static Report.Machine measure(Path folder) throws IOException {
+  public static Report.Machine measure(Path folder) throws IOException {
     Waits syncs = syncs(folder.resolve("sync-probe"));
     return new Report.Machine(
         Runtime.getRuntime().availableProcessors(),
         requireNonNull(syncs.millisAt(50)),
         requireNonNull(syncs.millisAt(99)),
         requireNonNull(roundTrips().millisAt(50)));
+  }
+
+  /** The median time to open a connection, which is one round trip. */
+  static double roundTripMillis(String address) throws IOException {
+    HostAndPort node = HostAndPort.fromString(address);
+    InetSocketAddress resolved = new InetSocketAddress(node.getHost(), node.getPort());
+    Waits waits = new Waits();
+    for (int i = 0; i < CONNECTIONS; i++) {
+      try (SocketChannel channel = SocketChannel.open()) {
+        long beforeNanos = System.nanoTime();
+        channel.socket().connect(resolved, CONNECT_MILLIS);
+        waits.add((System.nanoTime() - beforeNanos) / 1000);
+      }
+    }
+    return requireNonNull(waits.millisAt(50));
   }
 
   private static Waits syncs(Path file) throws IOException {

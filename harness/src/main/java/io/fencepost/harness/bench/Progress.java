@@ -2,9 +2,11 @@ package io.fencepost.harness.bench;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.fencepost.harness.check.HistoryClock;
 import java.io.PrintWriter;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** One line that a terminal redraws each second, or plain lines now and then anywhere else. */
@@ -33,6 +35,16 @@ final class Progress implements AutoCloseable {
     phase = newPhase;
     details = newDetails;
     show(phase + "...");
+  }
+
+  /** A line that stays on the terminal. */
+  synchronized void note(String line) {
+    show(isTerminal ? line + System.lineSeparator() : line);
+  }
+
+  void noteAt(long micros, String line) {
+    long delayMicros = micros - HistoryClock.nowMicros();
+    var unused = timer.schedule(() -> note(line), delayMicros, TimeUnit.MICROSECONDS);
   }
 
   @Override

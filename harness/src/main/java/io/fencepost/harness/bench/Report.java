@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fencepost.harness.check.Verdict;
+import io.fencepost.harness.rate.RateSearch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,10 @@ public record Report(
     List<Fault> faults,
     Nodes nodes,
     Generator generator,
-    Machine machine) {
+    Machine machine,
+    @Nullable Network network,
+    @Nullable Long highestRate,
+    @Nullable List<RateSearch.Step> rateSteps) {
 
   /**
    * The wait of a failed operation. JSON has no infinity, and null would pass a test for "below".
@@ -77,6 +81,10 @@ public record Report(
       double cores, @Nullable Double lateP99Ms, @Nullable Double lateMaxMs, long untimedFailures) {}
 
   public record Machine(int cores, double fsyncP50Ms, double fsyncP99Ms, double roundTripMs) {}
+
+  /** Only for nodes that the operator started. */
+  public record Network(
+      int loadMachines, double clockSkewMs, Map<String, Double> nodeRoundTripMs) {}
 
   public void writeJson(Path file) throws IOException {
     ObjectMapper json =

@@ -1,5 +1,6 @@
 package io.fencepost.harness.bench;
 
+import io.fencepost.harness.rate.RateSearch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,9 @@ public final class ReportTable {
       sections.add(faults(report));
     }
     sections.add(resources(report));
+    if (report.rateSteps() != null) {
+      sections.add(search(report.rateSteps(), report.highestRate()));
+    }
     sections.add(report.verdict().toString());
     return String.join("\n\n", sections);
   }
@@ -110,7 +114,6 @@ public final class ReportTable {
   private static String resources(Report report) {
     Report.Nodes nodes = report.nodes();
     Report.Generator generator = report.generator();
-    Report.Machine machine = report.machine();
     return String.join(
         "\n",
         "Nodes:     %.1f cores, %.0f us an operation; each at most %,d MB heap, %,d MB resident, %,d MB disk"
@@ -120,18 +123,35 @@ public final class ReportTable {
                 nodes.peakHeapMb(),
                 nodes.peakRssMb(),
                 nodes.peakDiskMb()),
-        "Generator: %.1f cores; started operations late by %s ms at p99, %s ms at most; %,d failed in the warm-up"
+        "Generator: %.1f cores; started operations late by %s ms at p99, %s ms at most; %,d failed before the timing"
             .formatted(
                 generator.cores(),
                 cell(generator.lateP99Ms()),
                 cell(generator.lateMaxMs()),
                 generator.untimedFailures()),
-        "Machine:   %d cores; fsync p50 %.2f ms, p99 %.2f ms; round trip %.3f ms"
-            .formatted(
-                machine.cores(),
-                machine.fsyncP50Ms(),
-                machine.fsyncP99Ms(),
-                machine.roundTripMs()));
+        of(report.machine()) + network(report.network()));
+  }
+
+  public static String of(Report.Machine machine) {
+    return "Machine:   %d cores; fsync p50 %.2f ms, p99 %.2f ms; round trip %.3f ms"
+        .formatted(
+            machine.cores(), machine.fsyncP50Ms(), machine.fsyncP99Ms(), machine.roundTripMs());
+  }
+
+  private static String network(Report.@Nullable Network network) {
+    return network == null
+        ? ""
+        : "\nNetwork:   load and stores on %d machines, clocks within %.2f ms; round trips in ms %s"
+            .formatted(network.loadMachines(), network.clockSkewMs(), network.nodeRoundTripMs());
+  }
+
+  private static String search(List<RateSearch.Step> steps, @Nullable Long highestRate) {
+    StringBuilder text = new StringBuilder();
+    steps.forEach(step -> text.append(step).append('\n'));
+    return text
+        + "Highest rate: "
+        + cell(highestRate)
+        + " a second. The tables show the last step.";
   }
 
   private static List<String> row(@Nullable Object... values) {

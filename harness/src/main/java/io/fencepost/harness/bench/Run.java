@@ -8,59 +8,131 @@ import io.fencepost.harness.check.Circumstances.Outage;
 import io.fencepost.harness.check.History;
 import io.fencepost.harness.check.HistoryClock;
 import io.fencepost.harness.check.StoreContents;
-import io.fencepost.harness.cluster.ClusterProcess;
-import io.fencepost.harness.cluster.LocalCluster;
-import io.fencepost.harness.fault.FaultInjector;
+import io.fencepost.harness.crew.Crew;
+import io.fencepost.harness.crew.Played;
+import io.fencepost.harness.crew.Round;
 import io.fencepost.harness.fault.InjectedFault;
-import io.fencepost.harness.traffic.Share;
+import io.fencepost.harness.rate.RateSearch;
 import io.fencepost.harness.traffic.StatusWatch;
-import io.fencepost.harness.traffic.Traffic;
 import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.TrafficStream;
 import io.fencepost.harness.workload.Workload;
-import java.time.Duration;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** One run of a workload on a cluster that has just started: traffic, faults, drain and check. */
+/**
+ * One run on a cluster that has just started: a preload, one round of traffic or several, and one
+ * check of it all. The figures are those of the last round.
+ */
 final class Run implements AutoCloseable {
   /** Time for the pacers to start, so that the first arrivals are not late. */
   private static final long LEAD_MICROS = 200_000;
 
-  private final Workload workload;
-  private final Draws draws;
-  private final LocalCluster cluster;
-  private final FaultInjector injector;
+  private final Subject.Deployment cluster;
+  private final Crew crew;
   private final Progress progress;
-  private final History history = History.inMemory();
   private final long startedMicros = nowMicros();
   private final StatusWatch status;
   private final UsageWatch usage;
-  private UsageWatch.Cpu timedCpu = new UsageWatch.Cpu(Duration.ZERO, Duration.ZERO);
+  private final List<History> histories = new ArrayList<>();
+  private final List<TrafficStream> streams = new ArrayList<>();
+  private final List<InjectedFault> faults = new ArrayList<>();
+  private Round round;
+  private long nodesCpuNanos;
+  private long generatorCpuNanos;
+  private boolean drained = true;
 
-  Run(Workload workload, LocalCluster cluster, FaultInjector injector, Progress progress) {
-    this.workload = workload;
-    this.draws = new Draws(workload);
+  Run(Workload workload, Subject.Deployment cluster, Crew crew, Progress progress) {
+    this.round = new Round(workload, 0, startedMicros);
     this.cluster = cluster;
-    this.injector = injector;
+    this.crew = crew;
     this.progress = progress;
     this.status = new StatusWatch(cluster.endpoints());
-    this.usage = new UsageWatch(cluster);
+    this.usage = new UsageWatch(cluster.usage());
   }
 
-  Report perform(double scale, Report.Machine machine) throws InterruptedException {
-    var charter = cluster.charter();
-    Recording recording;
-    try (Traffic traffic = new Traffic(workload, cluster.endpoints(), Share.ALL, history)) {
-      prepare(traffic);
-      recording = record(traffic);
+  void prepare() {
+    Workload workload = round.workload();
+    progress.begin("Connecting " + workload.clients() + " clients");
+    crew.connect(workload, cluster.endpoints());
+    if (workload.preload()) {
+      LiveFigures live = new LiveFigures(crew.own().tally(), status);
+      progress.begin(here("Preloading"), () -> live.preload(workload.entities()));
+      histories.add(crew.preload());
+      drain(live);
+      if (!drained) {
+        throw new IllegalStateException("the apply queues did not drain after the preload");
+      }
     }
+  }
+
+  RateSearch.Result findRate() throws InterruptedException {
+    StepFigures figures = new StepFigures(cluster.stores());
+    return RateSearch.find(
+        round.workload(),
+        step -> {
+          History history = play(step);
+          if (!drained) {
+            throw new IllegalStateException("the apply queues stopped draining after a step");
+          }
+          return figures.of(round, history);
+        },
+        step -> progress.note(step.toString()));
+  }
+
+  /** Sends the traffic, and waits for the queues to drain. */
+  History play(Workload workload) throws InterruptedException {
+    // A round's streams are numbered on from the earlier ones, so that no id comes twice.
+    int firstStream = streams.size();
+    streams.addAll(workload.traffic());
+    long warmupMicros = (long) (workload.warmupSeconds() * 1e6);
+    // On a whole second, where status is sampled, so that each window has its sample.
+    long zeroMicros = roundUp(nowMicros() + LEAD_MICROS + warmupMicros, StatusWatch.PERIOD_MICROS);
+    round =
+        new Round(
+            workload.withTraffic(workload.warmupSeconds(), workload.durationSeconds(), streams),
+            firstStream,
+            zeroMicros);
+    CompletableFuture<Played> playing = crew.play(round);
+    faults.addAll(FaultsByHand.announce(cluster.byHand(), round, progress));
+    LiveFigures live = new LiveFigures(crew.own().tally(), status);
+    progress.begin(here("Warming up"), () -> live.traffic(zeroMicros));
+    sleepUntil(zeroMicros, playing);
+
+    long cpuBeforeNanos = usage.cpuNanos();
+    progress.begin(here("Measuring"), () -> live.traffic(zeroMicros));
+    sleepUntil(round.endMicros(), playing);
+    nodesCpuNanos = usage.cpuNanos() - cpuBeforeNanos;
+
+    progress.begin(here("Finishing"), () -> live.traffic(zeroMicros));
+    Played played = playing.join();
+    histories.add(played.history());
+    faults.addAll(played.faults());
+    generatorCpuNanos = played.cpuNanos();
+    drain(live);
+    return played.history();
+  }
+
+  Report check(
+      double scale, Report.Machine machine, RateSearch.@Nullable Result search, Path scratch) {
+    Recording recording = recording();
+    Workload workload = recording.workload();
     progress.begin("Reading the databases");
     StoreContents stores =
         StoreContents.read(
-            draws, cluster.databases().stream().map(ClusterProcess::address).toList());
+            new Draws(workload),
+            cluster.stores().stream()
+                .map(store -> new StoreContents.Source(store.address(), store.clock().toNear()))
+                .toList(),
+            scratch);
     progress.begin("Checking the history");
-    Checker.Result checked = Checker.check(workload, history, stores, recording.circumstances());
-    Figures figures = new Figures(recording, charter);
+    Checker.Result checked =
+        Checker.check(workload, recording.history(), stores, recording.circumstances());
+    Figures figures = new Figures(recording, cluster.charter());
     return new Report(
         workload.name(),
         scale,
@@ -69,8 +141,16 @@ final class Run implements AutoCloseable {
         figures.databases(stores, checked.backlogs()),
         figures.faults(),
         nodes(figures.completed()),
-        figures.generator(cores(timedCpu.generator())),
-        machine);
+        figures.generator(cores(generatorCpuNanos)),
+        machine,
+        cluster.nodeRoundTripMs().isEmpty()
+            ? null
+            : new Report.Network(
+                crew.size(),
+                recording.circumstances().skewMicros() / 1000.0,
+                cluster.nodeRoundTripMs()),
+        search == null ? null : search.highestRate(),
+        search == null ? null : search.steps());
   }
 
   @Override
@@ -79,41 +159,8 @@ final class Run implements AutoCloseable {
     usage.close();
   }
 
-  private void prepare(Traffic traffic) throws InterruptedException {
-    progress.begin("Connecting " + workload.clients() + " clients");
-    traffic.awaitConnected();
-    if (workload.preload()) {
-      LiveFigures live = new LiveFigures(traffic.tally(), status);
-      progress.begin("Preloading", () -> live.preload(workload.entities()));
-      traffic.preload();
-      if (!drain(live)) {
-        throw new IllegalStateException("the apply queues did not drain after the preload");
-      }
-    }
-  }
-
-  private Recording record(Traffic traffic) throws InterruptedException {
-    long warmupMicros = (long) (workload.warmupSeconds() * 1e6);
-    // On a whole second, where status is sampled, so that each window has its sample.
-    long zeroMicros = roundUp(nowMicros() + LEAD_MICROS + warmupMicros, StatusWatch.PERIOD_MICROS);
-    traffic.start(zeroMicros);
-    injector.start(
-        cluster,
-        () -> draws.busiestKey((nowMicros() - zeroMicros) / 1e6),
-        HistoryClock.toNanoTime(zeroMicros));
-    LiveFigures live = new LiveFigures(traffic.tally(), status);
-    progress.begin("Warming up", () -> live.traffic(zeroMicros));
-    TimeUnit.MICROSECONDS.sleep(zeroMicros - nowMicros());
-
-    UsageWatch.Cpu before = usage.cpu();
-    progress.begin("Measuring", () -> live.traffic(zeroMicros));
-    traffic.awaitLastArrival();
-    timedCpu = usage.cpu().since(before);
-
-    progress.begin("Finishing", () -> live.traffic(zeroMicros));
-    List<InjectedFault> faults = injector.finish();
-    traffic.awaitOutcomes();
-    boolean drained = drain(live);
+  private Recording recording() {
+    faults.sort(Comparator.comparingDouble(injected -> injected.fault().atSeconds()));
     Circumstances circumstances =
         new Circumstances(
             roundUp(startedMicros, StatusWatch.PERIOD_MICROS) - StatusWatch.PERIOD_MICROS,
@@ -121,26 +168,42 @@ final class Run implements AutoCloseable {
             faults.stream().map(Run::outage).toList(),
             status.samples(),
             drained,
-            /* skewMicros= */ 0);
-    return new Recording(workload, history, zeroMicros, circumstances, faults);
+            crew.skewMicros());
+    return new Recording(
+        round.workload(), History.merge(histories), round.zeroMicros(), circumstances, faults);
   }
 
-  private boolean drain(LiveFigures live) {
+  private void drain(LiveFigures live) {
     progress.begin("Draining", live::queued);
-    return status.awaitDrained();
+    drained = status.awaitDrained();
+  }
+
+  private String here(String phase) {
+    return crew.size() == 1 ? phase : phase + " (this machine's share)";
   }
 
   private Report.Nodes nodes(long completed) {
     return new Report.Nodes(
-        Math.round(timedCpu.nodes().toNanos() / 100.0 / Math.max(1, completed)) / 10.0,
-        cores(timedCpu.nodes()),
+        Math.round(nodesCpuNanos / 100.0 / Math.max(1, completed)) / 10.0,
+        cores(nodesCpuNanos),
         status.peakHeapBytes() >> 20,
         usage.peakResidentBytes() >> 20,
         usage.peakDiskBytes() >> 20);
   }
 
-  private double cores(Duration used) {
-    return Math.round(used.toMillis() / 10.0 / workload.durationSeconds()) / 100.0;
+  private double cores(long usedNanos) {
+    return Math.round(usedNanos / 1e7 / round.workload().durationSeconds()) / 100.0;
+  }
+
+  /** Throws as soon as a machine fails, instead of at the end of a long run. */
+  private static void sleepUntil(long micros, CompletableFuture<Played> playing)
+      throws InterruptedException {
+    while (nowMicros() < micros) {
+      HistoryClock.sleepUntil(Math.min(micros, nowMicros() + StatusWatch.PERIOD_MICROS));
+      if (playing.isCompletedExceptionally()) {
+        playing.join();
+      }
+    }
   }
 
   private static Outage outage(InjectedFault fault) {

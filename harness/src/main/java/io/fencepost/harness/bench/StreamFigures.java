@@ -83,7 +83,8 @@ final class StreamFigures {
   }
 
   private void addWait(Operation operation) {
-    int window = window(operation.dueMicros()) - firstWindow;
+    // Another machine's first arrivals may, by this one's clock, be due just before their stream.
+    int window = Math.max(0, window(operation.dueMicros()) - firstWindow);
     while (windows.size() <= window) {
       windows.add(Waits.compact());
     }
@@ -99,7 +100,7 @@ final class StreamFigures {
     lastEndedMicros = Math.max(lastEndedMicros, operation.endedMicros());
   }
 
-  private static void addWait(Operation operation, Waits waits) {
+  static void addWait(Operation operation, Waits waits) {
     if (operation.outcome() == Outcome.SUCCEEDED) {
       waits.add(operation.endedMicros() - operation.dueMicros());
     } else {

@@ -1,10 +1,10 @@
 package io.fencepost.harness.check;
 
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -39,7 +40,7 @@ public final class History {
    */
   public static History recordingTo(Path file) throws IOException {
     Files.createFile(file);
-    return new History(new Rows(Operation.BYTES, number -> map(file, number)));
+    return new History(new Rows(Operation.BYTES, number -> Rows.map(file, number, CHUNK_BYTES)));
   }
 
   /** Reads a file of {@link #recordingTo} whose process has ended, in whatever way. */
@@ -61,6 +62,30 @@ public final class History {
     List<ByteBuffer> chunks = new ArrayList<>();
     histories.forEach(history -> chunks.addAll(history.rows.chunks()));
     return new History(Rows.of(Operation.BYTES, chunks));
+  }
+
+  /** Reads what {@link #send} wrote on another machine, and puts its times in this one's terms. */
+  public static History receive(DataInputStream in, LongUnaryOperator toNear) throws IOException {
+    List<ByteBuffer> chunks = new ArrayList<>();
+    byte[] bytes = new byte[CHUNK_BYTES];
+    for (int remaining = in.readInt(); remaining > 0; remaining--) {
+      in.readFully(bytes);
+      chunks.add(ByteBuffer.allocateDirect(CHUNK_BYTES).put(0, bytes));
+    }
+    History history = new History(Rows.of(Operation.BYTES, chunks));
+    history.forEach(operation -> operation.translateTimes(toNear));
+    return history;
+  }
+
+  public void send(DataOutputStream out) throws IOException {
+    List<ByteBuffer> chunks = rows.chunks();
+    byte[] bytes = new byte[CHUNK_BYTES];
+    out.writeInt(chunks.size());
+    for (ByteBuffer chunk : chunks) {
+      chunk.get(0, bytes);
+      out.write(bytes);
+    }
+    out.flush();
   }
 
   public Operation begin(Operation.Call call, int run, long atMicros) {
@@ -93,13 +118,5 @@ public final class History {
 
   Operation operation(int row) {
     return new Operation(rows.chunk(row), rows.offset(row));
-  }
-
-  private static ByteBuffer map(Path file, int chunkNumber) {
-    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      return channel.map(MapMode.READ_WRITE, (long) chunkNumber * CHUNK_BYTES, CHUNK_BYTES);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

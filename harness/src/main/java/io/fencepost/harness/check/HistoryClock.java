@@ -2,6 +2,7 @@ package io.fencepost.harness.check;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The time in a history: microseconds since 1970, so that it compares with other processes and with
@@ -15,6 +16,10 @@ public final class HistoryClock {
 
   public static long nowMicros() {
     return fromNanoTime(System.nanoTime());
+  }
+
+  public static void sleepUntil(long micros) throws InterruptedException {
+    TimeUnit.MICROSECONDS.sleep(micros - nowMicros());
   }
 
   public static long fromNanoTime(long nanoTime) {

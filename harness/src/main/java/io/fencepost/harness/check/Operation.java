@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.function.LongUnaryOperator;
 
 /**
  * One row of a history: a read, a patch, or one run of an update's function. Times are those of
@@ -36,6 +37,7 @@ public final class Operation {
   private static final int OUTCOME = 86;
   private static final int CODE = 87;
 
+  private static final int[] TIMES = {DUE, BEGAN, SHOWN, SENT, ENDED};
   private static final Op[] OPS = Op.values();
   private static final Conduct[] CONDUCTS = Conduct.values();
   private static final Outcome[] OUTCOMES = Outcome.values();
@@ -161,6 +163,13 @@ public final class Operation {
 
   public boolean isSavedWrite() {
     return outcome() == Outcome.SUCCEEDED && op() != Op.READ;
+  }
+
+  void translateTimes(LongUnaryOperator translation) {
+    for (int field : TIMES) {
+      long micros = chunk.getLong(offset + field);
+      chunk.putLong(offset + field, micros == 0 ? 0 : translation.applyAsLong(micros));
+    }
   }
 
   long digestShown() {

@@ -1,7 +1,15 @@
 package io.fencepost.harness.check;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +23,8 @@ import java.util.function.IntFunction;
  */
 final class Rows {
   static final int ROWS_PER_CHUNK = 1 << 15;
+
+  private static final int UNSPILLED_BYTES = 1 << 30;
 
   private final int rowBytes;
   private final IntFunction<ByteBuffer> allocator;
@@ -30,6 +40,30 @@ final class Rows {
 
   static Rows inMemory(int rowBytes) {
     return new Rows(rowBytes, number -> ByteBuffer.allocateDirect(rowBytes * ROWS_PER_CHUNK));
+  }
+
+  /**
+   * Keeps what is beyond the first gigabyte in a mapped file, which the kernel holds in memory for
+   * as long as there is room. The file is made only if it is needed.
+   */
+  static Rows spilling(int rowBytes, Path file) {
+    int chunkBytes = rowBytes * ROWS_PER_CHUNK;
+    int inMemory = UNSPILLED_BYTES / chunkBytes;
+    return new Rows(
+        rowBytes,
+        number ->
+            number < inMemory
+                ? ByteBuffer.allocateDirect(chunkBytes)
+                : map(file, number - inMemory, chunkBytes));
+  }
+
+  static ByteBuffer map(Path file, int chunkNumber, int chunkBytes) {
+    try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+      return channel.map(
+          FileChannel.MapMode.READ_WRITE, (long) chunkNumber * chunkBytes, chunkBytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A table of chunks that already exist, every row of which counts. */

@@ -6,9 +6,11 @@ import io.fencepost.protocol.RunningHash;
 import io.fencepost.protocol.StoredEntity;
 import io.fencepost.targets.store.StoreClient;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +22,8 @@ public final class StoreContents {
   private static final int VALUE_HASH = 16;
 
   private final Draws draws;
-  private final Rows applied = Rows.inMemory(Applied.BYTES);
-  private final Rows held = Rows.inMemory(Held.BYTES);
+  private final Rows applied;
+  private final Rows held;
   private final AtomicReference<@Nullable String> foreignKey = new AtomicReference<>();
 
   /** One write that a database applied. */
@@ -87,8 +89,17 @@ public final class StoreContents {
     }
   }
 
+  /** A store's {@code host:port}, and what turns its times into those of the history. */
+  public record Source(String address, LongUnaryOperator toNear) {}
+
   StoreContents(Draws draws) {
+    this(draws, Rows.inMemory(Applied.BYTES), Rows.inMemory(Held.BYTES));
+  }
+
+  private StoreContents(Draws draws, Rows applied, Rows held) {
     this.draws = draws;
+    this.applied = applied;
+    this.held = held;
   }
 
   /**
@@ -97,11 +108,18 @@ public final class StoreContents {
    * @param addresses {@code host:port} of each, in the order of the workload's databases
    */
   public static StoreContents read(Draws draws, List<String> addresses) {
-    StoreContents contents = new StoreContents(draws);
-    IntStream.range(0, addresses.size())
-        .parallel()
-        .forEach(database -> contents.read(database, addresses.get(database)));
-    return contents;
+    return new StoreContents(draws)
+        .readAll(
+            addresses.stream().map(it -> new Source(it, LongUnaryOperator.identity())).toList());
+  }
+
+  /** For stores on any machines and of any size: what is large goes to files in {@code scratch}. */
+  public static StoreContents read(Draws draws, List<Source> stores, Path scratch) {
+    return new StoreContents(
+            draws,
+            Rows.spilling(Applied.BYTES, scratch.resolve("applied.rows")),
+            Rows.spilling(Held.BYTES, scratch.resolve("held.rows")))
+        .readAll(stores);
   }
 
   public void forEachApplied(Consumer<Applied> visitor) {
@@ -112,13 +130,17 @@ public final class StoreContents {
 
   /** One database's writes must be added in the order that it applied them. */
   void add(int database, AppliedWrite write) {
+    add(database, write, write.getAppliedAtMicros());
+  }
+
+  private void add(int database, AppliedWrite write, long appliedMicros) {
     int entity = entityOf(write.getEntity());
     if (entity >= 0) {
       int row = add(applied, entity, database, write.getToken(), write.getValueHash());
       applied
           .chunk(row)
           .putLong(applied.offset(row) + Applied.PREVIOUS, write.getPrevious())
-          .putLong(applied.offset(row) + Applied.APPLIED, write.getAppliedAtMicros());
+          .putLong(applied.offset(row) + Applied.APPLIED, appliedMicros);
     }
   }
 
@@ -161,9 +183,19 @@ public final class StoreContents {
         chunk.getLong(offset + Held.RUNNING_HASH));
   }
 
-  private void read(int database, String address) {
+  private StoreContents readAll(List<Source> stores) {
+    IntStream.range(0, stores.size())
+        .parallel()
+        .forEach(at -> read(at, stores.get(at).address(), stores.get(at).toNear()));
+    return this;
+  }
+
+  private void read(int database, String address, LongUnaryOperator toNear) {
     try (StoreClient store = new StoreClient(address)) {
-      store.history(0, /* withValues= */ false, write -> add(database, write));
+      store.history(
+          0,
+          /* withValues= */ false,
+          write -> add(database, write, toNear.applyAsLong(write.getAppliedAtMicros())));
       store.scan(/* withValues= */ true, stored -> add(database, stored));
     } catch (RuntimeException e) {
       throw new IllegalStateException(

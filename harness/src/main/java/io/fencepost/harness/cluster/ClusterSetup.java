@@ -69,7 +69,9 @@ final class ClusterSetup {
       for (ClusterProcess store : stores) {
         writeStore(store);
       }
-      writeInit();
+      if (!nodes.isEmpty()) {
+        writeInit();
+      }
       folder.write(all);
     } catch (IOException e) {
       throw new ClusterException("cannot set up a cluster in " + folder.root(), e);
@@ -106,7 +108,10 @@ final class ClusterSetup {
             "store",
             "serve",
             "--data=" + store.data(),
-            "--address=" + store.address(),
+            "--address="
+                + spec.storeHost()
+                + ":"
+                + PortBlock.socketAddress(store.address()).getPort(),
             "--history=" + spec.history().name().toLowerCase(Locale.ROOT)));
   }
 

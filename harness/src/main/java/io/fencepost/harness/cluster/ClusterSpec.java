@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
  * @param settings the {@code settings} of each node's config file
  * @param environment further environment variables for the named process, asked for at each start
  * @param detached whether the processes outlive the JVM that started them
+ * @param storeHost the interface that the stores listen on
  */
 public record ClusterSpec(
     int nodes,
@@ -29,11 +30,14 @@ public record ClusterSpec(
     List<String> nodeOptions,
     Map<String, Object> settings,
     Function<String, Map<String, String>> environment,
-    boolean detached) {
+    boolean detached,
+    String storeHost) {
 
   public static final List<String> DEFAULT_DATABASES =
       List.of("records", "pharmacy", "billing", "scheduling", "lab");
 
+  private static final String NODE_RANGE =
+      "a local cluster has 1 to " + PortBlock.MOST_NODES + " nodes";
   private static final Pattern DATABASE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]*");
 
   /** Names that the cluster's folder has another use for. */
@@ -47,9 +51,7 @@ public record ClusterSpec(
   }
 
   public ClusterSpec {
-    require(
-        nodes >= 1 && nodes <= PortBlock.MOST_NODES,
-        "a local cluster has 1 to " + PortBlock.MOST_NODES + " nodes");
+    require(nodes >= 0 && nodes <= PortBlock.MOST_NODES, NODE_RANGE);
     require(shards >= 0, "the number of shards cannot be negative");
     require(
         !databases.isEmpty() && databases.size() <= PortBlock.MOST_DATABASES,
@@ -103,11 +105,20 @@ public record ClusterSpec(
     private final Map<String, Object> settings = new LinkedHashMap<>();
     private Function<String, Map<String, String>> environment = name -> Map.of();
     private boolean detached;
+    private String storeHost = "127.0.0.1";
 
     private Builder() {}
 
     public Builder nodes(int nodes) {
+      require(nodes >= 1, NODE_RANGE);
       this.nodes = nodes;
+      return this;
+    }
+
+    /** Only stores, for nodes that run elsewhere. */
+    public Builder storesAlone(String listenHost) {
+      nodes = 0;
+      storeHost = listenHost;
       return this;
     }
 
@@ -171,7 +182,8 @@ public record ClusterSpec(
           nodeOptions,
           settings,
           environment,
-          detached);
+          detached,
+          storeHost);
     }
   }
 }

@@ -21,8 +21,8 @@ final class Pacer implements Runnable {
 
   Pacer(Workload workload, List<StreamDriver> drivers, Share share) {
     this.share = share;
-    for (int stream = 0; stream < drivers.size(); stream++) {
-      advance(new Source(drivers.get(stream), new Arrivals(workload, stream)));
+    for (StreamDriver driver : drivers) {
+      advance(new Source(driver, new Arrivals(workload, driver.index())));
     }
   }
 

@@ -61,6 +61,10 @@ final class StreamDriver {
     this.mostOutstanding = (long) (OUTSTANDING_BYTES / (BYTES_FOR_EACH_CALLER + payloadBytes));
   }
 
+  int index() {
+    return index;
+  }
+
   long micros(double seconds) {
     return zeroMicros + (long) (seconds * 1e6);
   }

@@ -104,15 +104,27 @@ public final class Traffic implements AutoCloseable {
 
   /** Returns at once. The warm-up ends at {@code zeroMicros}, a time of the history's clock. */
   public void start(long zeroMicros) {
-    endMicros = zeroMicros + (long) (workload.durationSeconds() * 1e6);
+    start(workload, 0, shared.history(), zeroMicros);
+  }
+
+  /**
+   * Like {@link #start(long)}, for other streams from the same clients: those of {@code round} from
+   * {@code firstStream} on.
+   */
+  public void start(Workload round, int firstStream, History history, long zeroMicros) {
+    endMicros = zeroMicros + (long) (round.durationSeconds() * 1e6);
+    var forRound = new Caller.Shared(new Draws(round), round.databaseNames(), history, timer);
+    List<TrafficStream> streams = round.traffic().subList(firstStream, round.traffic().size());
     List<StreamDriver> drivers = new ArrayList<>();
-    for (TrafficStream stream : workload.traffic()) {
-      drivers.add(new StreamDriver(drivers.size(), stream, shared, clients, tally, zeroMicros));
+    for (TrafficStream stream : streams) {
+      int index = firstStream + drivers.size();
+      drivers.add(new StreamDriver(index, stream, forRound, clients, tally, zeroMicros));
     }
-    int count = (int) Math.max(1, Math.ceil(peakRate() / share.count() / RATE_FOR_EACH_PACER));
+    double rate = peakRate(streams) / share.count();
+    int count = (int) Math.max(1, Math.ceil(rate / RATE_FOR_EACH_PACER));
     count = Math.min(count, Runtime.getRuntime().availableProcessors());
     for (int part = 0; part < count; part++) {
-      Pacer pacer = new Pacer(workload, drivers, share.part(part, count));
+      Pacer pacer = new Pacer(round, drivers, share.part(part, count));
       pacers.add(CompletableFuture.runAsync(pacer, pacerThreads));
     }
   }
@@ -143,11 +155,11 @@ public final class Traffic implements AutoCloseable {
     clients.close();
   }
 
-  private double peakRate() {
+  private static double peakRate(List<TrafficStream> streams) {
     double peak = 0;
-    for (TrafficStream starting : workload.traffic()) {
+    for (TrafficStream starting : streams) {
       double rate =
-          workload.traffic().stream()
+          streams.stream()
               .filter(stream -> stream.runsAt(starting.fromSeconds()))
               .mapToDouble(TrafficStream::rate)
               .sum();

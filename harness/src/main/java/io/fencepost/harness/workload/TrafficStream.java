@@ -36,13 +36,17 @@ public record TrafficStream(
   }
 
   TrafficStream scaled(double factor) {
+    return varied(factor, keys, fromSeconds, untilSeconds);
+  }
+
+  TrafficStream varied(double factor, Keys otherKeys, double from, double until) {
     return new TrafficStream(
         name,
         op,
         rate * factor,
         writers,
         burst,
-        keys,
+        otherKeys,
         touches,
         bytes,
         thinkMillis,
@@ -51,7 +55,7 @@ public record TrafficStream(
         stallShare,
         stallSeconds,
         abandonShare,
-        fromSeconds,
-        untilSeconds);
+        from,
+        until);
   }
 }

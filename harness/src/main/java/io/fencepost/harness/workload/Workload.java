@@ -59,6 +59,21 @@ public record Workload(
         faults);
   }
 
+  public Workload withTraffic(double warmup, double duration, List<TrafficStream> streams) {
+    return new Workload(
+        name,
+        about,
+        seed,
+        entities,
+        preload,
+        clients,
+        databases,
+        warmup,
+        duration,
+        List.copyOf(streams),
+        faults);
+  }
+
   public Workload withFaults(List<Fault> others) {
     return new Workload(
         name,

@@ -12,6 +12,10 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * This node's figures for Prometheus. Each scrape fills a new registry from the node's report, so
@@ -38,6 +42,7 @@ final class Metrics {
       node.counter("stream.requests", exchange.requestCount());
       node.gauge("stream.buffered.bytes", exchange.heldBytes());
       node.gauge("unanswered.bytes", admission.usedBytes());
+      residentBytes().ifPresent(bytes -> node.gauge("resident.bytes", bytes));
       node.gauge("disk.free.bytes", report.getDiskFreeBytes());
       for (ReplicaReport replica : report.getReplicasList()) {
         addReplica(node.with("shard", Integer.toString(replica.getShard())), replica);
@@ -45,6 +50,18 @@ final class Metrics {
       return registry.scrape();
     } finally {
       registry.close();
+    }
+  }
+
+  /** Most of a node's memory is outside the heap. Only Linux tells how much. */
+  private static Optional<Long> residentBytes() {
+    try {
+      return Files.readAllLines(Path.of("/proc/self/status")).stream()
+          .filter(line -> line.startsWith("VmRSS:"))
+          .map(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .findFirst();
+    } catch (IOException otherSystem) {
+      return Optional.empty();
     }
   }
 

@@ -14,6 +14,8 @@ import io.fencepost.protocol.StoredEntity;
 import io.fencepost.protocol.WriteBatch;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -74,7 +76,10 @@ final class StoreService extends StoreGrpc.StoreImplBase {
 
   @Override
   public void stats(StoreStatsRequest request, StreamObserver<StoreStats> caller) {
-    answer(caller, StoreStats.newBuilder().setApplied(files.applied()).build());
+    long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    answer(
+        caller,
+        StoreStats.newBuilder().setApplied(files.applied()).setNowMicros(nowMicros).build());
   }
 
   private static <T> void answer(StreamObserver<T> caller, T answer) {

@@ -1,0 +1,117 @@
+package io.fencepost.cli;
+
+import io.fencepost.harness.bench.GivenNodes;
+import io.fencepost.harness.bench.Subject;
+import io.fencepost.harness.crew.Crew;
+import io.fencepost.harness.crew.Offer;
+import io.fencepost.harness.crew.OwnMachine;
+import io.fencepost.node.Charters;
+import io.fencepost.protocol.Charter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The options of {@code bench} that spread a run over several machines. */
+final class BenchMachines implements GivenNodes.Admin {
+  @Option(
+      names = "--nodes",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Founds and measures these nodes, which run on empty data folders.")
+  private List<String> nodes = new ArrayList<>();
+
+  @Option(
+      names = "--endpoints",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Measures this cluster, whose stand-in databases were never written to.")
+  private List<String> endpoints = new ArrayList<>();
+
+  @Option(
+      names = "--load-machines",
+      paramLabel = "N",
+      description = "Waits until N machines take part, this one and those that --join it.")
+  private int count = 1;
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST[:PORT]",
+      description = "Takes part in the run that is led there. Needs no FILE.")
+  @Nullable String leader;
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description = "How the nodes reach this machine. Default: its address on the way to them.")
+  private @Nullable String host;
+
+  @Option(names = "--no-stores", description = "Hosts none of the databases on this machine.")
+  private boolean noStores;
+
+  @Option(names = "--no-load", description = "With --join: only hosts databases.")
+  private boolean noLoad;
+
+  @Option(
+      names = "--faults-by-hand",
+      description = "Says when to do the faults that it cannot do itself, and counts on you.")
+  private boolean faultsByHand;
+
+  /** Empty if the options make sense together. */
+  Optional<String> problem() {
+    int sources =
+        (nodes.isEmpty() ? 0 : 1) + (endpoints.isEmpty() ? 0 : 1) + (leader == null ? 0 : 1);
+    if (sources > 1) {
+      return Optional.of("give only one of --nodes, --endpoints and --join");
+    }
+    if (noLoad && leader == null) {
+      return Optional.of("--no-load goes with --join, since the leading machine always sends load");
+    }
+    if (count < 1 || ((count > 1 || faultsByHand) && addresses().isEmpty())) {
+      return Optional.of(
+          "--load-machines (1 or more) and --faults-by-hand go with --nodes or --endpoints");
+    }
+    return sources == 0 && (noStores || host != null)
+        ? Optional.of("--no-stores and --host go with --nodes or --join")
+        : Optional.empty();
+  }
+
+  OwnMachine.Setup setup(int port) {
+    boolean isAlone = leader == null && addresses().isEmpty();
+    return new OwnMachine.Setup(
+        new Offer(!noLoad, !noStores), host, port != 0 || isAlone ? port : Crew.DEFAULT_PORT);
+  }
+
+  Optional<Subject> givenNodes() {
+    addresses().forEach(address -> Charters.checkAddress("The node", address));
+    return addresses().isEmpty()
+        ? Optional.empty()
+        : Optional.of(new GivenNodes(addresses(), nodes.isEmpty(), this, count, faultsByHand));
+  }
+
+  @Override
+  public void found(Map<String, String> databases) {
+    List<String> arguments = new ArrayList<>(List.of("init", "--nodes=" + String.join(",", nodes)));
+    // With an id of its own, the founding is refused by nodes that an earlier run has used.
+    arguments.add("--cluster-id=bench-" + UUID.randomUUID());
+    databases.forEach((name, address) -> arguments.add("--databases=" + name + "=" + address));
+    if (Main.commandLine().execute(arguments.toArray(String[]::new)) != CommandLine.ExitCode.OK) {
+      throw new IllegalStateException("each run needs nodes that start on empty data folders");
+    }
+  }
+
+  @Override
+  public Charter charter() {
+    try (NodeLinks links = new NodeLinks()) {
+      return links.charter(addresses());
+    }
+  }
+
+  private List<String> addresses() {
+    return nodes.isEmpty() ? endpoints : nodes;
+  }
+}

@@ -1,0 +1,126 @@
+package io.fencepost.harness.bench;
+
+import com.google.common.net.HostAndPort;
+import io.fencepost.harness.crew.Crew;
+import io.fencepost.harness.crew.FarClock;
+import io.fencepost.harness.fault.Fault;
+import io.fencepost.harness.workload.Workload;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.targets.store.StoreClient;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Nodes that the operator has started, on any machines.
+ *
+ * @param isFounded whether they form a cluster already, and so bring their own stores
+ * @param machines how many send the load and host the stores, this one included
+ * @param faultsByHand whether the operator does the faults that the benchmark cannot
+ */
+public record GivenNodes(
+    List<String> addresses, boolean isFounded, Admin admin, int machines, boolean faultsByHand)
+    implements Subject {
+
+  /** What an operator's commands can do to these nodes. */
+  public interface Admin {
+    /** Takes each database's name and address. Throws unless the cluster is a new one. */
+    void found(Map<String, String> databases);
+
+    Charter charter();
+  }
+
+  @Override
+  public Deployment deploy(Workload workload, Crew crew, Consumer<String> narrator)
+      throws IOException {
+    List<Fault> byHand = workload.faults().stream().filter(this::isOutOfReach).toList();
+    if (!byHand.isEmpty() && !faultsByHand) {
+      throw new IllegalArgumentException(
+          "bench cannot do \"%s\" to %s from here. With --faults-by-hand it says when to"
+              .formatted(byHand.get(0).kind().label(), byHand.get(0).target()));
+    }
+    if (machines > 1) {
+      narrator.accept("Waiting for %d more machines to join".formatted(machines - 1));
+      crew.gather(machines, addresses.get(0));
+    }
+    List<Crew.Store> stores =
+        isFounded ? storesOf(admin.charter(), workload) : found(workload, crew, narrator);
+    Charter charter = admin.charter();
+    List<String> nodes = charter.getMembersList().stream().map(Member::getAddress).toList();
+    Map<String, Double> roundTrips = new LinkedHashMap<>();
+    for (String node : nodes) {
+      roundTrips.put(node, MachineProbe.roundTripMillis(node));
+    }
+    return new Deployment(
+        String.join(",", nodes), charter, stores, NodeUsage.scraper(nodes), byHand, roundTrips);
+  }
+
+  /** Slowing a store takes relays, which only callers on its own machine can be made to use. */
+  private boolean isOutOfReach(Fault fault) {
+    return isFounded || fault.database() == null || fault.kind() == Fault.Kind.SLOW;
+  }
+
+  private List<Crew.Store> found(Workload workload, Crew crew, Consumer<String> narrator) {
+    narrator.accept("Starting %d databases".formatted(workload.databases().size()));
+    List<Fault> inReach = workload.faults().stream().filter(it -> !isOutOfReach(it)).toList();
+    List<Crew.Store> stores = crew.hostStores(workload.withFaults(inReach), addresses.get(0));
+    Map<String, String> databases = new LinkedHashMap<>();
+    for (int i = 0; i < stores.size(); i++) {
+      databases.put(workload.databaseNames().get(i), stores.get(i).address());
+    }
+    narrator.accept("Founding the cluster");
+    admin.found(databases);
+    return stores;
+  }
+
+  private static List<Crew.Store> storesOf(Charter charter, Workload workload) throws IOException {
+    Map<String, FarClock> clocksByHost = new HashMap<>();
+    List<Crew.Store> stores = new ArrayList<>();
+    for (String name : workload.databaseNames()) {
+      String address =
+          charter.getDatabasesList().stream()
+              .filter(database -> database.getName().equals(name))
+              .findFirst()
+              .orElseThrow(
+                  () -> new IllegalArgumentException("the cluster has no database " + name))
+              .getAddress();
+      requireUnused(name, address);
+      FarClock clock = new FarClock();
+      FarClock shared = clocksByHost.putIfAbsent(HostAndPort.fromString(address).getHost(), clock);
+      if (shared == null) {
+        follow(clock, new StoreClient(address));
+      }
+      stores.add(new Crew.Store(address, shared == null ? clock : shared));
+    }
+    return stores;
+  }
+
+  private static void follow(FarClock clock, StoreClient store) throws IOException {
+    var unused =
+        clock
+            .follow(() -> store.stats().getNowMicros())
+            .whenComplete((never, lost) -> store.close());
+  }
+
+  private static void requireUnused(String name, String address) {
+    try (StoreClient store = new StoreClient(address)) {
+      if (store.stats().getApplied() > 0) {
+        throw new IllegalArgumentException(
+            "the database %s has been written to, and a verdict needs a cluster that starts empty"
+                .formatted(name));
+      }
+      store.history(0, /* withValues= */ false, write -> {});
+    } catch (StatusRuntimeException e) {
+      throw new IllegalStateException(
+          "the database %s at %s must be a stand-in store that keeps a history: %s"
+              .formatted(name, address, e.getMessage()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.fencepost.harness.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.fault.Folders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * What one node uses at a moment.
+ *
+ * @param process tells this start of the node from its others, since each counts from 0
+ */
+public record NodeUsage(String process, long cpuNanos, long residentBytes, long diskBytes) {
+  private static final int TIMEOUT_MILLIS = 1_000;
+
+  /** Empty if a fault has taken the node or its data. */
+  static Optional<NodeUsage> of(ClusterProcess node) {
+    try {
+      long diskBytes = Folders.bytes(node.data());
+      long residentBytes = residentBytes(node.pid());
+      return ProcessHandle.of(node.pid())
+          .flatMap(process -> process.info().totalCpuDuration())
+          .map(cpu -> new NodeUsage("pid " + node.pid(), cpu.toNanos(), residentBytes, diskBytes));
+    } catch (IOException down) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Reads the nodes' own metrics. A node's disk use is how far its disk's free space has fallen.
+   */
+  static Supplier<List<NodeUsage>> scraper(List<String> addresses) {
+    Map<String, Long> firstFreeBytes = new ConcurrentHashMap<>();
+    return () ->
+        addresses.stream().flatMap(address -> scrape(address, firstFreeBytes).stream()).toList();
+  }
+
+  private static Optional<NodeUsage> scrape(String address, Map<String, Long> firstFreeBytes) {
+    try {
+      URLConnection connection =
+          URI.create("http://" + address + "/metrics").toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(TIMEOUT_MILLIS);
+      connection.setReadTimeout(TIMEOUT_MILLIS);
+      try (InputStream body = connection.getInputStream()) {
+        List<String> lines = new String(body.readAllBytes(), UTF_8).lines().toList();
+        long freeBytes = metric(lines, "fencepost_disk_free_bytes");
+        return Optional.of(
+            new NodeUsage(
+                address + " since " + metric(lines, "process_start_time_seconds"),
+                metric(lines, "process_cpu_time_ns_total"),
+                metric(lines, "fencepost_resident_bytes"),
+                firstFreeBytes.computeIfAbsent(address, unused -> freeBytes) - freeBytes));
+      }
+    } catch (IOException down) {
+      return Optional.empty();
+    }
+  }
+
+  private static long metric(List<String> lines, String name) {
+    return lines.stream()
+        .filter(line -> line.startsWith(name + " "))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
+        .sum();
+  }
+
+  private static long residentBytes(long pid) throws IOException {
+    return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
+        .filter(line -> line.startsWith("VmRSS:"))
+        .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
+  }
+}

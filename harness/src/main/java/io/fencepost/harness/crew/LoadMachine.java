@@ -1,0 +1,30 @@
+package io.fencepost.harness.crew;
+
+import io.fencepost.harness.check.History;
+import io.fencepost.harness.fault.Fault;
+import io.fencepost.harness.traffic.Share;
+import io.fencepost.harness.workload.Workload;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A machine that sends a share of a benchmark's traffic, hosts some of its stores, or both. Times
+ * given and returned are those of the caller's clock.
+ */
+interface LoadMachine {
+  Offer offer();
+
+  FarClock clock();
+
+  /** Starts stores where {@code node} can reach them, and gives the address of each name. */
+  Map<String, String> host(List<String> databases, List<Fault> faults, String node)
+      throws IOException;
+
+  void connect(Workload workload, String endpoints, Share share) throws IOException;
+
+  History preload() throws IOException, InterruptedException;
+
+  /** Sends its share of the traffic, does its own stores' faults, and awaits the outcomes. */
+  Played play(Round round) throws IOException, InterruptedException;
+}

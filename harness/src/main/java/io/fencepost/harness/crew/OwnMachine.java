@@ -1,0 +1,163 @@
+package io.fencepost.harness.crew;
+
+import static io.fencepost.harness.check.HistoryClock.nowMicros;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import io.fencepost.harness.check.History;
+import io.fencepost.harness.check.HistoryClock;
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.fault.Fault;
+import io.fencepost.harness.fault.FaultInjector;
+import io.fencepost.harness.fault.InjectedFault;
+import io.fencepost.harness.traffic.Share;
+import io.fencepost.harness.traffic.Tally;
+import io.fencepost.harness.traffic.Traffic;
+import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Workload;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** This machine's part in a benchmark: the processes that it starts, their faults, its traffic. */
+public final class OwnMachine implements LoadMachine, AutoCloseable {
+  /**
+   * What the operator said about this machine.
+   *
+   * @param host how the nodes reach it; by default, the address from which it reaches them
+   * @param port the first of its ports, or 0 for free ones
+   */
+  public record Setup(Offer offer, @Nullable String host, int port) {}
+
+  private final Path folder;
+  private final Setup setup;
+  private final History preloaded = History.inMemory();
+  private volatile @Nullable FaultInjector injector;
+  private volatile @Nullable LocalCluster cluster;
+  private volatile @Nullable Traffic traffic;
+
+  public OwnMachine(Path folder, Setup setup) {
+    this.folder = folder;
+    this.setup = setup;
+  }
+
+  @Override
+  public Offer offer() {
+    return setup.offer();
+  }
+
+  @Override
+  public FarClock clock() {
+    return new FarClock();
+  }
+
+  /** The faults are done in the first round. */
+  public LocalCluster start(ClusterSpec.Builder spec, List<Fault> faults) {
+    FaultInjector rigging = new FaultInjector(folder, faults);
+    injector = rigging;
+    spec.basePort(setup.port()).history(ClusterSpec.History.BRIEF);
+    LocalCluster started =
+        LocalCluster.start(folder, spec.environment(rigging::environment).build());
+    cluster = started;
+    return started;
+  }
+
+  @Override
+  public Map<String, String> host(List<String> databases, List<Fault> faults, String node)
+      throws IOException {
+    String host = setup.host() != null ? setup.host() : addressFacing(node);
+    ClusterSpec.Builder spec =
+        ClusterSpec.builder().storesAlone(listenHost(node)).databases(databases);
+    Map<String, String> addresses = new HashMap<>();
+    for (ClusterProcess store : start(spec, faults).databases()) {
+      int port = HostAndPort.fromString(store.address()).getPort();
+      addresses.put(store.name(), HostAndPort.fromParts(host, port).toString());
+    }
+    return addresses;
+  }
+
+  @Override
+  public void connect(Workload workload, String endpoints, Share share) {
+    Traffic connecting = new Traffic(workload, endpoints, share, preloaded);
+    traffic = connecting;
+    connecting.awaitConnected();
+  }
+
+  public Tally tally() {
+    return requireNonNull(traffic).tally();
+  }
+
+  @Override
+  public History preload() throws InterruptedException {
+    requireNonNull(traffic).preload();
+    return preloaded;
+  }
+
+  @Override
+  public Played play(Round round) throws InterruptedException {
+    History history = History.inMemory();
+    Traffic sender = traffic;
+    if (sender != null) {
+      sender.start(round.workload(), round.firstStream(), history, round.zeroMicros());
+    }
+    if (injector != null && cluster != null && !round.workload().faults().isEmpty()) {
+      Draws draws = new Draws(round.workload());
+      injector.start(
+          cluster,
+          () -> draws.busiestKey((nowMicros() - round.zeroMicros()) / 1e6),
+          HistoryClock.toNanoTime(round.zeroMicros()));
+    }
+    HistoryClock.sleepUntil(round.zeroMicros());
+    long cpuBeforeNanos = cpuNanos();
+    HistoryClock.sleepUntil(round.endMicros());
+    long usedNanos = cpuNanos() - cpuBeforeNanos;
+    List<InjectedFault> faults = injector == null ? List.of() : injector.finish();
+    if (sender != null) {
+      sender.awaitLastArrival();
+      sender.awaitOutcomes();
+    }
+    return new Played(history, faults, usedNanos);
+  }
+
+  @Override
+  public void close() {
+    if (traffic != null) {
+      traffic.close();
+    }
+    if (cluster != null) {
+      cluster.close();
+    }
+    if (injector != null) {
+      injector.close();
+    }
+  }
+
+  int port() {
+    return setup.port();
+  }
+
+  /** Nothing here asks who is calling, so a run on one machine stays off the network. */
+  static String listenHost(String node) {
+    return node.startsWith("127.") || node.startsWith("localhost:") ? "127.0.0.1" : "0.0.0.0";
+  }
+
+  private static String addressFacing(String node) throws IOException {
+    HostAndPort address = HostAndPort.fromString(node);
+    try (DatagramSocket route = new DatagramSocket()) {
+      route.connect(new InetSocketAddress(address.getHost(), address.getPort()));
+      return route.getLocalAddress().getHostAddress();
+    }
+  }
+
+  private static long cpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+}

@@ -1,0 +1,19 @@
+package io.fencepost.harness.crew;
+
+import io.fencepost.harness.check.History;
+import io.fencepost.harness.fault.InjectedFault;
+import java.util.List;
+
+/**
+ * What happened in a round.
+ *
+ * @param cpuNanos what the senders of the traffic used after the warm-up
+ */
+public record Played(History history, List<InjectedFault> faults, long cpuNanos) {
+  static Played merge(List<Played> shares) {
+    return new Played(
+        History.merge(shares.stream().map(Played::history).toList()),
+        shares.stream().flatMap(share -> share.faults().stream()).toList(),
+        shares.stream().mapToLong(Played::cpuNanos).sum());
+  }
+}
