@@ -18,6 +18,7 @@ that it is arithmetic or somebody else's.
 | [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |
 | [Real processes](real-processes.md) | Tests kill what operators run, and the obvious test of the main rule would have proved nothing |
 | [The history checker](history-checker.md) | Tokens give the order and the databases settle unknown writes, so tens of millions of operations need no search |
+| [The simulator](simulator.md) | The production core under seeded faults, a thousand runs a second, and planted defects to show that the checks can fail |
 | [Shared grants](shared-grants.md) | A client runs its waiting callers under one grant: five times the updates on one entity, with the lock still held until they are durable |
 
 The experiments behind the first decisions are kept in the history, with their raw output:

@@ -69,3 +69,41 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
 - **Found by:** `fencepost torture --seed 20 --seconds 90`, as a stuck cluster.
 - **Fix:** `RocksLog.verify` reads every column family.
 - **Kept found by:** `RebuildTest.damageToTheLogsTableOfMembersIsRebuiltToo`, and `TortureTest` seed 20.
+
+## A retried chain was trimmed out of order, and then stayed parked for good
+
+- **What:** the courier let go of a parked entity's entries while they were still in the line. After
+  `retry_parked` it offered a later update first. If a late offer had meanwhile delivered the earlier
+  one, the later one was applied and trimmed ahead of it. The database then held a token that the
+  queue no longer knew: a false `DATABASE_AHEAD`, which no retry could clear. No update was lost.
+- **Found by:** the simulator, seed 930 (1505 once it had learnt to stall commits).
+- **Fix:** a parked chain keeps its entries of the line in hand until they are shelved.
+- **Kept found by:** `StoriesTest.aRetriedChainIsConfirmedFromItsOldestEntryOn`, and the seed.
+
+## An idempotency key could be forgotten early
+
+- **What:** a period of keys was dated by the last entry that the leader had replayed, but began only
+  when its own record was replayed. So keys lasted too short by the time in between, which after a
+  frozen leader is as long as the freeze. A patch ran a second time after 100 ms of its 1,000.
+- **Found by:** the simulator, seed 2489 (later 10836).
+- **Fix:** replay dates the period.
+- **Kept found by:** `ReceiptsTest.aKeyUsedRightAfterALeadersFreezeLastsToo`, and the seed.
+
+## A deposed leader called a new patch too old
+
+- **What:** a write id from far in the log's future gets `TOO_OLD`. To a deposed leader whose time
+  has fallen behind, a new patch looks like that. The caller gave up with *unknown*, although the true
+  leader had the receipt.
+- **Found by:** the simulator, seed 75690. Its check had excused deposed leaders, and met one that had
+  just been elected again. The excuse was the mistake: without it, seed 944 fails.
+- **Fix:** that answer waits until a majority has confirmed the leader.
+- **Kept found by:** `StoriesTest.aDeposedLeaderDoesNotCallANewPatchTooOld`, and seed 944.
+
+## The JSON Patch library changed the wrong field
+
+- **What:** it unescapes a pointer's last name twice, so removing `/~01` removed the field `/`, not
+  `~1`. It also let `remove` name `-` in an array, and moved an array's element into itself.
+- **Found by:** cases built on RFC 6902's appendix. The appendix uses `~01` only in `test`, which is
+  our own code.
+- **Fix:** the last name is escaped once more for the library, and the other two are refused first.
+- **Kept found by:** `PartPatcherTest`.

@@ -71,6 +71,11 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     }
   }
 
+  /** The time passes without the shard getting to run. */
+  void freeze(Duration time) {
+    nowNanos += time.toNanos();
+  }
+
   void bringPharmacyBack() {
     pharmacyUp = true;
   }

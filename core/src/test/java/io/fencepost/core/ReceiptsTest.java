@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReceiptsTest {
   private final LoneShard shard =
@@ -74,6 +76,22 @@ class ReceiptsTest {
         .isEqualTo(2);
 
     assertThat(shard.ask(patch).getFailure().getCode()).isEqualTo(Code.PRECONDITION_FAILED);
+  }
+
+  /** At one of these moments, the freeze comes just before a new period of keys is due. */
+  @ParameterizedTest
+  @ValueSource(ints = {29, 30, 31, 32, 33})
+  void aKeyUsedRightAfterALeadersFreezeLastsToo(int freezeAtSeconds) {
+    shard.pass(ofSeconds(freezeAtSeconds));
+    shard.ask(lock(PATIENT));
+    shard.freeze(ofSeconds(40));
+    Request.Builder patch = patch("key", increment("records"));
+    patch.getPatchBuilder().setWaitMs(0);
+    assertThat(shard.ask(patch).getFailure().getCode()).isEqualTo(Code.LOCK_TIMEOUT);
+
+    shard.pass(ofSeconds(5));
+
+    assertThat(shard.ask(patch).getFailure().getCode()).isEqualTo(Code.LOCK_TIMEOUT);
   }
 
   @Test
