@@ -47,7 +47,8 @@ happened, and the test suite fails if one never does. Some of them:
 | `BACKLOG_FULL` | 136,620 | 6,265 |
 | a batch was full | 5,907 | 333 |
 
-It found three [bugs](bugs.md) in the core. None lost an update.
+The next 250,000 seeds were clean too. Before that, it had found three [bugs](bugs.md) in the
+core. None lost an update.
 
 **What it does not reach.** By JaCoCo, 10,000 seeds run 1,922 of the core's 2,022 lines. The rest is
 mostly bad input and checks that must never fire. It also never fills the bounds that are constants:
