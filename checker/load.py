@@ -9,7 +9,8 @@ from .connection import Connection
 from .outcomes import is_settled
 from .record import Recorder
 
-TIMEOUT_S = 3
+# Longer than the 3 s that a node waits for an election, so that what it says then is recorded.
+TIMEOUT_S = 6
 LEASE_MS = 1000
 SHORT_LEASE_MS = 100
 RESENDS = 12
