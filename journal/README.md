@@ -19,6 +19,7 @@ that it is arithmetic or somebody else's.
 | [Real processes](real-processes.md) | Tests kill what operators run, and the obvious test of the main rule would have proved nothing |
 | [The history checker](history-checker.md) | Tokens give the order and the databases settle unknown writes, so tens of millions of operations need no search |
 | [The simulator](simulator.md) | The production core under seeded faults, a thousand runs a second, and planted defects to show that the checks can fail |
+| [Fault injection](fault-injection.md) | A preloaded library that really loses unsynced writes, and relays for the network. No root, and no switches in the product |
 | [Shared grants](shared-grants.md) | A client runs its waiting callers under one grant: five times the updates on one entity, with the lock still held until they are durable |
 
 The experiments behind the first decisions are kept in the history, with their raw output:

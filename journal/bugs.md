@@ -66,9 +66,11 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
 - **What:** the check of the log at a start read only RocksDB's default column family. JRaft keeps the
   group's members in another. Damage there passed the check, JRaft failed to open the log, and the
   node blamed a full disk and exited, at every start, where it should have rebuilt from its peers.
-- **Found by:** `fencepost torture --seed 20 --seconds 90`, as a stuck cluster.
+  So did damage in an old write-ahead log that only that column family still needed.
+- **Found by:** `fencepost torture --seed 20 --seconds 90` and `--seed 31 --seconds 120`, as stuck clusters.
 - **Fix:** `RocksLog.verify` reads every column family.
-- **Kept found by:** `RebuildTest.damageToTheLogsTableOfMembersIsRebuiltToo`, and `TortureTest` seed 20.
+- **Kept found by:** `RebuildTest.damageToTheLogsTableOfMembersIsRebuiltToo` and
+  `damageToAnOldWriteAheadLogIsRebuiltToo`, and `TortureTest` seeds 20 and 31.
 
 ## A retried chain was trimmed out of order, and then stayed parked for good
 

@@ -3,6 +3,7 @@ package io.fencepost.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,19 +11,30 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The seed of every bug that torture has found. journal/bugs.md tells each story. */
 class TortureTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
   @ParameterizedTest(name = "seed {0}: {2}")
   @CsvSource({
     "1, 40, a power loss took a store's whole folder",
     "2, 40, a replica never connected to a peer again",
-    "20, 90, a flipped bit kept a node from ever starting",
   })
-  void keepsEveryPromiseAndRecoversByItself(
-      long seed, int seconds, String bug, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
-      throws Exception {
+  void keepsEveryPromiseAndRecoversByItself(long seed, int seconds, String bug) throws Exception {
     CommandRun run =
         CommandRun.of("torture", "--seed", seed, "--seconds", seconds, "--dir", folder);
 
     assertThat(run.assertSucceeded().out()).as(bug).contains("Verdict: clean");
     assertThat(folder).isEmptyDirectory();
+  }
+
+  /** Run by {@code ./fencepost test -Dtorture=all}. Each of these bugs also has a quick test. */
+  @EnabledIfSystemProperty(named = "torture", matches = "all")
+  @ParameterizedTest(name = "seed {0}: {2}")
+  @CsvSource({
+    "20, 90, a flipped bit in the log's table of members kept a node from starting",
+    "31, 120, a flipped bit in an old write-ahead log kept a node from starting",
+  })
+  void soDoTheLongSeeds(long seed, int seconds, String bug) throws Exception {
+    keepsEveryPromiseAndRecoversByItself(seed, seconds, bug);
   }
 }

@@ -142,6 +142,32 @@ class RebuildTest {
   }
 
   @Test
+  void damageToAnOldWriteAheadLogIsRebuiltToo() throws IOException {
+    try (Sites sites = new Sites(folder, 3)) {
+      sites.found();
+      Site c = sites.get(2);
+      for (int i = 0; i < 24; i++) {
+        sites.write(i + "x".repeat(512 << 10)); // Enough to flush the entries, but not the members.
+      }
+      List<String> values = sites.leader().values();
+      sites.awaitEverywhere(values.toArray(String[]::new));
+      c.stop();
+      Path oldest =
+          MoreFiles.listFiles(c.folder.resolve("log")).stream()
+              .filter(file -> file.toString().endsWith(".log"))
+              .sorted()
+              .findFirst()
+              .orElseThrow();
+      c.flipBit(oldest.getFileName().toString());
+
+      c.start();
+
+      assertThat(c.damagedFolder()).exists();
+      sites.awaitEverywhere(values.toArray(String[]::new));
+    }
+  }
+
+  @Test
   void anOnlyReplicaThatIsDamagedOrEmptyRefusesToStart() throws IOException {
     try (Sites sites = new Sites(folder, 1)) {
       sites.found();
