@@ -4,6 +4,7 @@ import io.fencepost.harness.bench.Bench;
 import io.fencepost.harness.bench.LocalNodes;
 import io.fencepost.harness.bench.MachineProbe;
 import io.fencepost.harness.bench.Report;
+import io.fencepost.harness.bench.ReportPage;
 import io.fencepost.harness.bench.ReportTable;
 import io.fencepost.harness.bench.Subject;
 import io.fencepost.harness.cluster.ClusterSpec;
@@ -54,7 +55,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--report",
       paramLabel = "OUT.json",
-      description = "Also writes all figures here.")
+      description = "Also writes all figures here, and charts in OUT.html.")
   @Nullable Path reportFile;
 
   @Option(
@@ -122,6 +123,10 @@ final class BenchCommand implements Callable<Integer> {
     command.commandLine().getOut().println(ReportTable.of(report));
     if (reportFile != null) {
       report.writeJson(reportFile);
+      command
+          .commandLine()
+          .getErr()
+          .println("Charts: " + ReportPage.writeBeside(reportFile, report));
     }
     return report.verdict().ok() ? ExitCode.OK : ExitCode.SOFTWARE;
   }

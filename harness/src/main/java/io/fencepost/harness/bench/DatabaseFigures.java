@@ -22,6 +22,7 @@ final class DatabaseFigures {
   private final Backlog backlog;
   private final List<CatchUp> catchUps = new ArrayList<>();
   private final Waits lags = new Waits();
+  private final List<Waits> lagsBySecond = new ArrayList<>();
   private final Waits freshLags = new Waits();
 
   DatabaseFigures(String name, Recording recording, Backlog backlog) {
@@ -42,6 +43,11 @@ final class DatabaseFigures {
     }
     long lagMicros = write.appliedMicros() - acknowledgedMicros;
     lags.add(lagMicros);
+    int second = (int) ((acknowledgedMicros - recording.zeroMicros()) / 1_000_000);
+    while (lagsBySecond.size() <= second) {
+      lagsBySecond.add(Waits.compact());
+    }
+    lagsBySecond.get(second).add(lagMicros);
     for (CatchUp catchUp : catchUps) {
       if (catchUp.fromMicros() <= acknowledgedMicros
           && acknowledgedMicros < catchUp.untilMicros()) {
@@ -91,7 +97,8 @@ final class DatabaseFigures {
     List<Report.DatabaseWindow> windows = new ArrayList<>();
     for (int second = 0; recording.micros(second) <= untilMicros(); second++) {
       long pending = backlog.pendingAt(recording.micros(second));
-      windows.add(new Report.DatabaseWindow(second, pending, reported.get((long) second)));
+      Double lag = second < lagsBySecond.size() ? lagsBySecond.get(second).millisAt(99) : null;
+      windows.add(new Report.DatabaseWindow(second, pending, reported.get((long) second), lag));
     }
     return windows;
   }

@@ -64,6 +64,7 @@ final class FaultFigures {
     }
     return new Report.Fault(
         fault.fault().atSeconds(),
+        millis(HistoryClock.fromNanoTime(fault.endedNanos())) / 1000.0,
         fault.fault().kind().label(),
         fault.fault().target(),
         fault.victims(),

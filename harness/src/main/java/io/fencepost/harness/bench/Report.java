@@ -64,10 +64,12 @@ public record Report(
       @Nullable Double catchUpS,
       List<DatabaseWindow> windows) {}
 
-  public record DatabaseWindow(int at, long pending, @Nullable Long reportedPending) {}
+  public record DatabaseWindow(
+      int at, long pending, @Nullable Long reportedPending, @Nullable Double lagP99Ms) {}
 
   public record Fault(
       double at,
+      double until,
       @JsonProperty("do") String kind,
       String target,
       List<String> victims,

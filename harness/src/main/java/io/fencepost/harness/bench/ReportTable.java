@@ -13,8 +13,8 @@ public final class ReportTable {
   private ReportTable() {}
 
   public static String of(Report report) {
-    String title = report.workload() + (report.scale() == 1 ? "" : " at scale " + report.scale());
-    List<String> sections = new ArrayList<>(List.of(title, streams(report), databases(report)));
+    List<String> sections =
+        new ArrayList<>(List.of(title(report), streams(report), databases(report)));
     if (!report.faults().isEmpty()) {
       sections.add(faults(report));
     }
@@ -24,6 +24,10 @@ public final class ReportTable {
     }
     sections.add(report.verdict().toString());
     return String.join("\n\n", sections);
+  }
+
+  static String title(Report report) {
+    return report.workload() + (report.scale() == 1 ? "" : " at scale " + report.scale());
   }
 
   private static String streams(Report report) {

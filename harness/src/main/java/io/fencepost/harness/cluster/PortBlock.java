@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * <p>A block is claimed by listening on a port of it that no process uses. That keeps other runs
  * away also while a node is down, and the claim ends with its owner, however that ends.
  */
-final class PortBlock implements AutoCloseable {
+public final class PortBlock implements AutoCloseable {
   static final int MOST_NODES = 49;
   static final int MOST_DATABASES = 100;
 
@@ -39,7 +39,7 @@ final class PortBlock implements AutoCloseable {
   }
 
   /** Claims the block at {@code base}, or any free one if that is 0. */
-  static PortBlock claim(int base) {
+  public static PortBlock claim(int base) {
     if (base != 0) {
       return tryClaim(base).orElseThrow(() -> inUse(HOST + ":" + (base + CLAIM_OFFSET)));
     }
@@ -65,6 +65,10 @@ final class PortBlock implements AutoCloseable {
     int colon = address.lastIndexOf(':');
     return new InetSocketAddress(
         address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+  }
+
+  public int base() {
+    return base;
   }
 
   String nodeAddress(int index) {

@@ -1,0 +1,131 @@
+package io.fencepost.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.cluster.PortBlock;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each process here stands for a machine. They share nothing but addresses. */
+class BenchMachinesTest {
+  private static final String WORKLOAD =
+      """
+      {"name": "spread", "seed": 1, "entities": 300, "preload": true, "clients": 4,
+       "warmup": 2, "duration": 4,
+       "databases": [{"name": "records"}, {"name": "lab"}],
+       "traffic": [{"name": "updates", "op": "update", "rate": 100, "keys": {"zipf": 0.7},
+                    "touches": [1, 2], "bytes": [10, 50]}],
+       "faults": [%s]}
+      """;
+
+  @TempDir Path folder;
+  private final List<Process> processes = new ArrayList<>();
+
+  @AfterEach
+  void stopThem() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void twoMachinesShareTheLoadTheStoresAndTheirFaultsAndReachOneVerdict() throws Exception {
+    Path workload =
+        workload(
+            """
+            {"at": 1, "do": "kill", "target": "database:lab", "for": 1},
+            {"at": 2, "do": "pause", "target": "database:records", "for": 1}
+            """);
+    try (PortBlock nodePorts = PortBlock.claim(0)) {
+      int port = nodePorts.base();
+      String nodes = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 2, port + 4);
+      for (String node : nodes.split(",", -1)) {
+        start("node", "--address", node, "--peers", nodes, "--data", folder.resolve(node));
+      }
+      int leaderPort = freeBlock();
+      Process joiner =
+          start(
+              "bench", "--join", "127.0.0.1:" + leaderPort, "--port", freeBlock(), "--dir", folder);
+
+      JsonNode report =
+          cleanReport(workload, "--nodes", nodes, "--load-machines", 2, "--port", leaderPort);
+
+      assertThat(joiner.waitFor(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(joiner.exitValue()).isZero();
+      JsonNode updates = report.at("/streams/updates");
+      assertThat(updates.path("completed").asLong() + updates.path("failed").asLong())
+          .isBetween(340L, 460L);
+      assertThat(report.at("/faults")).hasSize(2);
+      assertThat(report.at("/databases/lab/catch_up_s").isNumber()).isTrue();
+      assertThat(report.at("/network/clock_skew_ms").asDouble()).isPositive();
+      assertThat(report.at("/nodes/cpu_us_per_op").asDouble()).isPositive();
+      assertThat(report.at("/nodes/peak_rss_mb").asLong()).isPositive();
+      assertThat(folder.resolve("report.html"))
+          .content()
+          .contains("<svg", "kill database:lab")
+          .doesNotContain("http", "NaN");
+      assertThat(bench(workload, "--nodes", nodes, "--port", leaderPort).err())
+          .contains("empty data folders");
+    }
+  }
+
+  @Test
+  void aFoundedClusterIsMeasuredOnceAndItsFaultsAreLeftToTheOperator() throws Exception {
+    Path workload = workload("{\"at\": 1, \"do\": \"kill\", \"target\": \"leader\", \"for\": 1}");
+    ClusterSpec spec = ClusterSpec.builder().nodes(1).databases("lab", "records").build();
+    try (LocalCluster cluster = LocalCluster.start(folder.resolve("cluster"), spec)) {
+      String nodes = cluster.endpoints();
+      assertThat(bench(workload, "--endpoints", nodes).err())
+          .contains("cannot do \"kill\" to leader");
+
+      JsonNode report = cleanReport(workload, "--endpoints", nodes, "--faults-by-hand");
+
+      assertThat(report.at("/faults/0/victims/0").asText()).isEqualTo("by hand");
+      assertThat(bench(workload, "--endpoints", nodes, "--faults-by-hand").err())
+          .contains("has been written to");
+    }
+  }
+
+  private Path workload(String faults) throws IOException {
+    return Files.writeString(folder.resolve("workload.json"), WORKLOAD.formatted(faults));
+  }
+
+  private Process start(Object... arguments) throws IOException {
+    Process process =
+        CommandRun.builder(arguments)
+            .redirectOutput(Redirect.DISCARD)
+            .redirectError(Redirect.DISCARD)
+            .start();
+    processes.add(process);
+    return process;
+  }
+
+  private CommandRun bench(Path workload, Object... options) throws Exception {
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of("bench", workload, "--dir", folder, "--report", folder.resolve("report.json")));
+    arguments.addAll(List.of(options));
+    return CommandRun.of(arguments.toArray());
+  }
+
+  private JsonNode cleanReport(Path workload, Object... options) throws Exception {
+    assertThat(bench(workload, options).assertSucceeded().out()).contains("Verdict: clean");
+    return new ObjectMapper().readTree(folder.resolve("report.json").toFile());
+  }
+
+  private static int freeBlock() {
+    try (PortBlock block = PortBlock.claim(0)) {
+      return block.base();
+    }
+  }
+}
