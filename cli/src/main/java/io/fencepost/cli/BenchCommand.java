@@ -8,6 +8,7 @@ import io.fencepost.harness.bench.ReportPage;
 import io.fencepost.harness.bench.ReportTable;
 import io.fencepost.harness.bench.Subject;
 import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.rate.RateSearch;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -93,6 +94,9 @@ final class BenchCommand implements Callable<Integer> {
       description = "Finds the most that holds p99 <= 20 ms and lag p99 <= 250 ms for 30 s.")
   boolean findRate;
 
+  @Option(names = "--hold", paramLabel = "SECONDS", description = "For --find-rate. Default: 30.")
+  double holdSeconds = RateSearch.HOLD_SECONDS;
+
   @Option(names = "--probe", description = "Only measures this machine: the sync time of --dir.")
   boolean probe;
 
@@ -119,7 +123,7 @@ final class BenchCommand implements Callable<Integer> {
     ClusterSpec.Builder nodes =
         ClusterSpec.builder().nodeHeapMegabytes(heapMegabytes()).addNodeOptions(nodeOptions);
     Subject subject = machines.givenNodes().orElse(new LocalNodes(nodes));
-    Report report = new Bench(workload(), scale, findRate, subject).run(place);
+    Report report = new Bench(workload(), scale, findRate ? holdSeconds : 0, subject).run(place);
     command.commandLine().getOut().println(ReportTable.of(report));
     if (reportFile != null) {
       report.writeJson(reportFile);
@@ -134,6 +138,9 @@ final class BenchCommand implements Callable<Integer> {
   private void checkOptions() {
     if (peer != null) {
       throw misuse("--peer is not supported yet");
+    }
+    if (!(holdSeconds >= 1)) {
+      throw misuse("--hold takes 1 second or more");
     }
     Optional<String> problem = machines.problem();
     if (problem.isPresent()) {

@@ -33,6 +33,15 @@ class BenchCommandTest {
                   {"at": 4, "do": "kill", "target": "leader", "for": 2}]}
       """;
 
+  /** Its callers think while they hold the only lock, so no machine gets far above its rate. */
+  private static final String ONE_LOCK =
+      """
+      {"name": "one-lock", "seed": 1, "entities": 10, "clients": 4, "warmup": 3, "duration": 5,
+       "databases": [{"name": "records"}],
+       "traffic": [{"name": "updates", "op": "update", "rate": 60, "keys": {"hot": 1},
+                    "touches": [1, 1], "bytes": [10, 50], "think_ms": [2, 2]}]}
+      """;
+
   @TempDir Path folder;
   private Path data;
 
@@ -67,6 +76,28 @@ class BenchCommandTest {
     assertThat(report.at("/databases/records/catch_up_s").isNumber()).isTrue();
     assertThat(report.at("/faults/1/do").asText()).isEqualTo("kill");
     assertThat(report.at("/faults/1/unavailable_ms").asLong()).isPositive();
+  }
+
+  @Test
+  void aRateSearchEndsWithAHoldAndEveryStepIsChecked() throws Exception {
+    Path workload = Files.writeString(folder.resolve("w.json"), ONE_LOCK);
+    Path file = folder.resolve("report.json");
+
+    CommandRun.of("bench", workload, "--find-rate", "--hold", 3, "--dir", data, "--report", file)
+        .assertSucceeded();
+
+    JsonNode report = new ObjectMapper().readTree(file.toFile());
+    JsonNode steps = report.path("rate_steps");
+    JsonNode last = steps.get(steps.size() - 1);
+    assertThat(last.path("seconds").asDouble()).isEqualTo(3);
+    assertThat(report.path("highest_rate").asLong())
+        .isEqualTo(last.path("held").asBoolean() ? last.path("rate").asLong() : 0);
+    assertThat(report.at("/streams/updates/completed")).isEqualTo(last.at("/outcome/completed"));
+    assertThat(report.at("/databases/records/lag_p99_ms").asDouble())
+        .isEqualTo(last.at("/outcome/lag_p99_ms").asDouble());
+    assertThat(report.at("/verdict/checked_updates").asLong())
+        .isGreaterThan(
+            steps.valueStream().mapToLong(it -> it.at("/outcome/completed").asLong()).sum());
   }
 
   @Test

@@ -14,9 +14,9 @@ import java.nio.file.Path;
  * Runs a workload on a cluster of real processes, and checks it.
  *
  * @param scale multiplies the workload's rates, entities and clients
- * @param findRate whether to search for the highest rate, instead of sending the workload's own
+ * @param holdSeconds if above 0, it searches for the highest rate that holds for so long
  */
-public record Bench(Workload workload, double scale, boolean findRate, Subject subject) {
+public record Bench(Workload workload, double scale, double holdSeconds, Subject subject) {
 
   /**
    * What this machine lends to a run.
@@ -30,7 +30,7 @@ public record Bench(Workload workload, double scale, boolean findRate, Subject s
 
   public Report run(Place place) throws IOException, InterruptedException {
     Workload scaled = workload.scaled(scale);
-    if (findRate) {
+    if (holdSeconds > 0) {
       SteadyTraffic.check(scaled);
     }
     try (RunFolder folder = new RunFolder(place.parent(), place.keep(), place.log());
@@ -40,7 +40,7 @@ public record Bench(Workload workload, double scale, boolean findRate, Subject s
       try (Run run =
           new Run(scaled, subject.deploy(scaled, crew, progress::begin), crew, progress)) {
         run.prepare();
-        RateSearch.Result search = findRate ? run.findRate() : null;
+        RateSearch.Result search = holdSeconds > 0 ? run.findRate(holdSeconds) : null;
         if (search == null) {
           run.play(scaled);
         }

@@ -70,10 +70,11 @@ final class Run implements AutoCloseable {
     }
   }
 
-  RateSearch.Result findRate() throws InterruptedException {
+  RateSearch.Result findRate(double holdSeconds) throws InterruptedException {
     StepFigures figures = new StepFigures(cluster.stores());
     return RateSearch.find(
         round.workload(),
+        holdSeconds,
         step -> {
           History history = play(step);
           if (!drained) {

@@ -17,7 +17,7 @@ public final class RateSearch {
   private static final double MOST_LAG_P99_MILLIS = 250;
   private static final double MOST_FAILED_SHARE = 0.0001;
   private static final double SETTLE_SECONDS = 1;
-  private static final double PROBE_SECONDS = 3;
+  private static final double PROBE_SHARE_OF_HOLD = 0.1;
   private static final double CLIMB = 1.5;
   private static final double PRECISION = 1.06;
   private static final int MOST_PROBES = 20;
@@ -29,7 +29,7 @@ public final class RateSearch {
   public record Step(long rate, double seconds, boolean held, RateTrial.Outcome outcome) {
     @Override
     public String toString() {
-      return "%,d/s for %.0f s: p50 %s ms, p99 %s ms, lag p99 %s ms, %,d failed: %s"
+      return "%,d/s for %.1f s: p50 %s ms, p99 %s ms, lag p99 %s ms, %,d failed: %s"
           .formatted(
               rate,
               seconds,
@@ -50,10 +50,13 @@ public final class RateSearch {
 
   private final SteadyTraffic traffic;
   private final RateTrial trial;
+  private final double holdSeconds;
   private final Consumer<Step> observer;
   private final List<Step> steps = new ArrayList<>();
 
-  private RateSearch(Workload workload, RateTrial trial, Consumer<Step> observer) {
+  private RateSearch(
+      Workload workload, double holdSeconds, RateTrial trial, Consumer<Step> observer) {
+    this.holdSeconds = holdSeconds;
     this.traffic = new SteadyTraffic(workload);
     this.trial = trial;
     this.observer = observer;
@@ -62,10 +65,16 @@ public final class RateSearch {
   /** Begins with the workload's warm-up. Any preload must be over. */
   public static Result find(Workload workload, RateTrial trial, Consumer<Step> observer)
       throws InterruptedException {
-    RateSearch search = new RateSearch(workload, trial, observer);
+    return find(workload, HOLD_SECONDS, trial, observer);
+  }
+
+  public static Result find(
+      Workload workload, double holdSeconds, RateTrial trial, Consumer<Step> observer)
+      throws InterruptedException {
+    RateSearch search = new RateSearch(workload, holdSeconds, trial, observer);
     double probed = search.probe(Math.max(SETTLE_SECONDS, workload.warmupSeconds()));
     for (double share : HOLDS) {
-      Step hold = search.take(probed * share, SETTLE_SECONDS, HOLD_SECONDS);
+      Step hold = search.take(probed * share, SETTLE_SECONDS, holdSeconds);
       if (hold.held()) {
         return new Result(hold.rate(), search.steps);
       }
@@ -77,23 +86,33 @@ public final class RateSearch {
     double held = 0;
     double missed = Double.POSITIVE_INFINITY;
     double rate = traffic.rate();
-    while (missed > held * PRECISION && steps.size() < MOST_PROBES) {
-      if (holdsBriefly(rate, steps.isEmpty() ? warmupSeconds : SETTLE_SECONDS)) {
+    while (steps.size() < MOST_PROBES) {
+      boolean holds = holdsBriefly(rate, steps.isEmpty() ? warmupSeconds : SETTLE_SECONDS);
+      if (holds) {
         held = rate;
+        missed = rate < missed ? missed : Double.POSITIVE_INFINITY;
       } else {
         missed = rate;
       }
-      rate = held == 0 ? missed / CLIMB : Math.min(held * CLIMB, Math.sqrt(held * missed));
+      if (missed > held * PRECISION) {
+        rate = held == 0 ? missed / CLIMB : Math.min(held * CLIMB, Math.sqrt(held * missed));
+      } else if (holds) {
+        // The system may have warmed up since that miss, which must not stay a ceiling.
+        rate = missed;
+      } else {
+        break;
+      }
     }
     return held == 0 ? rate : held;
   }
 
   /** One hiccup fills the tail of a probe, so a miss with a sound median is probed once more. */
   private boolean holdsBriefly(double rate, double warmupSeconds) throws InterruptedException {
-    Step probe = take(rate, warmupSeconds, PROBE_SECONDS);
+    double seconds = holdSeconds * PROBE_SHARE_OF_HOLD;
+    Step probe = take(rate, warmupSeconds, seconds);
     return probe.held()
         || (probe.outcome().p50Ms() <= MOST_P99_MILLIS / 2
-            && take(rate, SETTLE_SECONDS, PROBE_SECONDS).held());
+            && take(rate, SETTLE_SECONDS, seconds).held());
   }
 
   private Step take(double rate, double warmupSeconds, double seconds) throws InterruptedException {

@@ -30,8 +30,16 @@ class RateSearchTest {
       RateSearch.Result result = find(step -> rate(step) <= limit ? GOOD : SWAMPED);
 
       assertThat(result.highestRate()).isBetween((long) (limit / 1.06), limit);
-      assertThat(result.steps()).hasSizeLessThan(11).last().matches(step -> step.seconds() == 30);
+      assertThat(result.steps()).hasSizeLessThan(12).last().matches(step -> step.seconds() == 30);
     }
+  }
+
+  @Test
+  void aMissWhileTheSystemWasColdIsNoCeiling() throws Exception {
+    int[] steps = {0};
+    RateTrial cold = step -> ++steps[0] > 2 && rate(step) <= 60_000 ? GOOD : SWAMPED;
+
+    assertThat(find(cold).highestRate()).isBetween(56_000L, 60_000L);
   }
 
   @Test
