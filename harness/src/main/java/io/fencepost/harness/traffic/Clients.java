@@ -1,32 +1,61 @@
 package io.fencepost.harness.traffic;
 
 import io.fencepost.client.Fencepost;
+import io.fencepost.client.Options;
+import io.fencepost.harness.check.History;
+import io.fencepost.harness.check.Operation.Call;
 import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Draws.Conduct;
+import io.fencepost.harness.workload.Range;
+import io.fencepost.harness.workload.TrafficStream;
+import io.fencepost.harness.workload.Workload;
+import io.fencepost.harness.workload.WriteIds;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 
 /** A share of a workload's application servers, each a client object with its own connections. */
-final class Clients implements AutoCloseable {
+final class Clients implements Callers {
   /** Enough that a client very likely meets the leader of every shard of a small cluster. */
   private static final int GREETINGS = 16;
 
   private final Int2ObjectMap<Fencepost> byNumber = new Int2ObjectOpenHashMap<>();
+  private final ScheduledExecutorService timer;
 
-  Clients(String endpoints, int count, Share share) {
+  Clients(String endpoints, int count, Share share, ScheduledExecutorService timer) {
+    this.timer = timer;
     for (int number = share.index(); number < count; number += share.count()) {
       byNumber.put(number, Fencepost.builder(endpoints).executor(Runnable::run).connect());
     }
   }
 
-  Fencepost get(int number) {
-    return byNumber.get(number);
+  @Override
+  public Starter starter(Workload workload, History history) {
+    var shared = new Caller.Shared(new Draws(workload), workload.databaseNames(), history, timer);
+    List<Options> optionsByStream = workload.traffic().stream().map(Clients::options).toList();
+    return (call, whenEnded) -> {
+      Caller caller = new Caller(shared, call, whenEnded);
+      Fencepost client = byNumber.get(call.client());
+      int stream = WriteIds.stream(call.id());
+      if (stream == WriteIds.PRELOAD) {
+        caller.update(client, Options.DEFAULTS);
+        return;
+      }
+      Options options = optionsByStream.get(stream);
+      switch (call.op()) {
+        case READ -> caller.read(client, options);
+        case PATCH -> caller.patch(client, options);
+        case UPDATE -> update(caller, call, client, options, shared.draws());
+      }
+    };
   }
 
-  /** Returns once every client has been answered, and throws if one is not. */
-  void awaitConnected() {
+  @Override
+  public void awaitConnected() {
     for (int entity = 0; entity < GREETINGS; entity++) {
       List<CompletableFuture<?>> reads = new ArrayList<>();
       for (Fencepost client : byNumber.values()) {
@@ -39,5 +68,24 @@ final class Clients implements AutoCloseable {
   @Override
   public void close() {
     byNumber.values().forEach(Fencepost::close);
+  }
+
+  private static void update(
+      Caller caller, Call call, Fencepost client, Options options, Draws draws) {
+    TrafficStream stream = draws.shapeOf(call.id());
+    if (call.conduct() != Conduct.NORMAL) {
+      caller.freeze(client, options, (long) (stream.stallSeconds() * 1e6));
+    } else if (stream.thinkMillis().equals(Range.ZERO)) {
+      caller.update(client, options);
+    } else {
+      caller.updateAfterThinking(client, options, draws.thinkMicros(call.id()));
+    }
+  }
+
+  private static Options options(TrafficStream stream) {
+    Options timed = Options.DEFAULTS.withTimeout(Duration.ofMillis(stream.timeoutMillis()));
+    return stream.leaseMillis() == 0
+        ? timed
+        : timed.withLease(Duration.ofMillis(stream.leaseMillis()));
   }
 }

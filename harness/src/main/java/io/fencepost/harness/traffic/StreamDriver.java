@@ -3,18 +3,13 @@ package io.fencepost.harness.traffic;
 import static io.fencepost.harness.check.HistoryClock.nowMicros;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fencepost.client.Fencepost;
-import io.fencepost.client.Options;
 import io.fencepost.harness.check.Operation;
 import io.fencepost.harness.check.Operation.Call;
 import io.fencepost.harness.check.Operation.Outcome;
 import io.fencepost.harness.workload.Arrivals;
 import io.fencepost.harness.workload.Draws;
-import io.fencepost.harness.workload.Draws.Conduct;
-import io.fencepost.harness.workload.Range;
 import io.fencepost.harness.workload.TrafficStream;
 import io.fencepost.harness.workload.WriteIds;
-import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Turns one stream's arrivals into callers. Any thread may use it. */
@@ -32,31 +27,25 @@ final class StreamDriver {
   private final int index;
   private final TrafficStream stream;
   private final Caller.Shared shared;
-  private final Clients clients;
+  private final Callers.Starter starter;
   private final Tally tally;
   private final long zeroMicros;
   private final long startedMicros = nowMicros();
-  private final Options options;
   private final long mostOutstanding;
 
   StreamDriver(
       int index,
       TrafficStream stream,
       Caller.Shared shared,
-      Clients clients,
+      Callers.Starter starter,
       Tally tally,
       long zeroMicros) {
     this.index = index;
     this.stream = stream;
     this.shared = shared;
-    this.clients = clients;
+    this.starter = starter;
     this.tally = tally;
     this.zeroMicros = zeroMicros;
-    Options timed = Options.DEFAULTS.withTimeout(Duration.ofMillis(stream.timeoutMillis()));
-    this.options =
-        stream.leaseMillis() == 0
-            ? timed
-            : timed.withLease(Duration.ofMillis(stream.leaseMillis()));
     double payloadBytes = stream.touches().max() * stream.bytes().max();
     this.mostOutstanding = (long) (OUTSTANDING_BYTES / (BYTES_FOR_EACH_CALLER + payloadBytes));
   }
@@ -109,26 +98,11 @@ final class StreamDriver {
     long id = WriteIds.of(index, sequence);
     int entity = draws.entity(stream.keys(), draws.rank(id), (dueMicros - zeroMicros) / 1e6);
     Call call = new Call(id, stream.op(), draws.conduct(id), entity, client, dueMicros);
-    Caller caller = new Caller(shared, call, whenEnded);
     tally.began();
     if (stream.rate() > 0 && tally.outstanding() > mostOutstanding) {
-      caller.drop();
-      return;
-    }
-    switch (stream.op()) {
-      case READ -> caller.read(clients.get(client), options);
-      case PATCH -> caller.patch(clients.get(client), options);
-      case UPDATE -> update(caller, call, clients.get(client));
-    }
-  }
-
-  private void update(Caller caller, Call call, Fencepost client) {
-    if (call.conduct() != Conduct.NORMAL) {
-      caller.freeze(client, options, (long) (stream.stallSeconds() * 1e6));
-    } else if (stream.thinkMillis().equals(Range.ZERO)) {
-      caller.update(client, options);
+      new Caller(shared, call, whenEnded).drop();
     } else {
-      caller.updateAfterThinking(client, options, shared.draws().thinkMicros(call.id()));
+      starter.start(call, whenEnded);
     }
   }
 }

@@ -3,7 +3,6 @@ package io.fencepost.harness.traffic;
 import static io.fencepost.harness.check.HistoryClock.nowMicros;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.fencepost.client.Options;
 import io.fencepost.harness.check.History;
 import io.fencepost.harness.check.Operation;
 import io.fencepost.harness.check.Operation.Call;
@@ -24,6 +23,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Sends a share of a workload's traffic to any cluster, and records it in a history.
@@ -49,7 +49,7 @@ public final class Traffic implements AutoCloseable {
 
   private final Workload workload;
   private final Share share;
-  private final Clients clients;
+  private final Callers callers;
   private final Caller.Shared shared;
   private final Tally tally = new Tally();
   private final ScheduledExecutorService timer =
@@ -60,10 +60,27 @@ public final class Traffic implements AutoCloseable {
 
   /** Returns at once. {@code endpoints} is {@code host:port} of some nodes, with commas between. */
   public Traffic(Workload workload, String endpoints, Share share, History history) {
+    this(
+        workload,
+        share,
+        history,
+        timer -> new Clients(endpoints, workload.clients(), share, timer));
+  }
+
+  /** The same traffic for another system. It takes over the callers, and closes them. */
+  public Traffic(Workload workload, Callers callers, History history) {
+    this(workload, Share.ALL, history, timer -> callers);
+  }
+
+  private Traffic(
+      Workload workload,
+      Share share,
+      History history,
+      Function<ScheduledExecutorService, Callers> connect) {
     this.workload = workload;
     this.share = share;
-    this.clients = new Clients(endpoints, workload.clients(), share);
     this.shared = new Caller.Shared(new Draws(workload), workload.databaseNames(), history, timer);
+    this.callers = connect.apply(timer);
   }
 
   public Tally tally() {
@@ -71,7 +88,7 @@ public final class Traffic implements AutoCloseable {
   }
 
   public void awaitConnected() {
-    clients.awaitConnected();
+    callers.awaitConnected();
   }
 
   /** Writes each of this share's entities once, as fast as the cluster takes them. */
@@ -79,6 +96,7 @@ public final class Traffic implements AutoCloseable {
     TrafficStream shape = shared.draws().shapeOf(WriteIds.of(WriteIds.PRELOAD, 0));
     double writeBytes = 1 + shape.touches().max() * shape.bytes().max();
     int size = (int) Math.min(MOST_PRELOAD_WINDOW, PRELOAD_WINDOW_BYTES / writeBytes);
+    Callers.Starter starter = callers.starter(workload, shared.history());
     Semaphore window = new Semaphore(size);
     Consumer<Operation> whenEnded =
         operation -> {
@@ -92,7 +110,7 @@ public final class Traffic implements AutoCloseable {
         tally.began();
         long id = WriteIds.of(WriteIds.PRELOAD, entity);
         Call call = new Call(id, Op.UPDATE, Conduct.NORMAL, entity, client, nowMicros());
-        new Caller(shared, call, whenEnded).update(clients.get(client), Options.DEFAULTS);
+        starter.start(call, whenEnded);
       }
     }
     window.acquire(size);
@@ -116,9 +134,10 @@ public final class Traffic implements AutoCloseable {
     var forRound = new Caller.Shared(new Draws(round), round.databaseNames(), history, timer);
     List<TrafficStream> streams = round.traffic().subList(firstStream, round.traffic().size());
     List<StreamDriver> drivers = new ArrayList<>();
+    Callers.Starter starter = callers.starter(round, history);
     for (TrafficStream stream : streams) {
       int index = firstStream + drivers.size();
-      drivers.add(new StreamDriver(index, stream, forRound, clients, tally, zeroMicros));
+      drivers.add(new StreamDriver(index, stream, forRound, starter, tally, zeroMicros));
     }
     double rate = peakRate(streams) / share.count();
     int count = (int) Math.max(1, Math.ceil(rate / RATE_FOR_EACH_PACER));
@@ -152,7 +171,7 @@ public final class Traffic implements AutoCloseable {
   public void close() {
     pacerThreads.shutdownNow();
     timer.shutdownNow();
-    clients.close();
+    callers.close();
   }
 
   private static double peakRate(List<TrafficStream> streams) {
