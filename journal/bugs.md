@@ -68,9 +68,9 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
   node blamed a full disk and exited, at every start, where it should have rebuilt from its peers.
   So did damage in an old write-ahead log that only that column family still needed.
 - **Found by:** `fencepost torture --seed 20 --seconds 90` and `--seed 31 --seconds 120`, as stuck clusters.
-- **Fix:** `RocksLog.verify` reads every column family.
+- **Fix:** the check read every column family. The log has since left RocksDB, and a start reads every record.
 - **Kept found by:** `RebuildTest.damageToTheLogsTableOfMembersIsRebuiltToo` and
-  `damageToAnOldWriteAheadLogIsRebuiltToo`, and `TortureTest` seeds 20 and 31.
+  `damageToAnOldSegmentIsRebuiltToo`, and `TortureTest` seeds 20 and 31.
 
 ## A retried chain was trimmed out of order, and then stayed parked for good
 

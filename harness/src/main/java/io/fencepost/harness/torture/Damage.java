@@ -16,12 +16,13 @@ import java.util.stream.Stream;
 
 /** What a failing disk does to files that were synced. Each method says what it did. */
 final class Damage {
-  private static final String LOG_FILES = "glob:**/replica/log/*";
+  private static final String LOG_FILES = "glob:**/replica/log/*.segment";
   private static final String SNAPSHOT_FILES = "glob:**/replica/snapshots/snapshot_*/*";
 
   /** Files that nothing ever reads back. */
   private static final String DIAGNOSTICS = "LOG.*|OPTIONS.*|IDENTITY";
 
+  private static final int RECORD_HEADER_BYTES = 37;
   private static final int MOST_TORN_BYTES = 20_000;
   private static final int MOST_FLIPS = 3;
 
@@ -31,7 +32,7 @@ final class Damage {
    * Loses the end of the log file that was written last, as a disk that lied about a sync would.
    */
   static String tearLog(Path data, Random random) throws IOException {
-    List<Path> files = find(data, LOG_FILES);
+    List<Path> files = findLog(data);
     if (files.isEmpty()) {
       return "no log to tear";
     }
@@ -51,7 +52,7 @@ final class Damage {
   }
 
   static String flipLogBits(Path data, Random random) throws IOException {
-    return flipBits(data, find(data, LOG_FILES), random);
+    return flipBits(data, findLog(data), random);
   }
 
   static String flipSnapshotBits(Path data, Random random) throws IOException {
@@ -74,14 +75,33 @@ final class Damage {
     return "flipped a bit in " + flipped;
   }
 
-  /** A log file may be filled with zeros ahead of its writer. */
-  private static long endOfContent(Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    int end = bytes.length;
-    while (end > 0 && bytes[end - 1] == 0) {
-      end--;
+  /** The log's files that hold records. Damage to one that waits to be used would prove nothing. */
+  private static List<Path> findLog(Path data) throws IOException {
+    List<Path> written = new ArrayList<>();
+    for (Path file : find(data, LOG_FILES)) {
+      if (endOfContent(file) > 0) {
+        written.add(file);
+      }
     }
-    return end;
+    return written;
+  }
+
+  /**
+   * Ahead of its writer, a log file holds zeros or the records of an earlier use. Each of its own
+   * records begins with the stamp in the file's name, and the length of its body.
+   */
+  private static long endOfContent(Path file) throws IOException {
+    String name = file.getFileName().toString();
+    if (!name.endsWith(".segment")) {
+      return Files.size(file);
+    }
+    long stamp = Long.parseUnsignedLong(name, name.indexOf('-') + 1, name.indexOf('.'), 16);
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    long end = 0;
+    while (end + RECORD_HEADER_BYTES <= bytes.limit() && bytes.getLong((int) end) == stamp) {
+      end += RECORD_HEADER_BYTES + Integer.toUnsignedLong(bytes.getInt((int) end + Long.BYTES));
+    }
+    return Math.min(end, bytes.limit());
   }
 
   private static List<Path> find(Path data, String pattern) throws IOException {

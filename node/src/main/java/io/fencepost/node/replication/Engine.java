@@ -6,7 +6,6 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import com.google.common.util.concurrent.RateLimiter;
-import io.fencepost.targets.rocks.RocksLibrary;
 import java.time.Duration;
 import java.util.Map;
 
@@ -55,7 +54,6 @@ final class Engine {
             "bolt.rpc.dispatch-msg-list-in-default-executor",
             false);
     properties.forEach((key, value) -> System.getProperties().putIfAbsent(key, value.toString()));
-    RocksLibrary.load();
   }
 
   /** Paces by waiting. JRaft's own throttle sends in bursts, and sleeps a second after each. */
@@ -102,7 +100,6 @@ final class Engine {
   private static void tune(RaftOptions raft) {
     raft.setSync(true);
     raft.setSyncMeta(true);
-    raft.setEnableLogEntryChecksum(true);
     raft.setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
     raft.setMaxElectionDelayMs(ELECTION_TIMEOUT_MS / 2);
     raft.setElectionHeartbeatFactor(7);

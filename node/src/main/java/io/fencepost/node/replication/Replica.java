@@ -70,10 +70,6 @@ final class Replica implements ReplicatedLog {
 
   private void start(NodeOptions options) throws IOException {
     boolean started = node.init(options);
-    if (!storage.isLogOpen()) {
-      throw new IOException(
-          "The log will not open. Is the disk full, or does another process use the folder?");
-    }
     DamagedDataException damage = machine.damageAtStart();
     if (damage == null && !storage.isWhole()) {
       damage = new DamagedDataException("the snapshot, the log and the vote do not fit together");
@@ -247,7 +243,16 @@ final class Replica implements ReplicatedLog {
   void close() {
     machine.closing();
     CountDownLatch closed = new CountDownLatch(1);
-    node.shutdown(status -> closed.countDown());
+    node.shutdown(
+        status -> {
+          try {
+            node.join();
+            storage.close();
+            closed.countDown();
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
     if (!Uninterruptibles.awaitUninterruptibly(closed, SHUTDOWN_WAIT)) {
       LOG.warn("Shard {} did not close within {} s", group.shard(), SHUTDOWN_WAIT.toSeconds());
     }

@@ -12,7 +12,7 @@ import java.io.IOException;
 /** One replica's vote, log and snapshots: checked, and then handed to JRaft. */
 final class ReplicaStorage extends DefaultJRaftServiceFactory {
   private final VoteFile vote;
-  private final RocksLog log;
+  private final EntryStore log;
   private final CheckedSnapshots snapshots;
   private volatile Mark snapshotEnd;
 
@@ -26,15 +26,10 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
     vote = new VoteFile(folder);
     snapshots = new CheckedSnapshots(folder, options);
     snapshotEnd = snapshots.verifyLatest();
-    RocksLog.verify(folder);
-    log = new RocksLog(folder, options);
+    log = new EntryStore(folder);
   }
 
-  boolean isLogOpen() {
-    return log.isOpen();
-  }
-
-  /** Whether the three parts fit together. The log must be open. */
+  /** Whether the three parts fit together. */
   boolean isWhole() {
     return log.getFirstLogIndex() <= snapshotIndex() + 1 && syncedMark().logTerm() <= term();
   }
@@ -66,6 +61,10 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
 
   long copiedBytes() {
     return snapshots.copiedBytes();
+  }
+
+  void close() {
+    log.close();
   }
 
   @Override

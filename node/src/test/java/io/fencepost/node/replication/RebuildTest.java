@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
-import com.google.common.io.MoreFiles;
 import io.fencepost.protocol.ReplicaReport.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,8 +96,8 @@ class RebuildTest {
               () -> c.flipBit("__raft_snapshot_meta"),
               () -> c.flipBit(Values.FILE),
               () -> c.flipBit(Values.TABLE),
-              () -> c.flipBit(Files.readString(c.folder.resolve("log/CURRENT")).strip()),
-              () -> Files.delete(c.folder.resolve("log/CURRENT")),
+              () -> LogFiles.flipBit(LogFiles.inUse(c.folder.resolve("log")).get(0), 20),
+              () -> Files.delete(LogFiles.inUse(c.folder.resolve("log")).get(0)),
               () -> Files.delete(c.folder.resolve("vote")),
               () -> Replication.markDamaged(c.folder));
       for (Damage damage : damages) {
@@ -125,14 +124,11 @@ class RebuildTest {
       sites.awaitEverywhere("first");
       Site c = sites.get(2);
       c.stop();
-      c.start(); // RocksDB turns its write-ahead log into tables.
+      c.start();
       c.stop();
-      for (Path file : MoreFiles.listFiles(c.folder.resolve("log"))) {
-        if (file.toString().endsWith(".sst")
-            && Files.readString(file, ISO_8859_1).contains("Configuration")) {
-          c.flipBit(file.getFileName().toString());
-        }
-      }
+      Path oldest = LogFiles.inUse(c.folder.resolve("log")).get(0);
+      String address = c.member.getReplicationAddress();
+      LogFiles.flipBit(oldest, Files.readString(oldest, ISO_8859_1).indexOf(address));
 
       c.start();
 
@@ -142,23 +138,18 @@ class RebuildTest {
   }
 
   @Test
-  void damageToAnOldWriteAheadLogIsRebuiltToo() throws IOException {
+  void damageToAnOldSegmentIsRebuiltToo() throws IOException {
     try (Sites sites = new Sites(folder, 3)) {
       sites.found();
       Site c = sites.get(2);
       for (int i = 0; i < 24; i++) {
-        sites.write(i + "x".repeat(512 << 10)); // Enough to flush the entries, but not the members.
+        sites.write(i + "x".repeat(512 << 10)); // Enough to fill several segments.
       }
       List<String> values = sites.leader().values();
       sites.awaitEverywhere(values.toArray(String[]::new));
       c.stop();
-      Path oldest =
-          MoreFiles.listFiles(c.folder.resolve("log")).stream()
-              .filter(file -> file.toString().endsWith(".log"))
-              .sorted()
-              .findFirst()
-              .orElseThrow();
-      c.flipBit(oldest.getFileName().toString());
+      Path oldest = LogFiles.inUse(c.folder.resolve("log")).get(0);
+      LogFiles.flipBit(oldest, LogFiles.endOfRecords(oldest) / 2);
 
       c.start();
 

@@ -1,0 +1,175 @@
+package io.fencepost.node.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.util.NamedThreadFactory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Shows a {@link SegmentLog} to JRaft. Any failure of the disk halts the process. */
+final class EntryStore implements LogStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(EntryStore.class);
+
+  private final ReplicaFolder folder;
+  private final ExecutorService background =
+      Executors.newSingleThreadExecutor(new NamedThreadFactory("replication-segments-", true));
+  private final SegmentLog log;
+  private final List<Long> engineIndexesAtStart;
+
+  /**
+   * @throws DamagedDataException if the log is not what was written
+   */
+  EntryStore(ReplicaFolder folder) throws IOException {
+    this.folder = folder;
+    LogRecovery found = new LogRecovery(folder.log());
+    if (found.live.isEmpty() && Files.exists(folder.vote())) {
+      throw new DamagedDataException("the log is missing");
+    }
+    engineIndexesAtStart = List.copyOf(found.engineIndexes);
+    log = new SegmentLog(folder.log(), found, background);
+  }
+
+  @Override
+  public boolean init(LogStorageOptions options) {
+    for (long index : engineIndexesAtStart) {
+      LogEntry entry = requireNonNull(getEntry(index));
+      if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+        options.getConfigurationManager().add(configurationIn(entry));
+      }
+    }
+    return true;
+  }
+
+  private static ConfigurationEntry configurationIn(LogEntry entry) {
+    return new ConfigurationEntry(
+        entry.getId(),
+        new Configuration(entry.getPeers(), entry.getLearners()),
+        entry.getOldPeers() == null
+            ? new Configuration()
+            : new Configuration(entry.getOldPeers(), entry.getOldLearners()));
+  }
+
+  @Override
+  public long getFirstLogIndex() {
+    return log.firstIndex();
+  }
+
+  /** JRaft expects 0 of an empty log, wherever it begins. */
+  @Override
+  public long getLastLogIndex() {
+    long nextIndex = log.nextIndex();
+    return nextIndex <= log.firstIndex() ? 0 : nextIndex - 1;
+  }
+
+  @Override
+  public @Nullable LogEntry getEntry(long index) {
+    try {
+      LogRecord record = log.read(index);
+      return record == null ? null : toEntry(record);
+    } catch (IOException | DamagedDataException e) {
+      throw folder.stop("Could not read the log", e);
+    }
+  }
+
+  @Override
+  @SuppressWarnings("deprecation")
+  public long getTerm(long index) {
+    LogEntry entry = getEntry(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    try {
+      log.append(entries.stream().map(EntryStore::toRecord).toList());
+      return entries.size();
+    } catch (IOException | RuntimeException e) {
+      throw folder.stop("Could not write the log", e);
+    }
+  }
+
+  @Override
+  public boolean truncatePrefix(long firstIndexKept) {
+    return firstIndexKept <= log.firstIndex()
+        || keep(firstIndexKept, Math.max(firstIndexKept, log.nextIndex()));
+  }
+
+  @Override
+  public boolean truncateSuffix(long lastIndexKept) {
+    long nextIndex = lastIndexKept + 1;
+    return nextIndex >= log.nextIndex() || keep(Math.min(log.firstIndex(), nextIndex), nextIndex);
+  }
+
+  @Override
+  public boolean reset(long nextIndex) {
+    return keep(nextIndex, nextIndex);
+  }
+
+  private boolean keep(long firstIndex, long nextIndex) {
+    try {
+      log.keep(firstIndex, nextIndex);
+      return true;
+    } catch (IOException | RuntimeException e) {
+      throw folder.stop("Could not cut the log", e);
+    }
+  }
+
+  /** JRaft calls this while its thread for the disk may still be writing. */
+  @Override
+  public void shutdown() {}
+
+  /** Call it once JRaft's threads have ended. */
+  void close() {
+    try {
+      log.close();
+    } catch (IOException e) {
+      LOG.warn("Could not close the log in {}. No entry is lost by that.", folder, e);
+    } finally {
+      background.shutdown();
+    }
+  }
+
+  private static LogRecord toRecord(LogEntry entry) {
+    LogId id = entry.getId();
+    return entry.getType() == EntryType.ENTRY_TYPE_DATA
+        ? new LogRecord(LogRecord.DATA, id.getIndex(), id.getTerm(), entry.getData().slice())
+        : new LogRecord(
+            LogRecord.ENGINE,
+            id.getIndex(),
+            id.getTerm(),
+            ByteBuffer.wrap(V2Encoder.INSTANCE.encode(entry)));
+  }
+
+  private static LogEntry toEntry(LogRecord record) {
+    if (record.kind() == LogRecord.ENGINE) {
+      byte[] encoded = new byte[record.body().remaining()];
+      record.body().duplicate().get(encoded);
+      return V2Decoder.INSTANCE.decode(encoded);
+    }
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(record.index(), record.term()));
+    entry.setData(record.body().duplicate());
+    return entry;
+  }
+}
