@@ -49,9 +49,9 @@ final class Figures {
     return faults.report();
   }
 
-  Report.Generator generator(double cores) {
+  Report.Generator generator(double cores, double busiestThread) {
     return new Report.Generator(
-        cores, lateness.millisAt(99), lateness.millisAt(100), untimedFailures);
+        cores, busiestThread, lateness.millisAt(99), lateness.millisAt(100), untimedFailures);
   }
 
   /**

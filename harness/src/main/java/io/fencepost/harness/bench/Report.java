@@ -53,7 +53,7 @@ public record Report(
       @Nullable Double expiryHandoffMaxMs,
       List<StreamWindow> windows) {}
 
-  public record StreamWindow(double at, long completed, long failed, double p99Ms) {}
+  public record StreamWindow(double at, long completed, long failed, double p99Ms, long answered) {}
 
   public record Database(
       @Nullable Double lagP50Ms,
@@ -80,7 +80,11 @@ public record Report(
 
   /** Shows whether the benchmark measured itself. */
   public record Generator(
-      double cores, @Nullable Double lateP99Ms, @Nullable Double lateMaxMs, long untimedFailures) {}
+      double cores,
+      double busiestThread,
+      @Nullable Double lateP99Ms,
+      @Nullable Double lateMaxMs,
+      long untimedFailures) {}
 
   public record Machine(int cores, double fsyncP50Ms, double fsyncP99Ms, double roundTripMs) {}
 

@@ -70,18 +70,18 @@ public final class ReportPage {
         true);
     chart(
         "Throughput",
-        "Operations a second that succeeded, by the time that they were due.",
+        "Operations a second that succeeded, by the time of their answer.",
         streams(ReportPage::rate),
         false);
     chart(
         "Lag",
-        "The p99 in ms from acknowledged to applied, by the time of the acknowledgement.",
-        databases(window -> Objects.requireNonNullElse(window.lagP99Ms(), Double.NaN)),
+        "The p99 in ms from acknowledged to applied, for the writes acknowledged in the second before.",
+        databases(1, window -> Objects.requireNonNullElse(window.lagP99Ms(), Double.NaN)),
         true);
     chart(
         "Backlog",
         "Writes acknowledged but not yet applied, by each database's own record.",
-        databases(window -> (double) window.pending()),
+        databases(0, window -> (double) window.pending()),
         false);
     return page + "<h2>Figures</h2>\n<pre>" + escape(ReportTable.of(report)) + "</pre>\n</html>\n";
   }
@@ -117,7 +117,7 @@ public final class ReportPage {
   }
 
   /** Those that fell furthest behind get a colour. */
-  private List<Line> databases(ToDoubleFunction<Report.DatabaseWindow> figure) {
+  private List<Line> databases(int laterSeconds, ToDoubleFunction<Report.DatabaseWindow> figure) {
     var databases = new ArrayList<>(report.databases().entrySet());
     databases.sort(Comparator.comparingLong(database -> -database.getValue().peakPending()));
     List<Line> lines = new ArrayList<>();
@@ -125,7 +125,7 @@ public final class ReportPage {
       String colour = lines.size() < NAMED_DATABASES ? COLOURS.get(lines.size()) : OTHERS_COLOUR;
       List<Point> points =
           database.getValue().windows().stream()
-              .map(window -> new Point(window.at(), figure.applyAsDouble(window)))
+              .map(window -> new Point(window.at() + laterSeconds, figure.applyAsDouble(window)))
               .toList();
       lines.add(new Line(database.getKey(), colour, points));
     }
@@ -149,7 +149,7 @@ public final class ReportPage {
 
   private static double rate(List<Report.StreamWindow> windows) {
     return WINDOWS_A_SECOND
-        * windows.stream().mapToLong(Report.StreamWindow::completed).average().orElse(0);
+        * windows.stream().mapToLong(Report.StreamWindow::answered).average().orElse(0);
   }
 
   private static String key(String colour, String name) {

@@ -127,9 +127,10 @@ public final class ReportTable {
                 nodes.peakHeapMb(),
                 nodes.peakRssMb(),
                 nodes.peakDiskMb()),
-        "Generator: %.1f cores; started operations late by %s ms at p99, %s ms at most; %,d failed before the timing"
+        "Generator: %.1f cores, %.2f the busiest thread; started operations late by %s ms at p99, %s ms at most; %,d failed before the timing"
             .formatted(
                 generator.cores(),
+                generator.busiestThread(),
                 cell(generator.lateP99Ms()),
                 cell(generator.lateMaxMs()),
                 generator.untimedFailures()),

@@ -9,6 +9,7 @@ import io.fencepost.harness.check.History;
 import io.fencepost.harness.check.HistoryClock;
 import io.fencepost.harness.check.StoreContents;
 import io.fencepost.harness.crew.Crew;
+import io.fencepost.harness.crew.Effort;
 import io.fencepost.harness.crew.Played;
 import io.fencepost.harness.crew.Round;
 import io.fencepost.harness.fault.InjectedFault;
@@ -43,7 +44,7 @@ final class Run implements AutoCloseable {
   private final List<InjectedFault> faults = new ArrayList<>();
   private Round round;
   private long nodesCpuNanos;
-  private long generatorCpuNanos;
+  private Effort effort = Effort.NONE;
   private boolean drained = true;
 
   Run(Workload workload, Subject.Deployment cluster, Crew crew, Progress progress) {
@@ -82,7 +83,11 @@ final class Run implements AutoCloseable {
           }
           return figures.of(round, history);
         },
-        step -> progress.note(step.toString()));
+        step ->
+            progress.note(
+                "%s. Generator: %.1f cores, %.2f the busiest thread"
+                    .formatted(
+                        step, cores(effort.cpuNanos()), cores(effort.busiestThreadNanos()))));
   }
 
   /** Sends the traffic, and waits for the queues to drain. */
@@ -113,7 +118,7 @@ final class Run implements AutoCloseable {
     Played played = playing.join();
     histories.add(played.history());
     faults.addAll(played.faults());
-    generatorCpuNanos = played.cpuNanos();
+    effort = played.effort();
     drain(live);
     return played.history();
   }
@@ -142,7 +147,7 @@ final class Run implements AutoCloseable {
         figures.databases(stores, checked.backlogs()),
         figures.faults(),
         nodes(figures.completed()),
-        figures.generator(cores(generatorCpuNanos)),
+        figures.generator(cores(effort.cpuNanos()), cores(effort.busiestThreadNanos())),
         machine,
         cluster.nodeRoundTripMs().isEmpty()
             ? null

@@ -5,6 +5,7 @@ import io.fencepost.harness.check.Operation.Outcome;
 import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.Draws.Conduct;
 import io.fencepost.harness.workload.TrafficStream;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class StreamFigures {
   private final Draws draws;
   private final int firstWindow;
   private final List<Waits> windows = new ArrayList<>();
+  private final Int2IntOpenHashMap answered = new Int2IntOpenHashMap();
   private final Waits waits = new Waits();
   private final Waits busiestWaits = new Waits();
   private final Waits handoffs = new Waits();
@@ -96,6 +98,8 @@ final class StreamFigures {
     if (operation.outcome() != Outcome.SUCCEEDED) {
       failures.merge(
           operation.endedMicros() == 0 ? "NO_ANSWER" : operation.code().name(), 1L, Long::sum);
+    } else {
+      answered.addTo(window(operation.endedMicros()), 1);
     }
     lastEndedMicros = Math.max(lastEndedMicros, operation.endedMicros());
   }
@@ -123,7 +127,13 @@ final class StreamFigures {
     for (Waits window : windows) {
       double at = (firstWindow + reports.size()) / (double) WINDOWS_A_SECOND;
       double p99 = Objects.requireNonNullElse(window.millisAt(99), 0.0);
-      reports.add(new Report.StreamWindow(at, window.finite(), window.infinite(), p99));
+      reports.add(
+          new Report.StreamWindow(
+              at,
+              window.finite(),
+              window.infinite(),
+              p99,
+              answered.get(firstWindow + reports.size())));
     }
     return reports;
   }

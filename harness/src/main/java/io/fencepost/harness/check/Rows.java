@@ -24,8 +24,6 @@ import java.util.function.IntFunction;
 final class Rows {
   static final int ROWS_PER_CHUNK = 1 << 15;
 
-  private static final int UNSPILLED_BYTES = 1 << 30;
-
   private final int rowBytes;
   private final IntFunction<ByteBuffer> allocator;
   private final AtomicReferenceArray<ByteBuffer> chunks =
@@ -43,12 +41,12 @@ final class Rows {
   }
 
   /**
-   * Keeps what is beyond the first gigabyte in a mapped file, which the kernel holds in memory for
+   * Keeps what is beyond {@code memoryBytes} in a mapped file, which the kernel holds in memory for
    * as long as there is room. The file is made only if it is needed.
    */
-  static Rows spilling(int rowBytes, Path file) {
+  static Rows spilling(int rowBytes, int memoryBytes, Path file) {
     int chunkBytes = rowBytes * ROWS_PER_CHUNK;
-    int inMemory = UNSPILLED_BYTES / chunkBytes;
+    int inMemory = memoryBytes / chunkBytes;
     return new Rows(
         rowBytes,
         number ->

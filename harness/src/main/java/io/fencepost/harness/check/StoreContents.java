@@ -20,6 +20,7 @@ public final class StoreContents {
   private static final int DATABASE = 4;
   private static final int TOKEN = 8;
   private static final int VALUE_HASH = 16;
+  private static final int UNSPILLED_BYTES = 1 << 30;
 
   private final Draws draws;
   private final Rows applied;
@@ -117,8 +118,8 @@ public final class StoreContents {
   public static StoreContents read(Draws draws, List<Source> stores, Path scratch) {
     return new StoreContents(
             draws,
-            Rows.spilling(Applied.BYTES, scratch.resolve("applied.rows")),
-            Rows.spilling(Held.BYTES, scratch.resolve("held.rows")))
+            Rows.spilling(Applied.BYTES, UNSPILLED_BYTES, scratch.resolve("applied.rows")),
+            Rows.spilling(Held.BYTES, UNSPILLED_BYTES, scratch.resolve("held.rows")))
         .readAll(stores);
   }
 

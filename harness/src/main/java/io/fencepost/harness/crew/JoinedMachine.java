@@ -82,7 +82,7 @@ final class JoinedMachine implements LoadMachine, AutoCloseable {
     return new Played(
         History.receive(work.in, toNear),
         recorded.faults().stream().map(fault -> fault.injected(toNear)).toList(),
-        recorded.cpuNanos());
+        recorded.effort());
   }
 
   private long askTime() throws IOException {

@@ -71,7 +71,7 @@ public final class Joiner {
       link.send(new Message.Done());
     } else if (message instanceof Message.Preload) {
       narrator.accept("Preloading");
-      send(new Played(machine.preload(), List.of(), 0), link);
+      send(new Played(machine.preload(), List.of(), Effort.NONE), link);
     } else if (message instanceof Message.Play play) {
       narrator.accept("Running " + play.round().workload().name());
       send(machine.play(play.round()), link);
@@ -83,7 +83,7 @@ public final class Joiner {
   private static void send(Played played, Link link) throws IOException {
     link.send(
         new Message.Recorded(
-            played.faults().stream().map(Message.TimedFault::of).toList(), played.cpuNanos()));
+            played.faults().stream().map(Message.TimedFault::of).toList(), played.effort()));
     played.history().send(link.out);
   }
 

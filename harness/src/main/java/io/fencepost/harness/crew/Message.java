@@ -40,7 +40,7 @@ sealed interface Message {
   record Play(Round round) implements Message {}
 
   /** A history follows. */
-  record Recorded(List<TimedFault> faults, long cpuNanos) implements Message {}
+  record Recorded(List<TimedFault> faults, Effort effort) implements Message {}
 
   record Done() implements Message {}
 

@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,15 +115,13 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
           HistoryClock.toNanoTime(round.zeroMicros()));
     }
     HistoryClock.sleepUntil(round.zeroMicros());
-    long cpuBeforeNanos = cpuNanos();
-    HistoryClock.sleepUntil(round.endMicros());
-    long usedNanos = cpuNanos() - cpuBeforeNanos;
+    Effort effort = Effort.until(round.endMicros());
     List<InjectedFault> faults = injector == null ? List.of() : injector.finish();
     if (sender != null) {
       sender.awaitLastArrival();
       sender.awaitOutcomes();
     }
-    return new Played(history, faults, usedNanos);
+    return new Played(history, faults, effort);
   }
 
   @Override
@@ -155,9 +152,5 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
       route.connect(new InetSocketAddress(address.getHost(), address.getPort()));
       return route.getLocalAddress().getHostAddress();
     }
-  }
-
-  private static long cpuNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
   }
 }

@@ -7,13 +7,13 @@ import java.util.List;
 /**
  * What happened in a round.
  *
- * @param cpuNanos what the senders of the traffic used after the warm-up
+ * @param effort what the senders of the traffic used after the warm-up
  */
-public record Played(History history, List<InjectedFault> faults, long cpuNanos) {
+public record Played(History history, List<InjectedFault> faults, Effort effort) {
   static Played merge(List<Played> shares) {
     return new Played(
         History.merge(shares.stream().map(Played::history).toList()),
         shares.stream().flatMap(share -> share.faults().stream()).toList(),
-        shares.stream().mapToLong(Played::cpuNanos).sum());
+        shares.stream().map(Played::effort).reduce(Effort.NONE, Effort::plus));
   }
 }

@@ -1,0 +1,38 @@
+package io.fencepost.harness.crew;
+
+import io.fencepost.harness.check.HistoryClock;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.Arrays;
+
+/**
+ * The processor time that the traffic took to send. One saturated thread can be the limit while the
+ * machine is mostly idle, so the busiest is told apart.
+ */
+public record Effort(long cpuNanos, long busiestThreadNanos) {
+  public static final Effort NONE = new Effort(0, 0);
+
+  /** Sleeps until then, and tells what this process used meanwhile. */
+  static Effort until(long micros) throws InterruptedException {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long[] ids = threads.getAllThreadIds();
+    long[] beforeNanos = Arrays.stream(ids).map(threads::getThreadCpuTime).toArray();
+    long processBeforeNanos = processNanos();
+    HistoryClock.sleepUntil(micros);
+    long busiestNanos = 0;
+    for (int i = 0; i < ids.length; i++) {
+      busiestNanos = Math.max(busiestNanos, threads.getThreadCpuTime(ids[i]) - beforeNanos[i]);
+    }
+    return new Effort(processNanos() - processBeforeNanos, busiestNanos);
+  }
+
+  Effort plus(Effort other) {
+    return new Effort(
+        cpuNanos + other.cpuNanos, Math.max(busiestThreadNanos, other.busiestThreadNanos));
+  }
+
+  private static long processNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+}
