@@ -1,8 +1,12 @@
 package io.fencepost.cli;
 
 import static io.fencepost.cli.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Bytes;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.CoordinatorGrpc;
 import io.fencepost.protocol.Limits;
@@ -20,16 +24,22 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that misbehave on the stream, against a node with a small heap. */
 class StreamLimitsTest {
+  private static final int WINDOW = 10_000;
   private static final Lock PATIENT_LOCK =
       Lock.newBuilder()
           .setLeaseMs(Limits.MAX_LEASE_MILLIS)
@@ -110,6 +120,54 @@ class StreamLimitsTest {
     }
 
     eventually().until(() -> CLUSTER.processes().logTail("node-1").contains("Closing the stream"));
+  }
+
+  @Test
+  void aMillionAbandonedLocksLeaveNothingBehind() {
+    stream.request(Integer.MAX_VALUE);
+    Lock brief = Lock.newBuilder().setLeaseMs(200).build();
+    int granted = 0;
+    for (int id = 0; granted < 1_000_000; ) {
+      for (int sent = 0; sent < WINDOW; sent++) {
+        send(Request.newBuilder().setId(++id).setEntity("abandoned/" + id).setLock(brief));
+      }
+      eventually().pollInterval(Duration.ofMillis(5)).until(() -> responses.size() >= WINDOW);
+      for (Response answer = responses.poll(); answer != null; answer = responses.poll()) {
+        granted += answer.hasGranted() ? 1 : 0;
+      }
+    }
+
+    eventually().until(() -> CLUSTER.status().shards().get(0).lockedEntities() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/entities/slow/commit", "/fencepost.v1.Coordinator/Call"})
+  void silentAndUnfinishedHttpRequestsForMoreThanTheHeapShutNobodyOutOnceGone(String path)
+      throws IOException {
+    HostAndPort node = HostAndPort.fromString(http.node().address());
+    byte[] head =
+        "POST %s HTTP/1.1\r\nHost: node\r\nContent-Type: application/grpc\r\nContent-Length: 4000001\r\n\r\n"
+            .formatted(path)
+            .getBytes(US_ASCII);
+    try (Closer sockets = Closer.create()) {
+      for (int silent = 0; silent < 500; silent++) {
+        sockets.register(new Socket(node.getHost(), node.getPort()));
+      }
+      http.increment("bystander").ok();
+      for (int slow = 0; slow < 100; slow++) {
+        Socket socket = sockets.register(new Socket(node.getHost(), node.getPort()));
+        offer(socket, Bytes.concat(head, new byte[4_000_000]));
+      }
+      assertThat(metric("unanswered_bytes")).isLessThanOrEqualTo(32 << 20);
+    }
+  }
+
+  private static void offer(Socket socket, byte[] bytes) {
+    try {
+      socket.getOutputStream().write(bytes);
+    } catch (IOException turnedAway) {
+      // The node may close a connection whose request it has refused.
+    }
   }
 
   private void send(Request.Builder request) {

@@ -1,5 +1,6 @@
 package io.fencepost.node.api;
 
+import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.HttpService;
@@ -9,6 +10,8 @@ import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
 import io.grpc.Status;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import org.reactivestreams.Publisher;
 
 /** Bounds the memory of all requests that this node has taken on and not yet answered. */
 final class Admission {
@@ -23,6 +26,9 @@ final class Admission {
 
   /** The same for a request that is an HTTP exchange of its own. */
   private static final int CALL_OVERHEAD_BYTES = 4096;
+
+  /** The same for a piece of a body, which may be a single byte. */
+  private static final int PIECE_OVERHEAD_BYTES = 64;
 
   private final long budgetBytes;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -76,10 +82,11 @@ final class Admission {
     Ticket ticket = ticket(exchange, false);
     AtomicLong arrivedBytes = new AtomicLong();
     HttpRequest counted =
-        request.peekData(
-            data -> {
-              if (arrivedBytes.addAndGet(data.length()) > CALL_OVERHEAD_BYTES
-                  && !ticket.tryAdd(data.length())) {
+        asItArrives(
+            exchange,
+            request,
+            bytes -> {
+              if (arrivedBytes.addAndGet(bytes) > CALL_OVERHEAD_BYTES && !ticket.tryAdd(bytes)) {
                 throw Status.RESOURCE_EXHAUSTED
                     .withDescription(BUSY.getDetail())
                     .asRuntimeException();
@@ -87,6 +94,19 @@ final class Admission {
             });
     exchange.updateRequest(counted);
     return calls.serve(exchange, counted);
+  }
+
+  /**
+   * The same request, but the cost of each piece of its body is passed on as that piece arrives.
+   * Asked for a whole body, Armeria would gather it all first and peek only then, so this hides
+   * from it that the pieces come from a request.
+   */
+  static HttpRequest asItArrives(
+      ServiceRequestContext exchange, HttpRequest request, IntConsumer costs) {
+    HttpRequest counted =
+        request.peekData(data -> costs.accept(PIECE_OVERHEAD_BYTES + data.length()));
+    Publisher<HttpObject> pieces = reader -> counted.subscribe(reader, exchange.eventLoop());
+    return HttpRequest.of(request.headers(), pieces);
   }
 
   final class Ticket {

@@ -32,8 +32,9 @@ final class EntityService implements HttpService {
             || context.path().endsWith("/renew")
             || context.path().endsWith("/release");
     Admission.Ticket ticket = admission.ticket(context, !finishesAGrant);
+    admit(ticket, 0);
     return HttpResponse.of(
-        http.peekData(data -> admit(ticket, data.length()))
+        Admission.asItArrives(context, http, bytes -> admit(ticket, bytes))
             .aggregate(context.eventLoop())
             .thenApply(
                 whole ->
