@@ -44,10 +44,10 @@ final class CheckedSnapshots extends LocalSnapshotStorage {
   }
 
   /** Makes the files that the listener left in the writer's folder a snapshot. */
-  static void addFiles(SnapshotWriter writer) throws IOException {
+  static void addFiles(SnapshotWriter writer, SnapshotMeta meta) throws IOException {
     List<Path> files = MoreFiles.listFiles(Path.of(writer.getPath()));
     for (Path file : files) {
-      String checksum = checksum(writer.getCurrentMeta(), files.size(), file);
+      String checksum = checksum(meta, files.size(), file);
       writer.addFile(
           file.getFileName().toString(), LocalFileMeta.newBuilder().setChecksum(checksum).build());
     }
@@ -68,9 +68,7 @@ final class CheckedSnapshots extends LocalSnapshotStorage {
                 latest, Long.parseLong(name.substring(Snapshot.JRAFT_SNAPSHOT_PREFIX.length())));
       }
     }
-    return latest == 0
-        ? Mark.ORIGIN
-        : verify(folder.snapshots().resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + latest));
+    return latest == 0 ? Mark.ORIGIN : verify(folder.snapshot(latest));
   }
 
   /** JRaft opens a snapshot before it sends one, and after it has received one. */
@@ -141,7 +139,8 @@ final class CheckedSnapshots extends LocalSnapshotStorage {
     if (bodyBytes < 0
         || !bytes.slice(0, headerBytes).equals(header)
         || !table.loadFromIoBufferAsRemote(bytes.slice(headerBytes, bodyBytes))
-        || !table.hasMeta()) {
+        || !table.hasMeta()
+        || table.listFiles().isEmpty()) {
       throw new DamagedDataException("the list of a snapshot's files cannot be read");
     }
     return table;

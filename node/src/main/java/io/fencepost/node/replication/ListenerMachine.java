@@ -111,7 +111,7 @@ final class ListenerMachine extends StateMachineAdapter {
     Throwable error = listenerError;
     if (error == null) {
       try {
-        CheckedSnapshots.addFiles(writer);
+        CheckedSnapshots.addFiles(writer, writer.getCurrentMeta());
         done.run(Status.OK());
         return;
       } catch (IOException | RuntimeException e) {
@@ -160,6 +160,9 @@ final class ListenerMachine extends StateMachineAdapter {
       for (String name : reader.listFiles()) {
         ReplicaFolder.sync(Path.of(reader.getPath(), name));
       }
+      // Before this replica acknowledges anything: damage that came with the copy would later make
+      // both it and the leader give up their logs, and the third may not have all that they had.
+      listener.checkSnapshot(Path.of(reader.getPath()));
       storage.snapshotStored(CheckedSnapshots.endOf(reader.load()));
       listener.loadSnapshot(Path.of(reader.getPath()));
     }

@@ -38,4 +38,12 @@ public interface LogListener {
    * @throws DamagedDataException if the snapshot cannot be trusted
    */
   void loadSnapshot(Path folder);
+
+  /**
+   * Reads the snapshot's tables against their checksums, on any thread. The snapshot may be deleted
+   * meanwhile, which is no damage.
+   *
+   * @throws DamagedDataException if one is not what was written
+   */
+  void checkSnapshot(Path folder);
 }

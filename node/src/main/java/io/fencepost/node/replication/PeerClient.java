@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +45,7 @@ class PeerClient extends BoltRpcClient {
   private final ExecutorService connector =
       Executors.newCachedThreadPool(new NamedThreadFactory("replication-connect-", true));
   private volatile Predicate<RequestVoteRequest> mayStand = request -> false;
+  private volatile LongConsumer sendingSnapshot = index -> {};
   private volatile @Nullable ReplicatorGroup replicators;
 
   PeerClient() {
@@ -52,6 +55,11 @@ class PeerClient extends BoltRpcClient {
   /** Until this is called, the replica asks for no votes. */
   void standOnlyIf(Predicate<RequestVoteRequest> condition) {
     mayStand = condition;
+  }
+
+  /** The listener gets the index of the snapshot's last entry, and must not block. */
+  void whenSendingSnapshot(LongConsumer listener) {
+    sendingSnapshot = listener;
   }
 
   /** JRaft shows them nowhere else. */
@@ -134,6 +142,9 @@ class PeerClient extends BoltRpcClient {
     }
     if (!checkConnection(peer)) {
       throw new RemotingException("Not connected to " + peer);
+    }
+    if (request instanceof InstallSnapshotRequest install) {
+      sendingSnapshot.accept(install.getMeta().getLastIncludedIndex());
     }
     super.invokeAsync(peer, request, context, watched(peer, callback), timeoutMs);
   }

@@ -64,6 +64,9 @@ final class Replica implements ReplicatedLog {
     snapshotter = new Snapshotter(node, followers, storage, machine);
     upkeep = new Upkeep(group, node, guard, storage, machine);
     node.client().standOnlyIf(upkeep::mayStand);
+    SentSnapshots sent =
+        new SentSnapshots(snapshot -> machine.runOrFail(() -> listener.checkSnapshot(snapshot)));
+    node.client().whenSendingSnapshot(index -> sent.sending(folder.snapshot(index)));
     founder = folder.isFounder();
     guard.hear(group.self(), storage.syncedMark(), founder);
   }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fencepost.node.Fatal;
@@ -40,6 +41,10 @@ final class ReplicaFolder {
 
   Path snapshots() {
     return root.resolve("snapshots");
+  }
+
+  Path snapshot(long index) {
+    return snapshots().resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + index);
   }
 
   void create() throws IOException {

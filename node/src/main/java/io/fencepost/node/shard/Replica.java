@@ -171,6 +171,11 @@ final class Replica implements LogListener {
     node.scrubber.execute(this::scrub);
   }
 
+  @Override
+  public void checkSnapshot(Path folder) {
+    StateStore.scrubSnapshot(folder);
+  }
+
   private long tick() {
     return shard.tick();
   }

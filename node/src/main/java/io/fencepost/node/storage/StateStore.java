@@ -13,6 +13,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
@@ -103,15 +104,12 @@ public final class StateStore implements Storage, AutoCloseable {
    * reads would go unnoticed until this replica's copy was the last.
    */
   public void scrub() {
-    try (Options options = new Options()) {
-      for (Path file : MoreFiles.listFiles(folder)) {
-        if (file.toString().endsWith(".sst") && isLive(file)) {
-          scrub(file, options);
-        }
-      }
-    } catch (IOException replacedMeanwhile) {
-      // Loading a snapshot empties the folder, and is followed by a scrub of its own.
-    }
+    scrub(folder, this::isLive);
+  }
+
+  /** The same for a snapshot, which may hold files that the tables have since let go of. */
+  public static void scrubSnapshot(Path snapshot) {
+    scrub(snapshot, file -> true);
   }
 
   @Override
@@ -181,12 +179,24 @@ public final class StateStore implements Storage, AutoCloseable {
         .orElse(false);
   }
 
-  private void scrub(Path file, Options options) {
+  private static void scrub(Path tables, Predicate<Path> isWhole) {
+    try (Options options = new Options()) {
+      for (Path file : MoreFiles.listFiles(tables)) {
+        if (file.toString().endsWith(".sst") && isWhole.test(file)) {
+          scrub(file, options, isWhole);
+        }
+      }
+    } catch (IOException replacedMeanwhile) {
+      // A later snapshot took the folder's place, and gets a scrub of its own.
+    }
+  }
+
+  private static void scrub(Path file, Options options, Predicate<Path> isWhole) {
     try (SstFileReader reader = new SstFileReader(options)) {
       reader.open(file.toString());
       reader.verifyChecksum();
     } catch (RocksDBException e) {
-      if (Files.exists(file) && isLive(file)) {
+      if (Files.exists(file) && isWhole.test(file)) {
         throw Rocks.failure(e);
       }
     }

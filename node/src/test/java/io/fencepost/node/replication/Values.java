@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,11 +57,22 @@ final class Values implements LogListener {
   public void loadSnapshot(Path folder) {
     try {
       values.clear();
+      checkSnapshot(folder);
+      values.addAll(Files.readAllLines(folder.resolve(FILE)));
+      loads.incrementAndGet();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void checkSnapshot(Path folder) {
+    try {
       if (!Files.readString(folder.resolve(TABLE)).equals(table())) {
         throw new DamagedDataException("the table differs");
       }
-      values.addAll(Files.readAllLines(folder.resolve(FILE)));
-      loads.incrementAndGet();
+    } catch (NoSuchFileException deletedMeanwhile) {
+      // A file that is missing from a snapshot in use is found by the snapshot's list of files.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
