@@ -12,6 +12,7 @@ import io.fencepost.harness.audit.Writers;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.targets.store.StoreClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,6 +105,36 @@ public final class TestCluster
     for (ClusterProcess database : processes().databases()) {
       assertThat(audit.checkHistory(database)).isEmpty();
     }
+  }
+
+  public ClusterStatus status() {
+    return ClusterStatus.fromJson(processes().status().toString());
+  }
+
+  public ClusterStatus.Database statusOf(String database) {
+    return status().databases().stream()
+        .filter(it -> it.name().equals(database))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Copies the data folder of a node or store that is not running, for {@link #restore}. */
+  public void backUp(String name) throws IOException {
+    Path data = processes().process(name).data();
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, backupOf(name).resolve(data.relativize(file)));
+      }
+    }
+  }
+
+  public void restore(String name) throws IOException {
+    wipe(name);
+    Files.move(backupOf(name), processes().process(name).data());
+  }
+
+  private Path backupOf(String name) {
+    return processes().directory().resolve(name + ".backup");
   }
 
   /** Deletes the data folder of a node or store that is not running. */

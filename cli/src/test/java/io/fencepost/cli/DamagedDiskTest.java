@@ -1,0 +1,128 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.eventually;
+import static io.fencepost.cli.TestCluster.patients;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.harness.audit.Writers;
+import io.fencepost.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Disks that come back old or rotten. {@link SnapshotTest} has the empty ones. */
+class DamagedDiskTest {
+  /** Enough log for several snapshots. */
+  private static final int MANY_UPDATES = 2_000;
+
+  @RegisterExtension
+  final TestCluster cluster =
+      new TestCluster(spec -> spec.shards(1).setting("snapshot_bytes", 32 << 10));
+
+  @Test
+  void anOldDiskAndThenADamagedOneAreRebuiltWhileTheOthersServe() throws IOException {
+    LocalCluster nodes = cluster.processes();
+    try (Writers writers = cluster.writers(patients(200)).add(16, cluster.connect())) {
+      writers.awaitMore(100);
+      nodes.kill("node-2");
+      cluster.backUp("node-2");
+      comeBack("node-2");
+      writers.awaitMore(MANY_UPDATES);
+
+      nodes.kill("node-2");
+      cluster.restore("node-2");
+      comeBack("node-2");
+
+      nodes.kill("node-3");
+      flipABitInEveryTable("node-3");
+      writers.awaitMore(100);
+      nodes.launch("node-3");
+      // Damage that only the scrub finds stops the node, and the next start rebuilds it.
+      eventually().until(() -> restartIfStopped("node-3") && wasSetAside("node-3"));
+      nodes.awaitCaughtUp();
+
+      nodes.kill("node-1");
+      writers.awaitMore(100);
+    }
+    cluster.assertEveryUpdateArrivedOnceAndInOrder();
+  }
+
+  @Test
+  void aLeaderThatSendsARottenSnapshotFindsOutAndIsRebuiltToo() throws IOException {
+    LocalCluster nodes = cluster.processes();
+    try (Writers writers = cluster.writers(patients(200)).add(16, cluster.connect())) {
+      writers.awaitMore(MANY_UPDATES);
+    }
+    cluster.assertEveryUpdateArrivedOnceAndInOrder();
+    eventually().until(() -> nodes.leaderOf("any").equals("node-1"));
+
+    flipABitInEveryTable("node-1");
+    nodes.kill("node-3");
+    cluster.wipe("node-3");
+    nodes.launch("node-3");
+
+    eventually().until(() -> !nodes.isAlive("node-1"));
+    assertThat(nodes.process("node-1").log()).content().contains("is damaged", "rebuilds");
+    nodes.launch("node-1");
+    eventually().until(() -> restartIfStopped("node-3") && allAreUp());
+    nodes.kill("node-2");
+    cluster.assertEveryUpdateArrivedOnceAndInOrder();
+  }
+
+  private void comeBack(String node) {
+    cluster.processes().start(node);
+    cluster.processes().awaitCaughtUp();
+  }
+
+  /** As a service manager would. Says whether the node was running. */
+  private boolean restartIfStopped(String node) {
+    boolean running = cluster.processes().isAlive(node);
+    if (!running) {
+      cluster.processes().launch(node);
+    }
+    return running;
+  }
+
+  private boolean allAreUp() {
+    return cluster.status().nodes().stream().allMatch(node -> node.state().equals("up"));
+  }
+
+  private boolean wasSetAside(String node) {
+    return Files.exists(shardFolder(node).resolve("replica.damaged"));
+  }
+
+  private Path shardFolder(String node) {
+    return cluster.processes().process(node).data().resolve("shards/shard-0");
+  }
+
+  /** In place, since the live tables are links to the same files. */
+  private void flipABitInEveryTable(String node) throws IOException {
+    try (Stream<Path> files = Files.walk(shardFolder(node).resolve("replica/snapshots"))) {
+      List<Path> tables = files.filter(file -> file.toString().endsWith(".sst")).toList();
+      assertThat(tables).isNotEmpty();
+      Set<Object> flipped = new HashSet<>();
+      for (Path table : tables) {
+        // Two snapshots may link to one file, and a second flip would mend it.
+        if (flipped.add(Files.readAttributes(table, BasicFileAttributes.class).fileKey())) {
+          flipABit(table);
+        }
+      }
+    }
+  }
+
+  private static void flipABit(Path table) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(table.toFile(), "rw")) {
+      int first = file.read();
+      file.seek(0);
+      file.write(first ^ 1);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.node.status.ClusterStatus;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Follows the steps that docs/recovery.md gives for a database. */
+class DatabaseRecoveryTest {
+  private static final String LARGE_PART = "\"" + "x".repeat(1_000) + "\"";
+
+  @RegisterExtension
+  final TestCluster cluster =
+      new TestCluster(spec -> spec.nodes(1).setting("backlog_budget_bytes", 50_000));
+
+  @Test
+  void aDatabaseRestoredFromAnOldCopyIsReportedAndCanBePutRight() throws Exception {
+    LocalCluster processes = cluster.processes();
+    long kept = deliver("a", "1");
+    processes.stop("pharmacy");
+    cluster.backUp("pharmacy");
+    processes.start("pharmacy");
+    deliver("a", "2");
+    processes.stop("pharmacy");
+    cluster.restore("pharmacy");
+    processes.start("pharmacy");
+
+    long parked = save("a", "3");
+    long latest = save("a", "4");
+    awaitAlarm("pharmacy went back in time");
+    long bystander = save("bystander", "1");
+    eventually().until(() -> cluster.store("pharmacy").get("bystander").getToken() == bystander);
+    assertThat(run("database", "parked", "pharmacy").out())
+        .containsPattern("a +DATABASE_BEHIND +" + parked + " +" + kept);
+
+    writeBehindTheClustersBack("a", parked, kept);
+    run("database", "retry", "pharmacy");
+    awaitAllClear();
+    assertThat(cluster.store("pharmacy").get("a").getToken()).isEqualTo(latest);
+  }
+
+  @Test
+  void aDatabaseThatIsAheadIsReportedAgainUntilItIsRestored() throws Exception {
+    LocalCluster processes = cluster.processes();
+    long first = deliver("a", "1");
+    processes.stop("pharmacy");
+    cluster.backUp("pharmacy");
+    processes.start("pharmacy");
+    writeBehindTheClustersBack("a", 1_000_000, first);
+
+    long parked = save("a", "2");
+    awaitAlarm("pharmacy is ahead");
+    run("database", "retry", "pharmacy");
+    awaitAlarm("pharmacy is ahead");
+    assertThat(run("database", "parked", "pharmacy").out())
+        .containsPattern("a +DATABASE_AHEAD +" + parked + " +1000000");
+
+    processes.stop("pharmacy");
+    cluster.restore("pharmacy");
+    processes.start("pharmacy");
+    run("database", "retry", "pharmacy");
+    awaitAllClear();
+    assertThat(cluster.store("pharmacy").get("a").getToken()).isEqualTo(parked);
+  }
+
+  @Test
+  void aFullBacklogRefusesOnlyItsOwnUpdatesAndWarnsLongBefore() {
+    cluster.processes().kill("pharmacy");
+    int saved = 0;
+    int afterWarning = 0;
+    int afterAlarm = 0;
+    HttpNode.Answer answer;
+    while ((answer = commit("a", "{\"pharmacy\": " + LARGE_PART + "}")).status() == 200) {
+      ClusterStatus status = cluster.status();
+      afterAlarm += status.alarms().toString().contains("disk budget") ? 1 : 0;
+      afterWarning += status.warnings().toString().contains("disk budget") ? 1 : 0;
+      assertThat(++saved).isLessThan(50);
+    }
+    answer.assertRefused(429, "BACKLOG_FULL");
+    assertThat(afterWarning).isGreaterThan(saved / 3);
+    assertThat(afterAlarm).isGreaterThan(2);
+
+    commit("b", "{\"records\": 1, \"pharmacy\": 1}").assertRefused(429, "BACKLOG_FULL");
+    assertThat(http().get("b").status()).isEqualTo(404);
+    commit("b", "{\"records\": " + LARGE_PART + "}").ok();
+    eventually().until(() -> cluster.store("records").stats().getApplied() == 1);
+
+    cluster.processes().start("pharmacy");
+    awaitAllClear();
+    assertThat(cluster.store("pharmacy").stats().getApplied()).isEqualTo(saved);
+    deliver("a", "1");
+  }
+
+  private long save(String entity, String value) {
+    return commit(entity, "{\"pharmacy\": " + value + "}").ok().path("version").asLong();
+  }
+
+  /** Returns once the database has confirmed the update. */
+  private long deliver(String entity, String value) {
+    long token = save(entity, value);
+    awaitAllClear();
+    return token;
+  }
+
+  private HttpNode.Answer commit(String entity, String parts) {
+    return http().commit(entity, http().lock(entity), parts);
+  }
+
+  private void writeBehindTheClustersBack(String entity, long token, long previous)
+      throws Exception {
+    CommandRun.of(
+            "store",
+            "write",
+            "--address=" + cluster.processes().process("pharmacy").address(),
+            "--entity=" + entity,
+            "--token=" + token,
+            "--previous=" + previous,
+            "--value=" + http().get(entity).ok().at("/parts/pharmacy"))
+        .assertSucceeded();
+  }
+
+  private void awaitAlarm(String text) {
+    eventually().until(() -> StatusText.of(cluster.status()).contains("ALARM: " + text));
+  }
+
+  private void awaitAllClear() {
+    eventually().until(() -> cluster.statusOf("pharmacy").pending() == 0);
+    eventually().until(() -> cluster.status().alarms().isEmpty());
+  }
+
+  private HttpNode http() {
+    return new HttpNode(cluster.processes().process("node-1"));
+  }
+
+  private CommandRun run(String group, String verb, String name) throws Exception {
+    return CommandRun.of(group, verb, name, "--dir=" + cluster.processes().directory())
+        .assertSucceeded();
+  }
+}
