@@ -24,6 +24,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- Only .ci/fuzz lets Jazzer instrument classes, which would slow every other test. -->
+    <fuzzing>false</fuzzing>
   </properties>
 
   <dependencyManagement>
@@ -194,6 +196,12 @@
       <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <version>0.30.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -225,6 +233,9 @@
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            <systemPropertyVariables>
+              <jazzer.hooks>${fuzzing}</jazzer.hooks>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>

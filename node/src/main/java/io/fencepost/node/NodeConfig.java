@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.net.HostAndPort;
 import io.fencepost.core.Settings;
 import io.fencepost.protocol.Member;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,8 @@ public record NodeConfig(
                   at == null ? "" : " at line " + at.getLineNr(),
                   malformed.getOriginalMessage().replaceFirst("(?s) \\(start marker.*", "")),
           malformed);
+    } catch (CharConversionException malformed) {
+      throw new StartException(file + " is not valid JSON. Save it as UTF-8.", malformed);
     } catch (IOException unreadable) {
       throw new StartException(
           "Cannot read the config file %s. Check its path and permissions.".formatted(file),

@@ -46,7 +46,11 @@ final class VoteFile implements RaftMetaStorage {
     }
     term = fields.getLong();
     if (fields.hasRemaining()) {
-      votedFor = PeerId.parsePeer(UTF_8.decode(fields).toString());
+      PeerId vote = PeerId.parsePeer(UTF_8.decode(fields).toString());
+      if (vote == null) {
+        throw new DamagedDataException("the vote file names no node");
+      }
+      votedFor = vote;
     }
   }
 

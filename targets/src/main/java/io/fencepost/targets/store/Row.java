@@ -1,5 +1,7 @@
 package io.fencepost.targets.store;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fencepost.protocol.RunningHash;
@@ -19,6 +21,7 @@ record Row(long token, long count, long runningHash, ByteString value) {
     if (stored == null) {
       return NEVER_WRITTEN;
     }
+    checkState(stored.length >= NUMBERS_BYTES, "A row of the store is damaged. Restore the store.");
     ByteBuffer numbers = ByteBuffer.wrap(stored);
     return new Row(
         numbers.getLong(),

@@ -1,0 +1,96 @@
+package io.fencepost.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.code_intelligence.jazzer.mutation.annotation.NotNull;
+import com.code_intelligence.jazzer.mutation.annotation.WithSize;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.TextFormat;
+import io.fencepost.protocol.QueueImage;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.ShardImage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ShardFuzzTest {
+  private static final String STORY =
+      """
+      id: 1 entity: "a" lock { callers: 2 }
+      id: 0 entity: "a" lock { lease_ms: 100 wait_ms: 5000 }
+      id: 1 entity: "a" renew { token: 1 }
+      id: 0 entity: "a" commit { token: 1 updates { parts { database: "up" value: "[1]" } } \
+      updates { parts { database: "down" value: "null" } } }
+      id: 0 entity: "a" cancel {}
+      id: 2 entity: "a" release { token: 4 }
+      id: 3 entity: "b" patch { idempotency_key: "k" return_parts: true parts { database: "down" \
+      value: '[{"op":"increment","path":"/n","value":1}]' } }
+      id: 5 entity: "b" patch { write_id { born_ms: 1 } if_version: 0 parts { database: "up" \
+      value: '[{"op":"copy","from":"","path":"/a"}]' } }
+      id: 1 entity: "b" read {}
+      """;
+
+  static Stream<List<Request>> stories() throws TextFormat.ParseException {
+    List<Request> story = new ArrayList<>();
+    for (String line : STORY.lines().toList()) {
+      story.add(TextFormat.parse(line, Request.class));
+    }
+    return Stream.of(story);
+  }
+
+  static Stream<byte[]> images() throws TextFormat.ParseException {
+    return stories().map(story -> play(story.subList(0, 5)).image().toByteArray());
+  }
+
+  @MethodSource("stories")
+  @FuzzTest
+  void noRequestThatPassesTheCheckStopsAReplicaOrPartsTwo(
+      @NotNull @WithSize(max = 40) List<@NotNull Request> requests) {
+    play(requests).assertReplicasAgreeAndEveryRequestWasAnsweredOnce();
+  }
+
+  /** A checksum keeps damaged images out, so a replica need not be able to serve from this one. */
+  @MethodSource("images")
+  @FuzzTest
+  void anImageIsRefusedOrSurvivesBeingSavedAgain(byte[] input) {
+    ShardPair shard = new ShardPair();
+    try {
+      ShardImage image = ShardImage.parseFrom(input);
+      if (image.getQueuesList().stream().anyMatch(ShardFuzzTest::hasVastLine)) {
+        return;
+      }
+      shard.restore(image);
+    } catch (InvalidProtocolBufferException
+        | IllegalStateException
+        | IndexOutOfBoundsException refused) {
+      return;
+    }
+    ShardImage saved = shard.image();
+    shard.restore(saved);
+    assertThat(shard.image()).isEqualTo(saved);
+  }
+
+  /** A line takes memory for its holes too, and no limit on them would be safe to enforce. */
+  private static boolean hasVastLine(QueueImage queue) {
+    return queue.getLineCount() > 0
+        && (double) queue.getNextPosition() - queue.getLine(0).getPosition() > 100_000;
+  }
+
+  /** Each request's id also says what happens after it. */
+  private static ShardPair play(List<Request> requests) {
+    ShardPair shard = new ShardPair();
+    for (Request request : requests) {
+      shard.send(request);
+      switch (Math.floorMod(request.getId(), 8)) {
+        case 1, 2 -> shard.advance(1);
+        case 3 -> shard.advance(3_000);
+        case 4 -> shard.advance(25 * 3_600_000);
+        case 5 -> shard.changeLeader();
+        default -> {}
+      }
+    }
+    return shard;
+  }
+}

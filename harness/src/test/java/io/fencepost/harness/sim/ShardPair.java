@@ -1,0 +1,165 @@
+package io.fencepost.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fencepost.core.Call;
+import io.fencepost.core.Caller;
+import io.fencepost.core.RequestCheck;
+import io.fencepost.core.Settings;
+import io.fencepost.core.Shard;
+import io.fencepost.core.port.Log;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.port.Workers;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.Write;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Two replicas of a shard on a faultless log. The database "up" answers, and "down" does not. */
+final class ShardPair implements Log, Workers, Caller {
+  private static final HashRange ALL_KEYS = HashRange.newBuilder().setUntil(KeyHash.SPACE).build();
+  private static final List<Database> DATABASES =
+      List.of(
+          Database.newBuilder().setId(1).setName("up").build(),
+          Database.newBuilder().setId(2).setName("down").build());
+  private static final long BUDGET_BYTES = 2_000;
+
+  private final Queue<Runnable> events = new ArrayDeque<>();
+  private final Map<String, Long> appliedTokens = new HashMap<>();
+  private final List<MemoryStorage> storages = List.of(new MemoryStorage(), new MemoryStorage());
+  private final List<Shard> replicas = storages.stream().map(this::replicaOn).toList();
+  private long nowNanos;
+  private int term;
+  private int unanswered;
+
+  ShardPair() {
+    changeLeader();
+  }
+
+  void send(Request request) {
+    if (RequestCheck.problemWith(request).isEmpty()) {
+      unanswered += request.hasCancel() ? 0 : 1;
+      leader().handle(Call.of(request, this));
+    }
+  }
+
+  /** Lets that much time pass at one stroke, and then runs whatever is due. */
+  void advance(long millis) {
+    nowNanos += millis * 1_000_000;
+    do {
+      while (!events.isEmpty()) {
+        events.remove().run();
+      }
+      leader().tick();
+    } while (!events.isEmpty());
+  }
+
+  /** The other replica takes over, after a restart from its own image. */
+  void changeLeader() {
+    advance(0);
+    leader().stoppedLeading();
+    term++;
+    leader().restore(leader().image());
+    leader().beganLeading(term, 0);
+    advance(1);
+  }
+
+  ShardImage image() {
+    return leader().image();
+  }
+
+  void restore(ShardImage image) {
+    replicas.forEach(replica -> replica.restore(image));
+  }
+
+  void assertReplicasAgreeAndEveryRequestWasAnsweredOnce() {
+    assertThat(leader().isServing()).isTrue();
+    changeLeader();
+    assertThat(unanswered).isZero();
+    assertThat(replicas.get(0).image()).isEqualTo(replicas.get(1).image());
+    assertThat(storages.get(0).fingerprint()).isEqualTo(storages.get(1).fingerprint());
+  }
+
+  @Override
+  public void propose(long proposedTerm, LogEntry entry) {
+    try {
+      LogEntry stored = LogEntry.parseFrom(entry.toByteArray());
+      events.add(() -> replicas.forEach(replica -> replica.replay(stored)));
+    } catch (InvalidProtocolBufferException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+  }
+
+  @Override
+  public void confirm(long confirmedTerm, Runnable confirmed) {
+    events.add(confirmed);
+  }
+
+  @Override
+  public <T> void run(Supplier<T> work, Consumer<T> done) {
+    events.add(() -> done.accept(work.get()));
+  }
+
+  @Override
+  public void answer(Response response) {
+    unanswered--;
+  }
+
+  @Override
+  public boolean isGone() {
+    return false;
+  }
+
+  @Override
+  public String name() {
+    return "fuzzer";
+  }
+
+  private Shard leader() {
+    return replicas.get(term % 2);
+  }
+
+  private Shard replicaOn(MemoryStorage storage) {
+    Ports ports = new Ports(() -> nowNanos, this, storage, this::offer, this, this, BUDGET_BYTES);
+    return new Shard(ALL_KEYS, DATABASES, Settings.DEFAULTS, ports);
+  }
+
+  private void offer(
+      Database database,
+      List<Write> writes,
+      Consumer<List<Answer>> answered,
+      Consumer<String> failed) {
+    if (database.getName().equals("up")) {
+      events.add(() -> answered.accept(writes.stream().map(this::apply).toList()));
+    } else {
+      events.add(() -> failed.accept("It is down."));
+    }
+  }
+
+  private Answer apply(Write write) {
+    long held = appliedTokens.getOrDefault(write.getEntity(), 0L);
+    if (write.getToken() <= held) {
+      return Answer.newBuilder().setVerdict(Answer.Verdict.STALE).setToken(held).build();
+    }
+    assertThat(write.getPrevious()).isEqualTo(held);
+    appliedTokens.put(write.getEntity(), write.getToken());
+    return Answer.newBuilder()
+        .setVerdict(Answer.Verdict.APPLIED)
+        .setToken(write.getToken())
+        .build();
+  }
+}
