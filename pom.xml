@@ -104,6 +104,10 @@
             <groupId>io.netty</groupId>
             <artifactId>netty-all</artifactId>
           </exclusion>
+          <exclusion>
+            <groupId>com.alipay.sofa</groupId>
+            <artifactId>hessian</artifactId>
+          </exclusion>
         </exclusions>
       </dependency>
       <dependency>

@@ -3,13 +3,12 @@ package io.fencepost.node.replication;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
 import java.util.Map;
 
-/** Every setting of JRaft and Bolt. journal/replication-adapter.md has the reasons at length. */
+/** Every setting of JRaft. journal/replication-adapter.md has the reasons at length. */
 final class Engine {
   static final int ELECTION_TIMEOUT_MS = 350;
 
@@ -22,7 +21,7 @@ final class Engine {
 
   private Engine() {}
 
-  /** Both libraries read these once, as their classes load, so this must run before any use. */
+  /** JRaft reads these once, as its classes load, so this must run before any use. */
   static void prepareProcess() {
     Map<String, Object> properties =
         Map.of(
@@ -31,28 +30,14 @@ final class Engine {
             4,
             "jraft.append.entries.threads.send",
             4,
-            // Bolt would say on the console that it logs through SLF4J.
-            "sofa.middleware.log.internal.level",
-            "ERROR",
             // JRaft's generated classes predate protobuf 22, which would warn of each at every
             // start.
             "com.google.protobuf.use_unsafe_pre22_gencode",
             true,
-            "bolt.tp.min",
-            4,
             // The buffer for a chunk of a snapshot grows by this much at a time, copying as it
             // goes.
             "jraft.byte_buf.size",
-            SNAPSHOT_CHUNK_BYTES,
-            // Above the high mark Bolt refuses to send, even heartbeats. It must hold the largest
-            // entries.
-            "bolt.channel_write_buf_low_water_mark",
-            64 * MIB,
-            "bolt.channel_write_buf_high_water_mark",
-            128 * MIB,
-            // Otherwise Bolt hands requests that arrive together to a pool, which reorders them.
-            "bolt.rpc.dispatch-msg-list-in-default-executor",
-            false);
+            SNAPSHOT_CHUNK_BYTES);
     properties.forEach((key, value) -> System.getProperties().putIfAbsent(key, value.toString()));
   }
 
@@ -79,7 +64,6 @@ final class Engine {
     options.setRaftMetaUri(folder.vote().toString());
     options.setSnapshotUri(folder.snapshots().toString());
     options.setDisableCli(true);
-    options.setEnableBoltReconnect(false);
     options.setElectionTimeoutMs(ELECTION_TIMEOUT_MS);
     options.setSharedTimerPool(true);
     options.setSharedElectionTimer(true);
@@ -100,12 +84,11 @@ final class Engine {
   private static void tune(RaftOptions raft) {
     raft.setSync(true);
     raft.setSyncMeta(true);
-    raft.setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
     raft.setMaxElectionDelayMs(ELECTION_TIMEOUT_MS / 2);
     raft.setElectionHeartbeatFactor(7);
     raft.setOpenStatistics(false);
     raft.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
-    // Heartbeats queue behind entries on the same connection.
+    // Bounds what is read and queued at once for a follower that catches up.
     raft.setMaxReplicatorInflightMsgs(32);
     // A follower whose replay falls this far behind turns further entries away for the moment.
     raft.setMaxLogsInMemoryBytes(128L * MIB);

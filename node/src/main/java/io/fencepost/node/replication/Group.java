@@ -17,6 +17,8 @@ final class Group {
   private final String id;
   private final String self;
   private final Map<String, PeerId> peers = new LinkedHashMap<>();
+  private final List<String> others;
+  private final List<PeerId> otherPeers;
 
   Group(Charter charter, ShardLayout layout, String self) {
     this.shard = layout.getId();
@@ -36,6 +38,8 @@ final class Group {
     if (!peers.containsKey(self)) {
       throw new IllegalArgumentException("Shard " + shard + " has no replica on " + self + ".");
     }
+    others = peers.keySet().stream().filter(node -> !node.equals(self)).toList();
+    otherPeers = others.stream().map(this::peer).toList();
   }
 
   static PeerId peerOf(Member member) {
@@ -76,7 +80,7 @@ final class Group {
   }
 
   List<String> others() {
-    return peers.keySet().stream().filter(node -> !node.equals(self)).toList();
+    return others;
   }
 
   List<PeerId> peers() {
@@ -84,7 +88,7 @@ final class Group {
   }
 
   List<PeerId> otherPeers() {
-    return others().stream().map(this::peer).toList();
+    return otherPeers;
   }
 
   PeerId peer(String node) {

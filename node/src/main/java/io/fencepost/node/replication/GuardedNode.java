@@ -156,7 +156,9 @@ final class GuardedNode extends NodeImpl {
       return super.handleAppendEntriesRequest(request, done);
     } catch (RuntimeException e) {
       // JRaft would log the entries, which hold patient data.
-      LOG.warn("{} could not take entries", getNodeId(), e);
+      if (getNodeState().isActive()) {
+        LOG.warn("{} could not take entries", getNodeId(), e);
+      }
       return NOT_NOW;
     }
   }

@@ -2,24 +2,28 @@ package io.fencepost.node.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import com.alipay.remoting.Connection;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
-import com.alipay.sofa.jraft.rpc.impl.BoltRpcClient;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.NamedThreadFactory;
-import java.time.Duration;
+import com.google.protobuf.Message;
+import io.fencepost.protocol.ReplicaCall;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
@@ -32,24 +36,27 @@ import org.slf4j.LoggerFactory;
  * All that one replica sends. It holds back what the replica must not ask for, and it never waits
  * for a connection, because JRaft sends while it holds the replica's lock.
  */
-class PeerClient extends BoltRpcClient {
+class PeerClient implements RpcClient {
+  /** Each peer has two wires, so that no heartbeat, vote or confirmation waits behind entries. */
+  private record Route(Endpoint peer, boolean bulk) {}
+
   private static final RequestVoteResponse NO_VOTE =
       RequestVoteResponse.newBuilder().setGranted(false).setTerm(0).build();
   private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
   private static final int CONNECT_TIMEOUT_MS = 1_000;
-  private static final Duration SILENCE = Duration.ofSeconds(6);
 
-  private final Map<Endpoint, Connection> connections = new ConcurrentHashMap<>();
-  private final Map<Endpoint, Long> answeredNanos = new ConcurrentHashMap<>();
-  private final Set<Endpoint> connecting = ConcurrentHashMap.newKeySet();
-  private final ExecutorService connector =
-      Executors.newCachedThreadPool(new NamedThreadFactory("replication-connect-", true));
+  private final Map<Route, OpenCalls> connected = new ConcurrentHashMap<>();
+  private final Set<Route> served = ConcurrentHashMap.newKeySet();
+  private final Set<Endpoint> reached = ConcurrentHashMap.newKeySet();
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(new NamedThreadFactory("replication-out-", true));
   private volatile Predicate<RequestVoteRequest> mayStand = request -> false;
   private volatile LongConsumer sendingSnapshot = index -> {};
   private volatile @Nullable ReplicatorGroup replicators;
 
-  PeerClient() {
-    super(new com.alipay.remoting.rpc.RpcClient());
+  @Override
+  public boolean init(RpcOptions options) {
+    return true;
   }
 
   /** Until this is called, the replica asks for no votes. */
@@ -72,11 +79,10 @@ class PeerClient extends BoltRpcClient {
     replicators = group;
   }
 
-  /** Bolt's own check logs a stack trace each time, which is each heartbeat to a dead peer. */
   @Override
   public boolean checkConnection(Endpoint peer) {
-    Connection connection = connections.get(peer);
-    return connection != null && connection.isFine() && connection.getChannel().isWritable();
+    return connected.containsKey(new Route(peer, true))
+        && connected.containsKey(new Route(peer, false));
   }
 
   @Override
@@ -86,36 +92,59 @@ class PeerClient extends BoltRpcClient {
 
   /** Starts to connect in the background, unless that is done or under way. */
   void connect(Endpoint peer) {
-    Connection known = connections.get(peer);
-    if ((known == null || !known.isFine()) && connecting.add(peer)) {
-      connector.execute(() -> connectNow(peer));
+    for (Route route : new Route[] {new Route(peer, true), new Route(peer, false)}) {
+      if (served.add(route)) {
+        threads.execute(() -> connectAndServe(route));
+      }
     }
   }
 
-  private void connectNow(Endpoint peer) {
-    try {
-      // Bolt keeps for ever a connection that closed just as it opened, and then opens no other.
-      closeConnection(peer);
-      Connection connection = getRpcClient().getConnection(peer.toString(), CONNECT_TIMEOUT_MS);
-      if (connection != null) {
-        answeredNanos.put(peer, System.nanoTime());
-        connections.put(peer, connection);
-      }
-    } catch (com.alipay.remoting.exception.RemotingException e) {
-      if (connections.remove(peer) != null) {
+  private void connectAndServe(Route route) {
+    Endpoint peer = route.peer();
+    try (SocketChannel socket = SocketChannel.open()) {
+      socket
+          .socket()
+          .connect(new InetSocketAddress(peer.getIp(), peer.getPort()), CONNECT_TIMEOUT_MS);
+      reached.add(peer);
+      serve(route, new OpenCalls(new Wire(socket)));
+    } catch (IOException e) {
+      if (!threads.isShutdown() && reached.remove(peer)) {
         LOG.warn("Lost the replication connection to {}, and will keep trying", peer);
       }
-    } catch (InterruptedException closing) {
-      Thread.currentThread().interrupt();
     } finally {
-      connecting.remove(peer);
+      served.remove(route);
+    }
+  }
+
+  private void serve(Route route, OpenCalls calls) {
+    connected.put(route, calls);
+    try {
+      if (threads.isShutdown()) {
+        calls.wire.close();
+      }
+      calls.wire.serve(calls);
+    } catch (IOException e) {
+      LOG.debug("The replication connection to {} failed", route.peer(), e);
+    } finally {
+      connected.remove(route);
+      calls.failAll();
     }
   }
 
   @Override
+  public void closeConnection(Endpoint peer) {
+    connected.forEach(
+        (route, calls) -> {
+          if (route.peer().equals(peer)) {
+            calls.wire.close();
+          }
+        });
+  }
+
+  @Override
   public void shutdown() {
-    connector.shutdownNow();
-    super.shutdown();
+    threads.shutdown();
+    connected.values().forEach(calls -> calls.wire.close());
   }
 
   /** JRaft's only blocking call is a ping, which it sends to open a connection. */
@@ -132,45 +161,23 @@ class PeerClient extends BoltRpcClient {
       @Nullable InvokeContext context,
       InvokeCallback callback,
       long timeoutMs)
-      throws InterruptedException, RemotingException {
-    if (request instanceof ReadIndexRequest) {
-      throw new RemotingException("Only a leader confirms, and only for itself.");
-    }
+      throws RemotingException {
     if (request instanceof RequestVoteRequest vote && !mayStand.test(vote)) {
       callback.executor().execute(() -> callback.complete(NO_VOTE, null));
       return;
     }
-    if (!checkConnection(peer)) {
+    // A heartbeat has neither. A probe has empty data, and keeps its place among the entries.
+    boolean stream =
+        request instanceof AppendEntriesRequest append
+            && (append.hasData() || append.getEntriesCount() > 0);
+    OpenCalls calls = connected.get(new Route(peer, stream || request instanceof GetFileRequest));
+    if (calls == null) {
       throw new RemotingException("Not connected to " + peer);
     }
     if (request instanceof InstallSnapshotRequest install) {
       sendingSnapshot.accept(install.getMeta().getLastIncludedIndex());
     }
-    super.invokeAsync(peer, request, context, watched(peer, callback), timeoutMs);
-  }
-
-  /**
-   * Drops a connection on which nothing is answered. After a partition TCP may wait minutes before
-   * it tries again, and all that is sent to a frozen peer piles up in memory.
-   */
-  private InvokeCallback watched(Endpoint peer, InvokeCallback callback) {
-    return new InvokeCallback() {
-      @Override
-      public void complete(@Nullable Object result, @Nullable Throwable error) {
-        long nowNanos = System.nanoTime();
-        if (error == null) {
-          answeredNanos.put(peer, nowNanos);
-        } else if (nowNanos - answeredNanos.getOrDefault(peer, nowNanos) > SILENCE.toNanos()) {
-          answeredNanos.put(peer, nowNanos);
-          closeConnection(peer);
-        }
-        callback.complete(result, error);
-      }
-
-      @Override
-      public Executor executor() {
-        return callback.executor();
-      }
-    };
+    // The answer to a heartbeat takes the stream's lock, which is held while old entries are read.
+    calls.make((Message) request, callback, stream || request instanceof ReplicaCall, timeoutMs);
   }
 }

@@ -1,108 +1,151 @@
 package io.fencepost.node.replication;
 
-import com.alipay.remoting.rpc.RpcServer;
 import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.error.RaftError;
-import com.alipay.sofa.jraft.rpc.ProtobufMsgFactory;
-import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
-import com.alipay.sofa.jraft.rpc.RpcRequestProcessor;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
-import com.alipay.sofa.jraft.rpc.impl.BoltRpcServer;
-import com.alipay.sofa.jraft.rpc.impl.core.GetFileRequestProcessor;
-import com.alipay.sofa.jraft.rpc.impl.core.InstallSnapshotRequestProcessor;
-import com.alipay.sofa.jraft.rpc.impl.core.RequestVoteRequestProcessor;
-import com.alipay.sofa.jraft.rpc.impl.core.TimeoutNowRequestProcessor;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.NamedThreadFactory;
-import com.google.common.base.Throwables;
-import com.google.protobuf.Message;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.protocol.ReplicaCall;
 import io.fencepost.protocol.ReplicaMark;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * The node's replication port, for all its shards. It is built by hand, because JRaft's own listens
- * on every interface and lets anyone change a group's members.
- */
+/** The node's replication port, for all its shards. */
 final class PeerServer implements AutoCloseable {
-  private static final int MAX_HANDLER_THREADS = 128;
+  private static final Logger LOG = LoggerFactory.getLogger(PeerServer.class);
+  private static final int MOST_WIRES = 1_024;
+  private static final int MOST_HANDLERS = 128;
+  private static final int KEEP_ALIVE_SECONDS = 10;
+  private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
 
   private final Endpoint address;
-  private final BoltRpcServer server;
+  private final Function<ReplicaCall, Optional<ReplicaMark>> answer;
+  private final ServerSocketChannel port;
+  private final Thread acceptor = new Thread(this::acceptAll, "replication-accept");
+  private final Set<Wire> wires = ConcurrentHashMap.newKeySet();
+  private final ExecutorService wireThreads = newPool("replication-in-", MOST_WIRES);
 
   /** No queue: receiving a snapshot takes a thread for minutes, and a vote must not wait for it. */
-  private final ExecutorService handlers =
-      new ThreadPoolExecutor(
-          1,
-          MAX_HANDLER_THREADS,
-          30,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          new NamedThreadFactory("replication-call-", true));
-
-  private final AppendProcessor appends = new AppendProcessor(handlers);
+  private final ExecutorService handlers = newPool("replication-call-", MOST_HANDLERS);
 
   PeerServer(
       Endpoint address, String listenHost, Function<ReplicaCall, Optional<ReplicaMark>> answer) {
-    ProtobufMsgFactory.load();
-    CallSerializer.register();
     this.address = address;
-    server = new BoltRpcServer(new RpcServer(listenHost, address.getPort(), true));
-    server.registerProcessor(appends);
-    server.registerProcessor(new RequestVoteRequestProcessor(handlers));
-    server.registerProcessor(new TimeoutNowRequestProcessor(handlers));
-    server.registerProcessor(new InstallSnapshotRequestProcessor(handlers));
-    server.registerProcessor(new GetFileRequestProcessor(handlers));
-    server.registerProcessor(new CallProcessor(handlers, answer));
+    this.answer = answer;
+    port = listen(listenHost, address.getPort());
+    NodeManager.getInstance().addAddress(address);
+    acceptor.setDaemon(true);
+    acceptor.start();
+  }
+
+  private static ExecutorService newPool(String name, int mostThreads) {
+    return new ThreadPoolExecutor(
+        1,
+        mostThreads,
+        30,
+        TimeUnit.SECONDS,
+        new SynchronousQueue<>(),
+        new NamedThreadFactory(name, true));
+  }
+
+  private static ServerSocketChannel listen(String host, int portNumber) {
+    ServerSocketChannel port = null;
     try {
-      server.init(null);
-    } catch (RuntimeException e) {
-      handlers.shutdown();
+      port = ServerSocketChannel.open();
+      port.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+      port.socket().bind(new InetSocketAddress(host, portNumber), MOST_WIRES);
+      return port;
+    } catch (IOException e) {
+      closeQuietly(port);
       throw new UncheckedIOException(
           "Cannot listen for replication on %s:%d (%s). Stop what uses that port, or change replication_address."
-              .formatted(listenHost, address.getPort(), Throwables.getRootCause(e).getMessage()),
-          new IOException(e));
+              .formatted(host, portNumber, e.getMessage()),
+          e);
     }
-    NodeManager.getInstance().addAddress(address);
+  }
+
+  private void acceptAll() {
+    while (port.isOpen()) {
+      try {
+        admit(port.accept());
+      } catch (IOException e) {
+        if (port.isOpen()) {
+          LOG.warn("Could not accept a replication connection: {}", e.toString());
+          Uninterruptibles.sleepUninterruptibly(ACCEPT_PAUSE);
+        }
+      }
+    }
+  }
+
+  private void admit(SocketChannel socket) throws IOException {
+    try {
+      wireThreads.execute(() -> serve(socket));
+    } catch (RejectedExecutionException full) {
+      socket.close();
+      throw new IOException("there are " + MOST_WIRES + " already", full);
+    }
+  }
+
+  private void serve(SocketChannel socket) {
+    try (socket) {
+      // A peer that lost its power closes nothing, and would keep this thread for ever.
+      socket.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEP_ALIVE_SECONDS);
+      serve(new Wire(socket));
+    } catch (IOException e) {
+      LOG.debug("A replication connection failed", e);
+    }
+  }
+
+  private void serve(Wire wire) throws IOException {
+    wires.add(wire);
+    try {
+      if (!port.isOpen()) {
+        wire.close();
+      }
+      wire.serve(new PeerRequests(wire, handlers, answer));
+    } finally {
+      wires.remove(wire);
+    }
   }
 
   @Override
   public void close() {
     NodeManager.getInstance().removeAddress(address);
-    server.shutdown();
-    appends.close();
+    closeQuietly(port);
+    // The port is free only once that thread has left it.
+    Uninterruptibles.joinUninterruptibly(acceptor);
+    wires.forEach(Wire::close);
+    wireThreads.shutdown();
     handlers.shutdown();
   }
 
-  private static final class CallProcessor extends RpcRequestProcessor<ReplicaCall> {
-    private static final ErrorResponse NO_MARK =
-        ErrorResponse.newBuilder()
-            .setErrorCode(RaftError.EAGAIN.getNumber())
-            .setErrorMsg("No such replica is ready here.")
-            .build();
-
-    private final Function<ReplicaCall, Optional<ReplicaMark>> answer;
-
-    CallProcessor(ExecutorService handlers, Function<ReplicaCall, Optional<ReplicaMark>> answer) {
-      super(handlers, ErrorResponse.getDefaultInstance());
-      this.answer = answer;
-    }
-
-    @Override
-    public Message processRequest(ReplicaCall call, RpcRequestClosure done) {
-      return answer.apply(call).map(Message.class::cast).orElse(NO_MARK);
-    }
-
-    @Override
-    public String interest() {
-      return ReplicaCall.class.getName();
+  private static void closeQuietly(@Nullable Closeable port) {
+    try {
+      if (port != null) {
+        port.close();
+      }
+    } catch (IOException e) {
+      LOG.debug("Could not close the replication port", e);
     }
   }
 }

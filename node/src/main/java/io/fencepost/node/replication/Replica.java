@@ -1,7 +1,5 @@
 package io.fencepost.node.replication;
 
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.storage.SnapshotThrottle;
@@ -25,8 +23,6 @@ import org.slf4j.LoggerFactory;
 final class Replica implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Duration SHUTDOWN_WAIT = Duration.ofSeconds(10);
-  private static final byte[] NO_CONTEXT = {};
-  private static final long NO_TIMEOUT = -1;
   private static final int CONFIRM_ROUNDS = 3;
   private static final long CONFIRM_PAUSE_MS = 20;
 
@@ -37,6 +33,7 @@ final class Replica implements ReplicatedLog {
   private final Leadership leadership;
   private final ListenerMachine machine;
   private final GuardedNode node;
+  private final PeerClient client;
   private final Followers followers;
   private final Snapshotter snapshotter;
   private final Upkeep upkeep;
@@ -59,14 +56,16 @@ final class Replica implements ReplicatedLog {
     node = new GuardedNode(group, guard, folder, storage);
     options.setServiceFactory(storage);
     options.setFsm(machine);
+    EnginePool.serve(group);
     start(options);
+    client = node.client();
     followers = new Followers(group, node);
     snapshotter = new Snapshotter(node, followers, storage, machine);
     upkeep = new Upkeep(group, node, guard, storage, machine);
-    node.client().standOnlyIf(upkeep::mayStand);
+    client.standOnlyIf(upkeep::mayStand);
     SentSnapshots sent =
         new SentSnapshots(snapshot -> machine.runOrFail(() -> listener.checkSnapshot(snapshot)));
-    node.client().whenSendingSnapshot(index -> sent.sending(folder.snapshot(index)));
+    client.whenSendingSnapshot(index -> sent.sending(folder.snapshot(index)));
     founder = folder.isFounder();
     guard.hear(group.self(), storage.syncedMark(), founder);
   }
@@ -95,66 +94,49 @@ final class Replica implements ReplicatedLog {
       return;
     }
     // JRaft runs the closure only on failure, because ListenerMachine leaves it alone.
-    Task task = new Task(ByteBuffer.wrap(entry), status -> failed(spell, "A proposal", status));
+    Task task =
+        new Task(ByteBuffer.wrap(entry), status -> failed(spell, "A proposal", status.toString()));
     task.setExpectedTerm(term);
-    submit(() -> node.apply(task));
+    try {
+      node.apply(task);
+    } catch (IllegalStateException shuttingDown) {
+      // The listener then hears that it has stopped.
+      LOG.debug("Shard {} is closing", group.shard(), shuttingDown);
+    }
   }
 
   @Override
   public void confirm(long term, Runnable confirmed) {
     Spell spell = leadership.spellIn(term);
     if (spell != null) {
-      new Confirmation(spell, term, confirmed, CONFIRM_ROUNDS).begin();
+      confirm(spell, term, confirmed, CONFIRM_ROUNDS);
     }
   }
 
-  /** JRaft throws only while it shuts down, and the listener then hears that it has stopped. */
-  private void submit(Runnable call) {
-    try {
-      call.run();
-    } catch (IllegalStateException shuttingDown) {
-      LOG.debug("Shard {} is closing", group.shard(), shuttingDown);
-    }
+  /** A short pause fails a round, and is no reason to void every grant. */
+  private void confirm(Spell spell, long term, Runnable confirmed, int roundsLeft) {
+    Confirmation.begin(
+        group,
+        client,
+        term,
+        agreed -> {
+          // Terms only rise. It was this before the round, so if it still is, it was all along.
+          boolean leads = storage.term() == term && node.isLeader(false);
+          if (agreed && leads) {
+            machine.runOrFail(confirmed);
+          } else if (leads && roundsLeft > 1) {
+            Runnable again = () -> confirm(spell, term, confirmed, roundsLeft - 1);
+            node.getTimerManager().schedule(again, CONFIRM_PAUSE_MS, TimeUnit.MILLISECONDS);
+          } else {
+            failed(spell, "A confirmation", leads ? "no majority answered" : "another may lead");
+          }
+        });
   }
 
-  private void failed(Spell spell, String what, Status status) {
+  private void failed(Spell spell, String what, String why) {
     if (leadership.isCurrent(spell)) {
-      LOG.info("Shard {}: {} failed, so the reign ends: {}", group.shard(), what, status);
+      LOG.info("Shard {}: {} failed, so the reign ends: {}", group.shard(), what, why);
       machine.runOrFail(() -> leadership.callFailed(spell));
-    }
-  }
-
-  /** One round of heartbeats. A short pause fails a round, and is no reason to void every grant. */
-  private final class Confirmation extends ReadIndexClosure {
-    private final Spell spell;
-    private final long term;
-    private final Runnable confirmed;
-    private final int roundsLeft;
-
-    Confirmation(Spell spell, long term, Runnable confirmed, int roundsLeft) {
-      super(NO_TIMEOUT); // Each heartbeat has one of its own.
-      this.spell = spell;
-      this.term = term;
-      this.confirmed = confirmed;
-      this.roundsLeft = roundsLeft;
-    }
-
-    void begin() {
-      submit(() -> node.readIndex(NO_CONTEXT, this));
-    }
-
-    @Override
-    public void run(Status status, long index, byte[] context) {
-      // Terms only rise. This was the term before the round, so if it still is, it was the round's.
-      boolean sameTerm = storage.term() == term;
-      if (status.isOk() && sameTerm) {
-        machine.runOrFail(confirmed);
-      } else if (sameTerm && roundsLeft > 1 && node.isLeader(false)) {
-        Confirmation next = new Confirmation(spell, term, confirmed, roundsLeft - 1);
-        node.getTimerManager().schedule(next::begin, CONFIRM_PAUSE_MS, TimeUnit.MILLISECONDS);
-      } else {
-        failed(spell, "A confirmation", status);
-      }
     }
   }
 
@@ -215,6 +197,11 @@ final class Replica implements ReplicatedLog {
   Optional<ReplicaMark> answer(ReplicaCall call) {
     if (!group.others().contains(call.getSender()) || !node.getNodeState().isActive()) {
       return Optional.empty();
+    }
+    if (call.getPurpose() == ReplicaCall.Purpose.CONFIRM) {
+      return guard.mayFollow(call.getTerm())
+          ? Optional.of(ReplicaMark.newBuilder().setTerm(storage.term()).build())
+          : Optional.empty();
     }
     switch (call.getPurpose()) {
       case TAKE_OVER -> followers.handTo(call.getSender());

@@ -46,7 +46,7 @@ public final class Network extends PeerRpcFactory {
           @Nullable InvokeContext context,
           InvokeCallback callback,
           long timeoutMs)
-          throws InterruptedException, RemotingException {
+          throws RemotingException {
         for (Cut cut : CUTS) {
           if (folder.startsWith(cut.fromFolder())
               && peer.toString().equals(cut.toAddress())

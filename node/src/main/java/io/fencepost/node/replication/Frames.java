@@ -1,0 +1,98 @@
+package io.fencepost.node.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Message;
+import io.fencepost.protocol.ReplicaCall;
+import io.fencepost.protocol.ReplicaMark;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * A message between replicas, as bytes.
+ *
+ * <pre>
+ *  0  length of the whole frame (4 bytes)
+ *  4  CRC-32C of all that follows (4)
+ *  8  the number of the call, which its answer repeats (8)
+ * 16  type (1)
+ * 17  the message, in protobuf
+ * </pre>
+ */
+final class Frames {
+  static final int HEADER_BYTES = 17;
+  private static final int MOST_BYTES = 64 << 20;
+  private static final int CHECKSUM_AT = 4;
+  private static final int CALL_AT = 8;
+  private static final int TYPE_AT = 16;
+
+  /** A type is sent as its place in this list, so new ones go last. Nothing else is ever parsed. */
+  private static final List<Message> TYPES =
+      List.of(
+          RpcRequests.AppendEntriesRequest.getDefaultInstance(),
+          RpcRequests.AppendEntriesResponse.getDefaultInstance(),
+          ReplicaCall.getDefaultInstance(),
+          ReplicaMark.getDefaultInstance(),
+          RpcRequests.ErrorResponse.getDefaultInstance(),
+          RpcRequests.RequestVoteRequest.getDefaultInstance(),
+          RpcRequests.RequestVoteResponse.getDefaultInstance(),
+          RpcRequests.TimeoutNowRequest.getDefaultInstance(),
+          RpcRequests.TimeoutNowResponse.getDefaultInstance(),
+          RpcRequests.InstallSnapshotRequest.getDefaultInstance(),
+          RpcRequests.InstallSnapshotResponse.getDefaultInstance(),
+          RpcRequests.GetFileRequest.getDefaultInstance(),
+          RpcRequests.GetFileResponse.getDefaultInstance());
+
+  private static final List<? extends Class<?>> CLASSES =
+      TYPES.stream().map(Message::getClass).toList();
+
+  private Frames() {}
+
+  /** The frame lies at the start of the scratch array if it fits, and otherwise in a new one. */
+  static ByteBuffer encode(long call, Message message, byte[] scratch) throws IOException {
+    int type = CLASSES.indexOf(message.getClass());
+    int length = HEADER_BYTES + message.getSerializedSize();
+    checkArgument(type >= 0, "Replicas do not exchange %s", message.getClass());
+    checkArgument(length <= MOST_BYTES, "A message of %s bytes is too large", length);
+    byte[] bytes = length <= scratch.length ? scratch : new byte[length];
+    message.writeTo(CodedOutputStream.newInstance(bytes, HEADER_BYTES, length - HEADER_BYTES));
+    ByteBuffer frame = ByteBuffer.wrap(bytes, 0, length);
+    frame.putInt(0, length).putLong(CALL_AT, call).put(TYPE_AT, (byte) type);
+    return frame.putInt(CHECKSUM_AT, checksum(frame));
+  }
+
+  /** The length of the frame whose header is at the position. */
+  static int length(ByteBuffer bytes) throws IOException {
+    int length = bytes.getInt(bytes.position());
+    if (length < HEADER_BYTES || length > MOST_BYTES) {
+      throw new IOException("What arrived is no message of a replica");
+    }
+    return length;
+  }
+
+  static long call(ByteBuffer frame) {
+    return frame.getLong(CALL_AT);
+  }
+
+  /** The message shares no bytes with the frame. */
+  static Message decode(ByteBuffer frame) throws IOException {
+    int type = Byte.toUnsignedInt(frame.get(TYPE_AT));
+    if (frame.getInt(CHECKSUM_AT) != checksum(frame) || type >= TYPES.size()) {
+      throw new IOException("A message fails its checksum, or is of an unknown type");
+    }
+    return TYPES
+        .get(type)
+        .getParserForType()
+        .parseFrom(frame.slice(HEADER_BYTES, frame.limit() - HEADER_BYTES));
+  }
+
+  private static int checksum(ByteBuffer frame) {
+    CRC32C crc = new CRC32C();
+    crc.update(frame.slice(CALL_AT, frame.limit() - CALL_AT));
+    return (int) crc.getValue();
+  }
+}

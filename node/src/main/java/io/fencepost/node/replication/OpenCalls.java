@@ -1,0 +1,108 @@
+package io.fencepost.node.replication;
+
+import com.alipay.sofa.jraft.error.InvokeTimeoutException;
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls on one wire that await an answer. Each ends exactly once, and never on the thread that
+ * makes it, which may hold a lock.
+ */
+final class OpenCalls implements Wire.Receiver {
+  private record Call(InvokeCallback callback, boolean answerInline, long deadlineNanos) {}
+
+  private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final Duration SILENCE = Duration.ofSeconds(6);
+
+  final Wire wire;
+  private final Map<Long, Call> calls = new ConcurrentHashMap<>();
+  private final AtomicLong numbers = new AtomicLong();
+  private long answeredNanos = System.nanoTime();
+  private long sweptNanos = System.nanoTime();
+
+  OpenCalls(Wire wire) {
+    this.wire = wire;
+  }
+
+  /**
+   * @param answerInline whether an answer is taken on the wire's thread, not the callback's own
+   */
+  void make(Message request, InvokeCallback callback, boolean answerInline, long timeoutMs)
+      throws RemotingException {
+    long number = numbers.incrementAndGet();
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    calls.put(number, new Call(callback, answerInline, deadlineNanos));
+    if (!wire.send(number, request) && calls.remove(number) != null) {
+      throw new RemotingException("The connection is closed or full");
+    }
+  }
+
+  @Override
+  public void received(long number, Message answer) {
+    answeredNanos = System.nanoTime();
+    Call call = calls.remove(number);
+    if (call != null && call.answerInline()) {
+      call.callback().complete(answer, null);
+    } else if (call != null) {
+      complete(call, answer, null);
+    }
+  }
+
+  @Override
+  public void looked() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - sweptNanos < SWEEP_NANOS) {
+      return;
+    }
+    sweptNanos = nowNanos;
+    calls.forEach(
+        (number, call) -> {
+          if (nowNanos - call.deadlineNanos() >= 0) {
+            timeOut(number, nowNanos);
+          }
+        });
+  }
+
+  /**
+   * Drops a connection on which nothing is answered. After a partition TCP may wait minutes before
+   * it tries again, and all that is sent to a frozen peer piles up in memory.
+   */
+  private void timeOut(long number, long nowNanos) {
+    fail(number, new InvokeTimeoutException("No answer in time"));
+    if (nowNanos - answeredNanos > SILENCE.toNanos()) {
+      wire.close();
+    }
+  }
+
+  /** Call it once the wire has closed. */
+  void failAll() {
+    RemotingException closed = new RemotingException("The connection closed");
+    calls.keySet().forEach(number -> fail(number, closed));
+  }
+
+  private void fail(long number, Throwable why) {
+    Call call = calls.remove(number);
+    if (call != null) {
+      complete(call, null, why);
+    }
+  }
+
+  private static void complete(Call call, @Nullable Message answer, @Nullable Throwable error) {
+    Runnable completion = () -> call.callback().complete(answer, error);
+    Executor executor = call.callback().executor();
+    try {
+      executor.execute(completion);
+    } catch (RejectedExecutionException closingOrFull) {
+      completion.run();
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package io.fencepost.node.replication;
+
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.CancelledKeyException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection between two replicas. A sender writes to the socket itself and never waits; what
+ * the socket will not take is queued. The connection has a thread of its own, which writes that
+ * queue and hands on what arrives, so a slow receiver holds up nobody else.
+ */
+final class Wire {
+  /** Called on the wire's thread, with no lock held. */
+  interface Receiver {
+    void received(long call, Message message);
+
+    /** Comes after each look at the socket, and at least every {@link #LOOK_MS}. */
+    default void looked() {}
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Wire.class);
+  private static final int LOOK_MS = 50;
+  private static final long MOST_QUEUED_BYTES = 128L << 20;
+
+  /** Also the most that one system call moves: the JDK copies all it is given, each time. */
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  private final SocketChannel socket;
+  private final Selector selector;
+  private final SelectionKey key;
+  private final byte[] scratch = new byte[BUFFER_BYTES];
+  private final Queue<ByteBuffer> queued = new ArrayDeque<>();
+  private long queuedBytes;
+  private final ByteBuffer usualInbox = ByteBuffer.allocate(BUFFER_BYTES);
+  private ByteBuffer inbox = usualInbox;
+  private volatile boolean open = true;
+
+  /** The caller closes the socket, once {@link #serve} has returned. */
+  Wire(SocketChannel socket) throws IOException {
+    this.socket = socket;
+    socket.configureBlocking(false);
+    socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    selector = Selector.open();
+    key = socket.register(selector, SelectionKey.OP_READ);
+  }
+
+  /** Says no if the wire is closed or too far behind. A yes does not mean that it arrives. */
+  synchronized boolean send(long call, Message message) {
+    if (!open || queuedBytes > MOST_QUEUED_BYTES) {
+      return false;
+    }
+    try {
+      ByteBuffer frame = Frames.encode(call, message, scratch);
+      if (queued.isEmpty()) {
+        write(frame);
+      }
+      if (frame.hasRemaining()) {
+        enqueue(frame);
+      }
+      return true;
+    } catch (IOException | CancelledKeyException e) {
+      LOG.debug("Could not send on {}", socket, e);
+      close();
+      return false;
+    }
+  }
+
+  /** Makes the caller the wire's thread, until the wire closes or fails. */
+  void serve(Receiver receiver) throws IOException {
+    try (selector) {
+      while (open) {
+        if (selector.select(ready -> {}, LOOK_MS) > 0) {
+          if (key.isWritable()) {
+            writeQueued();
+          }
+          if (key.isReadable()) {
+            read(receiver);
+          }
+        }
+        receiver.looked();
+      }
+    } finally {
+      open = false;
+    }
+  }
+
+  /** Any thread may call it, and it does not wait. */
+  void close() {
+    open = false;
+    selector.wakeup();
+  }
+
+  private void enqueue(ByteBuffer frame) {
+    boolean borrowed = frame.capacity() == scratch.length;
+    ByteBuffer rest = borrowed ? ByteBuffer.allocate(frame.remaining()).put(frame).flip() : frame;
+    queued.add(rest);
+    queuedBytes += rest.capacity();
+    if (queued.size() == 1) {
+      key.interestOps(SelectionKey.OP_READ | SelectionKey.OP_WRITE);
+      selector.wakeup();
+    }
+  }
+
+  private synchronized void writeQueued() throws IOException {
+    for (ByteBuffer frame; (frame = queued.peek()) != null; ) {
+      write(frame);
+      if (frame.hasRemaining()) {
+        return;
+      }
+      queuedBytes -= queued.remove().capacity();
+    }
+    key.interestOps(SelectionKey.OP_READ);
+  }
+
+  private void write(ByteBuffer frame) throws IOException {
+    boolean tookAll = true;
+    while (tookAll && frame.hasRemaining()) {
+      ByteBuffer part = nextPart(frame);
+      frame.position(frame.position() + socket.write(part));
+      tookAll = !part.hasRemaining();
+    }
+  }
+
+  private void read(Receiver receiver) throws IOException {
+    int bytes = socket.read(nextPart(inbox));
+    if (bytes < 0) {
+      open = false;
+      return;
+    }
+    inbox.limit(inbox.position() + bytes).position(0);
+    int needed = Frames.HEADER_BYTES;
+    while (open && inbox.remaining() >= Frames.HEADER_BYTES) {
+      int length = Frames.length(inbox);
+      if (length > inbox.remaining()) {
+        needed = length;
+        break;
+      }
+      ByteBuffer frame = inbox.slice(inbox.position(), length);
+      inbox.position(inbox.position() + length);
+      receiver.received(Frames.call(frame), Frames.decode(frame));
+    }
+    keepUnread(needed);
+  }
+
+  /** A frame too large for the usual inbox gets one of just its size. */
+  private void keepUnread(int neededBytes) {
+    if (neededBytes > inbox.capacity()) {
+      inbox = ByteBuffer.allocate(neededBytes).put(inbox);
+    } else if (!inbox.hasRemaining()) {
+      inbox = usualInbox.clear();
+    } else if (inbox.position() == 0) {
+      inbox.position(inbox.limit()).limit(inbox.capacity());
+    } else {
+      inbox.compact();
+    }
+  }
+
+  private static ByteBuffer nextPart(ByteBuffer bytes) {
+    return bytes.slice(bytes.position(), Math.min(bytes.remaining(), BUFFER_BYTES));
+  }
+}

@@ -1,0 +1,107 @@
+package io.fencepost.node.replication;
+
+import static io.fencepost.node.replication.Sites.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WireTest {
+  private final Random random = new Random(0);
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<Message> received = new CopyOnWriteArrayList<>();
+  private SocketChannel near;
+  private SocketChannel far;
+  private Wire sender;
+  private Wire receiver;
+
+  @BeforeEach
+  void connect() throws IOException {
+    try (ServerSocketChannel port = ServerSocketChannel.open()) {
+      near = SocketChannel.open(port.bind(new InetSocketAddress("127.0.0.1", 0)).getLocalAddress());
+      far = port.accept();
+    }
+    sender = new Wire(near);
+    receiver = new Wire(far);
+    serve(sender);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    sender.close();
+    receiver.close();
+    threads.shutdown();
+    near.close();
+    far.close();
+  }
+
+  @Test
+  void messagesOfAnySizeArriveWholeAndInOrder() {
+    List<Message> sent = new ArrayList<>();
+    for (int call = 0; call < 1_000; call++) {
+      int[] sizes = {0, random.nextInt(40_000), (128 << 10) - random.nextInt(40), 3 << 20};
+      Message message = ofBytes(sizes[random.nextInt(call % 20 == 0 ? 4 : 3)]);
+      sent.add(message);
+      assertThat(sender.send(call, message)).isTrue();
+      if (call == 200) {
+        serve(receiver); // Until now the socket was full, and the rest was queued.
+      }
+    }
+    await().until(() -> received.size() == sent.size());
+    assertThat(received.equals(sent)).isTrue();
+  }
+
+  @Test
+  void aReceiverThatTakesNothingFillsTheWireAndBlocksNobody() {
+    Message large = ofBytes(12 << 20);
+    int accepted = 0;
+    while (accepted < 100 && sender.send(accepted, large)) {
+      accepted++;
+    }
+    assertThat(accepted).isBetween(2, 20);
+    serve(receiver);
+    await().until(() -> sender.send(0, ofBytes(0)));
+  }
+
+  @Test
+  void aFlippedBitClosesTheWireUnheard() throws IOException {
+    ByteBuffer frame = Frames.encode(1, ofBytes(100), new byte[0]);
+    near.write(frame.put(50, (byte) (frame.get(50) ^ 1)));
+    assertThatThrownBy(() -> receiver.serve((call, message) -> received.add(message)))
+        .hasMessageContaining("checksum");
+    assertThat(received).isEmpty();
+    assertThat(receiver.send(1, ofBytes(0))).isFalse();
+  }
+
+  private void serve(Wire wire) {
+    Future<?> unused =
+        threads.submit(
+            () -> {
+              wire.serve((call, message) -> received.add(message));
+              return null;
+            });
+  }
+
+  private Message ofBytes(int count) {
+    byte[] bytes = new byte[count];
+    random.nextBytes(bytes);
+    return GetFileResponse.newBuilder().setEof(true).setData(ByteString.copyFrom(bytes)).build();
+  }
+}
