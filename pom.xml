@@ -17,6 +17,7 @@
     <module>node</module>
     <module>harness</module>
     <module>cli</module>
+    <module>peers</module>
   </modules>
 
   <properties>

@@ -3,11 +3,13 @@ package io.fencepost.cli;
 import io.fencepost.harness.bench.Bench;
 import io.fencepost.harness.bench.LocalNodes;
 import io.fencepost.harness.bench.MachineProbe;
+import io.fencepost.harness.bench.PeerBench;
 import io.fencepost.harness.bench.Report;
 import io.fencepost.harness.bench.ReportPage;
 import io.fencepost.harness.bench.ReportTable;
 import io.fencepost.harness.bench.Subject;
 import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.peer.Peer;
 import io.fencepost.harness.rate.RateSearch;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
@@ -40,7 +42,8 @@ import picocli.CommandLine.Spec;
       "  fencepost bench workloads/smoke.json",
       "  fencepost bench workloads/peak-short.json --scale 0.5 --report peak.json",
       "  fencepost bench workloads/peak.json --nodes a:7400,b:7400,c:7400 --load-machines 2",
-      "  fencepost bench --join d"
+      "  fencepost bench --join d",
+      "  fencepost bench workloads/peak-short.json --peer postgres --find-rate"
     })
 final class BenchCommand implements Callable<Integer> {
   @Spec CommandSpec command;
@@ -100,8 +103,17 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--probe", description = "Only measures this machine: the sync time of --dir.")
   boolean probe;
 
-  @Option(names = "--peer", hidden = true)
+  @Option(
+      names = "--peer",
+      paramLabel = "NAME",
+      description = "Runs the workload on postgres, zookeeper or etcd instead.")
   @Nullable String peer;
+
+  @Option(
+      names = "--peer-concurrency",
+      paramLabel = "N",
+      description = "The most operations at the peer's servers at once. Default: what suits it.")
+  int peerConcurrency;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -117,13 +129,10 @@ final class BenchCommand implements Callable<Integer> {
             keep,
             command.commandLine().getErr(),
             System.console() != null);
-    if (machines.leader != null) {
+    if (machines.leader != null && peer == null) {
       return Bench.join(machines.leader, place) ? ExitCode.OK : ExitCode.SOFTWARE;
     }
-    ClusterSpec.Builder nodes =
-        ClusterSpec.builder().nodeHeapMegabytes(heapMegabytes()).addNodeOptions(nodeOptions);
-    Subject subject = machines.givenNodes().orElse(new LocalNodes(nodes));
-    Report report = new Bench(workload(), scale, findRate ? holdSeconds : 0, subject).run(place);
+    Report report = peer == null ? runOnNodes(place) : runOnPeer(Peer.named(peer), place);
     command.commandLine().getOut().println(ReportTable.of(report));
     if (reportFile != null) {
       report.writeJson(reportFile);
@@ -135,9 +144,27 @@ final class BenchCommand implements Callable<Integer> {
     return report.verdict().ok() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
+  private Report runOnNodes(Bench.Place place) throws IOException, InterruptedException {
+    ClusterSpec.Builder nodes =
+        ClusterSpec.builder().nodeHeapMegabytes(heapMegabytes()).addNodeOptions(nodeOptions);
+    Subject subject = machines.givenNodes().orElse(new LocalNodes(nodes));
+    return new Bench(workload(), scale, findRate ? holdSeconds : 0, subject).run(place);
+  }
+
+  private Report runOnPeer(Peer other, Bench.Place place) throws IOException, InterruptedException {
+    return new PeerBench(
+            workload(),
+            scale,
+            findRate ? holdSeconds : 0,
+            other,
+            machines.peerServers(),
+            peerConcurrency)
+        .run(place);
+  }
+
   private void checkOptions() {
-    if (peer != null) {
-      throw misuse("--peer is not supported yet");
+    if (peerConcurrency < 0 || (peerConcurrency > 0 && peer == null)) {
+      throw misuse("--peer-concurrency takes 1 or more, and goes with --peer");
     }
     if (!(holdSeconds >= 1)) {
       throw misuse("--hold takes 1 second or more");

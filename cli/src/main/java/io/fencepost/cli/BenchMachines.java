@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import com.google.common.net.HostAndPort;
 import io.fencepost.harness.bench.GivenNodes;
 import io.fencepost.harness.bench.Subject;
 import io.fencepost.harness.crew.Crew;
@@ -84,6 +85,15 @@ final class BenchMachines implements GivenNodes.Admin {
     boolean isAlone = leader == null && addresses().isEmpty();
     return new OwnMachine.Setup(
         new Offer(!noLoad, !noStores), host, port != 0 || isAlone ? port : Crew.DEFAULT_PORT);
+  }
+
+  /** The servers of a peer, or none if it is to be started here. */
+  List<HostAndPort> peerServers() {
+    if (!endpoints.isEmpty() || leader != null || count > 1 || faultsByHand) {
+      throw new IllegalArgumentException(
+          "--peer takes --nodes, but not --endpoints, --join, --load-machines or --faults-by-hand");
+    }
+    return nodes.isEmpty() ? List.of() : PeerCommand.servers(nodes);
   }
 
   Optional<Subject> givenNodes() {

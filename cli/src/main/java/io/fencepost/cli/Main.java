@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodesCommand.class,
       StoreCommand.class,
       BenchCommand.class,
+      PeerCommand.class,
       TortureCommand.class,
       SimulateCommand.class,
       HelpCommand.class,

@@ -2,12 +2,15 @@ package io.fencepost.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.fencepost.harness.peer.Peer;
+import java.util.ServiceLoader;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -31,6 +34,13 @@ class ArchitectureTest {
     modules =
         modules.whereLayer("harness").mayOnlyAccessLayers("client", "core", "targets", "protocol");
     modules.check(PRODUCTION);
+  }
+
+  @Test
+  void thePeersAndTheirLibrariesAreNotOnANodesClassPath() {
+    assertThat(System.getProperty("java.class.path"))
+        .doesNotContain("fencepost-peers", "zookeeper");
+    assertThat(ServiceLoader.load(Peer.class)).isEmpty();
   }
 
   @Test

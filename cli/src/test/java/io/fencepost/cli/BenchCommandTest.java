@@ -121,11 +121,11 @@ class BenchCommandTest {
   }
 
   @Test
-  void whatDoesNotExistYetIsRefusedByName() throws Exception {
+  void aPeerNeedsItsModuleOnTheClassPath() throws Exception {
     CommandRun run = CommandRun.of("bench", SMOKE, "--peer", "etcd");
 
     assertThat(run.exitCode()).isNotZero();
-    assertThat(run.err()).contains("--peer is not supported yet");
+    assertThat(run.err()).contains("run this through ./fencepost");
   }
 
   private JsonNode cleanReport(Object workload, double scale) throws Exception {

@@ -11,11 +11,13 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * What one node uses at a moment.
@@ -34,6 +36,22 @@ public record NodeUsage(String process, long cpuNanos, long residentBytes, long 
           .flatMap(process -> process.info().totalCpuDuration())
           .map(cpu -> new NodeUsage("pid " + node.pid(), cpu.toNanos(), residentBytes, diskBytes));
     } catch (IOException down) {
+      return Optional.empty();
+    }
+  }
+
+  /** A server with its children. They share their memory, so the largest stands for all. */
+  static Optional<NodeUsage> ofFamily(ProcessHandle server, Path data) {
+    long cpuNanos = 0;
+    long residentBytes = 0;
+    try {
+      for (ProcessHandle process : Stream.concat(Stream.of(server), server.children()).toList()) {
+        cpuNanos += process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+        residentBytes = Math.max(residentBytes, residentBytes(process.pid()));
+      }
+      return Optional.of(
+          new NodeUsage("pid " + server.pid(), cpuNanos, residentBytes, Folders.bytes(data)));
+    } catch (IOException endedMeanwhile) {
       return Optional.empty();
     }
   }

@@ -16,9 +16,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a benchmark found; {@code docs/benchmark.md} defines each figure. These names, in snake
  * case, are the JSON report's. A figure is null if there was nothing to measure.
+ *
+ * @param peer the other system that ran the workload, if it was not Fencepost
  */
 public record Report(
     String workload,
+    @Nullable String peer,
     double scale,
     Verdict verdict,
     Map<String, Stream> streams,

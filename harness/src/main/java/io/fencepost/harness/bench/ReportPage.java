@@ -73,6 +73,13 @@ public final class ReportPage {
         "Operations a second that succeeded, by the time of their answer.",
         streams(ReportPage::rate),
         false);
+    if (report.peer() == null) {
+      chartDatabases();
+    }
+    return page + "<h2>Figures</h2>\n<pre>" + escape(ReportTable.of(report)) + "</pre>\n</html>\n";
+  }
+
+  private void chartDatabases() {
     chart(
         "Lag",
         "The p99 in ms from acknowledged to applied, for the writes acknowledged in the second before.",
@@ -83,7 +90,6 @@ public final class ReportPage {
         "Writes acknowledged but not yet applied, by each database's own record.",
         databases(0, window -> (double) window.pending()),
         false);
-    return page + "<h2>Figures</h2>\n<pre>" + escape(ReportTable.of(report)) + "</pre>\n</html>\n";
   }
 
   private void chart(String title, String meaning, List<Line> lines, boolean isLogarithmic) {
@@ -134,9 +140,14 @@ public final class ReportPage {
 
   /** The databases' windows go on until the queues have drained. */
   private double seconds() {
+    int trafficSeconds =
+        report.streams().values().stream()
+            .flatMap(stream -> stream.windows().stream())
+            .mapToInt(window -> (int) Math.ceil(window.at()))
+            .reduce(1, Math::max);
     return report.databases().values().stream()
         .mapToInt(database -> database.windows().size() - 1)
-        .reduce(1, Math::max);
+        .reduce(trafficSeconds, Math::max);
   }
 
   private static double worstWait(List<Report.StreamWindow> windows) {

@@ -14,7 +14,11 @@ public final class ReportTable {
 
   public static String of(Report report) {
     List<String> sections =
-        new ArrayList<>(List.of(title(report), streams(report), databases(report)));
+        new ArrayList<>(
+            List.of(
+                title(report),
+                streams(report),
+                report.peer() == null ? databases(report) : peer(report)));
     if (!report.faults().isEmpty()) {
       sections.add(faults(report));
     }
@@ -28,6 +32,11 @@ public final class ReportTable {
 
   static String title(Report report) {
     return report.workload() + (report.scale() == 1 ? "" : " at scale " + report.scale());
+  }
+
+  private static String peer(Report report) {
+    return "Peer:      %s\n           It delivers its outbox to no database, which favours it."
+        .formatted(report.peer());
   }
 
   private static String streams(Report report) {
@@ -120,11 +129,11 @@ public final class ReportTable {
     Report.Generator generator = report.generator();
     return String.join(
         "\n",
-        "Nodes:     %.1f cores, %.0f us an operation; each at most %,d MB heap, %,d MB resident, %,d MB disk"
+        "Nodes:     %.1f cores, %.0f us an operation; each at most %s%,d MB resident, %,d MB disk"
             .formatted(
                 nodes.cores(),
                 nodes.cpuUsPerOp(),
-                nodes.peakHeapMb(),
+                report.peer() == null ? "%,d MB heap, ".formatted(nodes.peakHeapMb()) : "",
                 nodes.peakRssMb(),
                 nodes.peakDiskMb()),
         "Generator: %.1f cores, %.2f the busiest thread; started operations late by %s ms at p99, %s ms at most; %,d failed before the timing"

@@ -141,6 +141,7 @@ final class Run implements AutoCloseable {
     Figures figures = new Figures(recording, cluster.charter());
     return new Report(
         workload.name(),
+        /* peer= */ null,
         scale,
         figures.judgeFailures(checked.verdict()),
         figures.streams(),

@@ -17,6 +17,7 @@ final class RunFolder implements AutoCloseable {
   private final boolean keepAll;
   private final PrintWriter log;
   private final Thread onExit = new Thread(this::abandon, "delete-run-folder");
+  private Runnable stopProcesses = LocalCluster::killAllBeforeExit;
   private boolean keepLogs = true;
   private boolean closed;
 
@@ -29,6 +30,11 @@ final class RunFolder implements AutoCloseable {
 
   Path path() {
     return path;
+  }
+
+  /** For processes other than a local cluster's, which must end before their data can go. */
+  synchronized void beforeAbandoning(Runnable stop) {
+    stopProcesses = stop;
   }
 
   synchronized void forgetLogs() {
@@ -59,7 +65,7 @@ final class RunFolder implements AutoCloseable {
 
   private synchronized void abandon() {
     if (!closed) {
-      LocalCluster.killAllBeforeExit();
+      stopProcesses.run();
       forgetLogs();
       try {
         close();

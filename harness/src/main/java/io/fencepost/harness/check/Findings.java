@@ -8,13 +8,13 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Counts the violations that any thread finds, and keeps the first few of each rule. */
-final class Findings {
+public final class Findings {
   private static final int KEPT_FOR_EACH_RULE = 3;
 
   private final long[] counts = new long[Rule.values().length];
   private final List<Violation> kept = new ArrayList<>();
 
-  void add(Rule rule, int entity, String detail, Object... evidence) {
+  public void add(Rule rule, int entity, String detail, Object... evidence) {
     add(rule, Draws.key(entity) + ": " + detail, evidence);
   }
 
@@ -24,7 +24,7 @@ final class Findings {
     }
   }
 
-  synchronized Verdict verdict(long checkedUpdates, long checkedOperations) {
+  public synchronized Verdict verdict(long checkedUpdates, long checkedOperations) {
     return new Verdict(
         checkedUpdates,
         checkedOperations,

@@ -79,7 +79,7 @@ public final class PortBlock implements AutoCloseable {
     return HOST + ":" + (base + 2 * index + 1);
   }
 
-  String storeAddress(int index) {
+  public String storeAddress(int index) {
     return HOST + ":" + (base + STORES_OFFSET + index);
   }
 

@@ -14,7 +14,7 @@ public record Effort(long cpuNanos, long busiestThreadNanos) {
   public static final Effort NONE = new Effort(0, 0);
 
   /** Sleeps until then, and tells what this process used meanwhile. */
-  static Effort until(long micros) throws InterruptedException {
+  public static Effort until(long micros) throws InterruptedException {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long[] ids = threads.getAllThreadIds();
     long[] beforeNanos = Arrays.stream(ids).map(threads::getThreadCpuTime).toArray();

@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
  * databases are numbered from 0. Safe for any thread.
  */
 public final class Draws {
-  static final int HOME_DATABASES = 6;
+  public static final int HOME_DATABASES = 6;
 
   private static final String KEY_PREFIX = "patient/";
 
@@ -83,10 +83,15 @@ public final class Draws {
     return key(entity(busiest, busiest.firstRank(), seconds));
   }
 
+  /** The only databases that an entity's writes touch. */
+  public int[] homes(int entity) {
+    SplittableRandom random = Seeds.HOMES.random(workload.seed(), entity);
+    return byWeight(weights.clone(), Math.min(HOME_DATABASES, weights.length), random);
+  }
+
   /** The databases that a write touches, by weight from the entity's homes. */
   public int[] targets(long id, int entity) {
-    SplittableRandom homeRandom = Seeds.HOMES.random(workload.seed(), entity);
-    int[] homes = byWeight(weights.clone(), Math.min(HOME_DATABASES, weights.length), homeRandom);
+    int[] homes = homes(entity);
     double[] homeWeights = new double[homes.length];
     for (int i = 0; i < homes.length; i++) {
       homeWeights[i] = weights[homes[i]];
