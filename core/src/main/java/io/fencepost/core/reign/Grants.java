@@ -34,9 +34,10 @@ final class Grants implements Turns {
   @Override
   public void begin(EntityLock lock, Waiter waiter, boolean confirmed) {
     if (confirmed) {
-      grant(lock, waiter);
+      // The predecessor has only just written the record, so it is in memory.
+      grant(lock, waiter, reign.state().records().read(lock.entity));
     } else {
-      reign.confirmations().then(waiter.call, () -> grant(lock, waiter));
+      reign.confirmations().thenWithRecord(waiter.call, record -> grant(lock, waiter, record));
     }
   }
 
@@ -103,7 +104,8 @@ final class Grants implements Turns {
         "Token " + token + why + " Lock again, and redo the change on the new record.");
   }
 
-  private void grant(EntityLock lock, Waiter waiter) {
+  /** The record was read while the waiter had the turn, so it is still the latest. */
+  private void grant(EntityLock lock, Waiter waiter, StoredRecord record) {
     Lock asked = waiter.call.request().getLock();
     int tokens = tokensFor(waiter);
     long token = waiter.call.caller().isGone() ? 0 : reign.tokens().take(tokens);
@@ -112,7 +114,6 @@ final class Grants implements Turns {
       reign.locks().passOn(lock, LockTable.NO_ENTRY);
       return;
     }
-    StoredRecord record = reign.state().records().read(lock.entity);
     int wanted = asked.getLeaseMs() == 0 ? Limits.DEFAULT_LEASE_MILLIS : asked.getLeaseMs();
     int leaseMillis = Math.min(wanted, reign.settings().maxHoldMillis());
     Grant grant =

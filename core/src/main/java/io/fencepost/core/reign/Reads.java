@@ -32,11 +32,10 @@ final class Reads {
   }
 
   void read(Call call) {
-    reign.confirmations().then(call, () -> answer(call));
+    reign.confirmations().thenWithRecord(call, record -> answer(call, record));
   }
 
-  private void answer(Call call) {
-    StoredRecord record = reign.state().records().read(call.entity());
+  private void answer(Call call, StoredRecord record) {
     call.answer(Response.newBuilder().setRecord(shown(record, reign.state().queues())));
   }
 }
