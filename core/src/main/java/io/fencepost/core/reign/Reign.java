@@ -13,6 +13,7 @@ import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReceiptHorizon;
+import io.fencepost.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -82,7 +83,7 @@ public final class Reign {
       context.locks().cancel(call);
       return;
     }
-    if (context.confirmations().waiting() >= context.settings().maxWaiters()) {
+    if (context.confirmations().waiting() >= context.settings().maxWaiters() && !hasGrant(call)) {
       call.fail(Failures.busy("Too many requests wait for this shard's majority."));
       return;
     }
@@ -146,6 +147,18 @@ public final class Reign {
           courier.report().setBudgetBytes(context.budgets().bytesFor(courier.queue())));
     }
     return report.build();
+  }
+
+  /** Work that has begun goes on however busy the shard is, or a flood of reads could starve it. */
+  private boolean hasGrant(Call call) {
+    Request request = call.request();
+    long token =
+        switch (request.getOperationCase()) {
+          case COMMIT -> request.getCommit().getToken();
+          case RENEW -> request.getRenew().getToken();
+          default -> request.getRelease().getToken();
+        };
+    return context.locks().grant(call.entity(), token) != null;
   }
 
   private Turns turnsFor(Waiter waiter) {
