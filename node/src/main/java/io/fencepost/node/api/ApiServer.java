@@ -60,7 +60,7 @@ public final class ApiServer implements AutoCloseable {
 
   private static ServerBuilder transport(InetSocketAddress address) {
     // Few busy loops gather more responses into each write than many idle ones.
-    int loops = Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+    int loops = Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
     return Server.builder()
         .http(address)
         .workerGroup(EventLoopGroups.newEventLoopGroup(loops, "api", true), true)

@@ -53,6 +53,7 @@ final class Replica implements LogListener {
   private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
   private final Semaphore roomForEntries = new Semaphore(MAX_UNREPLAYED_BYTES);
   private final Semaphore roomForRequests = new Semaphore(MAX_UNHANDLED_BYTES);
+  private volatile boolean leading;
   private long replayedIndex;
   private long bytesSinceSnapshot;
 
@@ -133,20 +134,28 @@ final class Replica implements LogListener {
     }
     int room = Math.min(size, MAX_UNREPLAYED_BYTES);
     roomForEntries.acquireUninterruptibly(room);
-    thread.execute(
+    Runnable replay =
         () -> {
           replay(index, entry, size);
           roomForEntries.release(room);
-        });
+        };
+    // Nobody waits for a follower's replay.
+    if (leading) {
+      thread.execute(replay);
+    } else {
+      thread.executeSoon(replay);
+    }
   }
 
   @Override
   public void beganLeading(long term) {
+    leading = true;
     thread.execute(() -> shard.beganLeading(term, tokenSkip.tokens()));
   }
 
   @Override
   public void stoppedLeading() {
+    leading = false;
     thread.execute(shard::stoppedLeading);
   }
 

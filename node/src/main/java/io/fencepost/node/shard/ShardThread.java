@@ -16,6 +16,8 @@ final class ShardThread implements Executor {
   /** Rounds and leases must not wait for an inbox that never runs dry. */
   private static final int MAX_TASKS_BETWEEN_TICKS = 64;
 
+  private static final long LONGEST_SLEEP_NANOS = 5_000_000;
+
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final Thread thread;
   private volatile boolean asleep;
@@ -43,6 +45,11 @@ final class ShardThread implements Executor {
     }
   }
 
+  /** Runs within a few milliseconds, together with others. Waking a thread costs more than most. */
+  void executeSoon(Runnable task) {
+    inbox.add(task);
+  }
+
   /** Returns once all that was handed in before has run. */
   void stop() {
     execute(() -> stopping = true);
@@ -58,7 +65,7 @@ final class ShardThread implements Executor {
       long idleNanos = tick.getAsLong();
       asleep = true;
       if (inbox.isEmpty() && !stopping) {
-        LockSupport.parkNanos(idleNanos);
+        LockSupport.parkNanos(Math.min(idleNanos, LONGEST_SLEEP_NANOS));
       }
       asleep = false;
     }

@@ -3,6 +3,7 @@ package io.fencepost.node.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fencepost.core.port.Storage.Table;
+import io.fencepost.protocol.Limits;
 import io.fencepost.targets.rocks.RocksLibrary;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.HashLinkedListMemTableConfig;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.RocksDB;
@@ -55,9 +57,21 @@ final class RocksOptions {
     families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, plain(32 * MIB)));
     for (Table table : Table.values()) {
       byte[] name = table.name().toLowerCase(Locale.ROOT).getBytes(UTF_8);
-      families.add(new ColumnFamilyDescriptor(name, plain(128 * MIB)));
+      families.add(
+          new ColumnFamilyDescriptor(name, table == Table.RECORDS ? records() : plain(64 * MIB)));
     }
     return List.copyOf(families);
+  }
+
+  /** Records are only ever looked up by key, so their memtable need not be kept in order. */
+  private static ColumnFamilyOptions records() {
+    return plain(128 * MIB)
+        .useCappedPrefixExtractor(Limits.MAX_KEY_BYTES)
+        .setMemTableConfig(
+            new HashLinkedListMemTableConfig()
+                .setBucketCount(1 << 18)
+                .setIfLogBucketDistWhenFlush(false))
+        .setMemtablePrefixBloomSizeRatio(0);
   }
 
   private static ColumnFamilyOptions plain(long memtableBytes) {
