@@ -109,3 +109,13 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
   our own code.
 - **Fix:** the last name is escaped once more for the library, and the other two are refused first.
 - **Kept found by:** `PartPatcherTest`.
+
+## Reported lag left out the time without a leader
+
+- **What:** `oldest_ms` went by log time, which stands still between reigns. After every node had lost
+  power it stayed 10 s too low until the backlog had drained.
+- **Found by:** the independent checker, on separate machines ([its second run](independent-check.md)).
+- **Fix:** log entries also carry the leader's wall clock. At the start of a reign, replay adds the gap
+  since the last entry to the time that apply queues go by. Receipts still go by log time alone, so a
+  wrong wall clock can make an age look too high, and nothing else.
+- **Kept found by:** `BoundsTest.theAgeOfABacklogIncludesTheTimeWithoutALeader`.

@@ -73,7 +73,12 @@ public final class Shard {
     ports
         .log()
         .propose(
-            term, LogEntry.newBuilder().setFormat(ShardState.FORMAT).setBeginReign(claim).build());
+            term,
+            LogEntry.newBuilder()
+                .setFormat(ShardState.FORMAT)
+                .setWallMs(ports.wallClock().getAsLong())
+                .setBeginReign(claim)
+                .build());
   }
 
   public void stoppedLeading() {

@@ -93,6 +93,17 @@ class BoundsTest {
   }
 
   @Test
+  void theAgeOfABacklogIncludesTheTimeWithoutALeader() {
+    LoneShard shard = new LoneShard(Map.of());
+    update(shard, part("pharmacy", "1"));
+    shard.pass(ofSeconds(5));
+
+    shard.interruptReign(ofSeconds(10));
+
+    assertThat(shard.pharmacyQueue().getOldestMs()).isEqualTo(15_000);
+  }
+
+  @Test
   void aCommitToAnUnknownDatabaseLeavesTheGrantStanding() {
     LoneShard shard = new LoneShard(Map.of());
     long token = shard.ask(lock(PATIENT)).getGranted().getToken();

@@ -11,6 +11,7 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Write;
@@ -44,7 +45,15 @@ final class LoneShard implements Log, Databases, Workers, Caller {
                 Database.newBuilder().setId(1).setName("records").build(),
                 Database.newBuilder().setId(2).setName("pharmacy").build()),
             mapper.convertValue(settings.put("roundMicros", 0), Settings.class),
-            new Ports(() -> nowNanos, this, tables, this, this, this, 1L << 30));
+            new Ports(
+                () -> nowNanos,
+                () -> nowNanos / 1_000_000,
+                this,
+                tables,
+                this,
+                this,
+                this,
+                1L << 30));
     shard.beganLeading(1, 0);
     settle();
   }
@@ -74,6 +83,18 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   /** The time passes without the shard getting to run. */
   void freeze(Duration time) {
     nowNanos += time.toNanos();
+  }
+
+  /** The shard has no leader for that long. */
+  void interruptReign(Duration time) {
+    shard.stoppedLeading();
+    freeze(time);
+    shard.beganLeading(2, 0);
+    settle();
+  }
+
+  QueueReport pharmacyQueue() {
+    return shard.report().orElseThrow().getQueues(1);
   }
 
   void bringPharmacyBack() {

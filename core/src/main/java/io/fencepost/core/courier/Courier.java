@@ -88,7 +88,7 @@ public final class Courier {
 
   public QueueReport.Builder report() {
     long pending = ledger.pendingEntries();
-    long nowMillis = log.timeMillis();
+    long nowMillis = log.queueTimeMillis();
     return QueueReport.newBuilder()
         .setDatabase(queue.database().getName())
         .setState(state())
@@ -195,6 +195,6 @@ public final class Courier {
   private void logProgress(long nowNanos) {
     boolean onDisk = queue.backlogCount() > 0;
     nextProgressNanos = nowNanos + (onDisk ? BACKLOG_PROGRESS_NANOS : PROGRESS_NANOS);
-    ledger.flush(log.timeMillis() - settings.shelveMillis(), catchUp.sweptTo());
+    ledger.flush(log.queueTimeMillis() - settings.shelveMillis(), catchUp.sweptTo());
   }
 }

@@ -7,7 +7,8 @@ public interface ProgressLog {
   /** Records are replayed in the order added, or the reign ends. */
   void add(Progress progress, Runnable replayed);
 
-  long timeMillis();
+  /** Now, in the time that queue entries are stamped with. */
+  long queueTimeMillis();
 
   /** How long entries have lately taken from proposal to replay. */
   long latencyNanos();

@@ -8,12 +8,14 @@ import java.util.function.LongSupplier;
  * asked for it has returned.
  *
  * @param nanoClock monotonic, from any origin
+ * @param wallClock in milliseconds; it may be wrong and may jump, so it is only for reporting ages
  * @param workers for work that takes a processor
  * @param fetchers for reading backlogs; one courier's read never waits for another's
  * @param diskBudgetBytes what the shard's backlogs may hold unless the settings say otherwise
  */
 public record Ports(
     LongSupplier nanoClock,
+    LongSupplier wallClock,
     Log log,
     Storage storage,
     Databases databases,

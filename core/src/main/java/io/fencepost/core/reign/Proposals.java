@@ -23,7 +23,7 @@ final class Proposals implements ProgressLog {
   private static final int FULL_ENTRY_BYTES = 1 << 20;
   private static final long MAX_UNREPLAYED_BYTES = 64 << 20;
 
-  /** Log time stands still between entries, and a successor counts ages from the last one. */
+  /** An idle log must still show its time, by which receipts go. */
   private static final long IDLE_ENTRY_NANOS = 1_000_000_000;
 
   private static final class Batch {
@@ -38,6 +38,7 @@ final class Proposals implements ProgressLog {
   private final long term;
   private final long reign;
   private final long startMillis;
+  private final long leaderlessMillis;
   private final long gapNanos;
   private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
@@ -52,11 +53,16 @@ final class Proposals implements ProgressLog {
     this.gapNanos = gapNanos;
     reign = state.reign();
     startMillis = state.timeMillis();
+    leaderlessMillis = state.leaderlessMillis();
     lastProposedNanos = -gapNanos;
   }
 
   @Override
-  public long timeMillis() {
+  public long queueTimeMillis() {
+    return timeMillis() + leaderlessMillis;
+  }
+
+  long timeMillis() {
     return startMillis + ports.nanoClock().getAsLong() / 1_000_000;
   }
 
@@ -144,7 +150,8 @@ final class Proposals implements ProgressLog {
         .setFormat(ShardState.FORMAT)
         .setReign(reign)
         .setSequence(nextSequence++)
-        .setTimeMs(timeMillis());
+        .setTimeMs(timeMillis())
+        .setWallMs(ports.wallClock().getAsLong());
     batch.proposedNanos = nowNanos;
     lastProposedNanos = nowNanos;
     inFlight.add(batch);

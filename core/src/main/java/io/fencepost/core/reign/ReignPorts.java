@@ -23,6 +23,7 @@ final class ReignPorts {
     long startNanos = ports.nanoClock().getAsLong();
     return new Ports(
         () -> ports.nanoClock().getAsLong() - startNanos,
+        ports.wallClock(),
         guard(ports.log()),
         ports.storage(),
         guard(ports.databases()),

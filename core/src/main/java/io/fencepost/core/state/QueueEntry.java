@@ -9,7 +9,7 @@ import io.fencepost.protocol.Write;
  *
  * @param position its place in the line, or {@link #SHELVED} if it was read from the backlog
  * @param previous the token of this entity's last update for this database
- * @param timeMillis the log time at which it was committed
+ * @param timeMillis when it was committed: log time, plus the gaps between reigns
  */
 public record QueueEntry(
     long position, String entity, long token, long previous, long timeMillis, ByteString value) {

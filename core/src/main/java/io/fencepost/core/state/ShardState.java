@@ -44,6 +44,8 @@ public final class ShardState {
   private long nextSequence;
   private long timeMillis;
   private long tokenCeiling;
+  private long wallMillis;
+  private long leaderlessMillis;
 
   /** The storage must be as it was when the image was taken; both are empty for a new replica. */
   public ShardState(Storage storage, ShardImage image) {
@@ -57,6 +59,8 @@ public final class ShardState {
     nextSequence = image.getNextSequence();
     timeMillis = image.getTimeMs();
     tokenCeiling = image.getTokenCeiling();
+    wallMillis = image.getWallMs();
+    leaderlessMillis = image.getLeaderlessMs();
   }
 
   public Records records() {
@@ -83,6 +87,14 @@ public final class ShardState {
     return timeMillis;
   }
 
+  /**
+   * Log time stands still between reigns, which only makes receipts last longer. Apply queues go by
+   * log time plus this, so that an update's age includes such a gap.
+   */
+  public long leaderlessMillis() {
+    return leaderlessMillis;
+  }
+
   /** No token above this has been given out. */
   public long tokenCeiling() {
     return tokenCeiling;
@@ -91,6 +103,8 @@ public final class ShardState {
   public Replayed replay(LogEntry entry) {
     checkFormat(entry.getFormat());
     if (entry.hasBeginReign()) {
+      leaderlessMillis += reign == 0 ? 0 : Math.max(0, entry.getWallMs() - wallMillis);
+      wallMillis = entry.getWallMs();
       begin(entry.getBeginReign());
       return Replayed.BEGAN_REIGN;
     }
@@ -98,6 +112,7 @@ public final class ShardState {
       return Replayed.SKIPPED;
     }
     nextSequence++;
+    wallMillis = entry.getWallMs();
     timeMillis = Math.max(timeMillis, entry.getTimeMs());
     reserve(entry.getReserveTokens());
     boolean allSaved = true;
@@ -123,6 +138,8 @@ public final class ShardState {
             .setNextSequence(nextSequence)
             .setTimeMs(timeMillis)
             .setTokenCeiling(tokenCeiling)
+            .setWallMs(wallMillis)
+            .setLeaderlessMs(leaderlessMillis)
             .setReceipts(receipts.image());
     queues.all().forEach(queue -> image.addQueues(queue.image()));
     return image.build();
@@ -174,7 +191,7 @@ public final class ShardState {
         long previous = record.put(step.getToken(), part);
         queues
             .withId(part.getDatabase())
-            .add(entity, step.getToken(), previous, timeMillis, part.getValue());
+            .add(entity, step.getToken(), previous, timeMillis + leaderlessMillis, part.getValue());
       }
     }
     records.write(entity, record.build());

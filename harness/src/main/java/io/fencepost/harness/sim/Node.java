@@ -211,6 +211,7 @@ final class Node {
     Ports ports =
         new Ports(
             this::clockNanos,
+            () -> world.nowMicros() / World.MILLISECOND,
             cluster.log.portOf(this),
             storage,
             (database, writes, answered, failed) ->

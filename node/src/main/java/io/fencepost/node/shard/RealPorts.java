@@ -26,6 +26,7 @@ final class RealPorts {
       Consumer<Throwable> crash) {
     return new Ports(
         System::nanoTime,
+        System::currentTimeMillis,
         log(log, shardThread),
         store,
         databases(node, shardThread),
