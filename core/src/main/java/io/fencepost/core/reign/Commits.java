@@ -130,6 +130,9 @@ final class Commits {
               call.fail(Failures.OUTCOME_UNKNOWN);
               grant.copies.forEach(copy -> copy.fail(Failures.OUTCOME_UNKNOWN));
             });
+    if (!grant.lock.waiters.isEmpty()) {
+      reign.proposals().hurry();
+    }
   }
 
   /** A deposed leader cannot refuse: its successor may have granted the token and saved a copy. */

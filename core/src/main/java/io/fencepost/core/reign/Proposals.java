@@ -32,6 +32,7 @@ final class Proposals implements ProgressLog {
     final List<Runnable> onEnd = new ArrayList<>();
     long bytes;
     long proposedNanos;
+    boolean hurried;
   }
 
   private final Ports ports;
@@ -107,13 +108,20 @@ final class Proposals implements ProgressLog {
     batch.onEnd.add(ended);
   }
 
+  /** What was just added leaves without waiting for company, because others wait behind it. */
+  void hurry() {
+    waiting.getLast().hurried = true;
+  }
+
   /** Proposes what is due. Returns when more will be. */
   long flush(long nowNanos) {
     if (inFlight.isEmpty() && nowNanos - lastProposedNanos >= IDLE_ENTRY_NANOS) {
       batchFor(0);
     }
     while (!waiting.isEmpty() && inFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
-      if (waiting.size() == 1 && nowNanos < lastProposedNanos + gapNanos) {
+      if (waiting.size() == 1
+          && !waiting.getLast().hurried
+          && nowNanos < lastProposedNanos + gapNanos) {
         return lastProposedNanos + gapNanos;
       }
       propose(waiting.removeFirst(), nowNanos);
