@@ -119,3 +119,13 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
   since the last entry to the time that apply queues go by. Receipts still go by log time alone, so a
   wrong wall clock can make an age look too high, and nothing else.
 - **Kept found by:** `BoundsTest.theAgeOfABacklogIncludesTheTimeWithoutALeader`.
+
+## A node that was catching up was reported unreachable, and took its shard back too early
+
+- **What:** up to 32 MiB of entries could wait for the shard's thread, and the log took them for
+  replayed. A status report waited behind them and timed out. The node also believed that it had caught
+  up, took its shard back, and then needed 1.8 s before it could serve.
+- **Found by:** the independent checker, on separate machines.
+- **Fix:** 2 MiB at most, and a follower's report no longer passes through the shard's thread.
+- **Kept found by:** nothing automatic, since only the time was wrong. `failover.json` shows it as
+  `unavailable_ms`.

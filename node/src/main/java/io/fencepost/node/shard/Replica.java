@@ -35,7 +35,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica implements LogListener {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final int MAX_UNREPLAYED_BYTES = 32 << 20;
+
+  /** The log takes an entry that it has passed on for replayed, so that must be nearly true. */
+  private static final int MAX_UNREPLAYED_BYTES = 2 << 20;
+
   private static final int MAX_UNHANDLED_BYTES = 64 << 20;
 
   /** What a request costs in memory beyond its own bytes. */
@@ -54,7 +57,7 @@ final class Replica implements LogListener {
   private final Semaphore roomForEntries = new Semaphore(MAX_UNREPLAYED_BYTES);
   private final Semaphore roomForRequests = new Semaphore(MAX_UNHANDLED_BYTES);
   private volatile boolean leading;
-  private long replayedIndex;
+  private volatile long replayedIndex;
   private long bytesSinceSnapshot;
 
   Replica(ShardLayout layout, Charter charter, Path folder, Surroundings node) throws IOException {
@@ -99,11 +102,15 @@ final class Replica implements LogListener {
   }
 
   CompletableFuture<ReplicaReport> report() {
-    ReplicaReport.Builder report = log.join().report().toBuilder();
+    ReplicaReport.Builder report = log.join().report().toBuilder().setReplayedIndex(replayedIndex);
+    // A replica that is catching up is busy, and that is just when an operator wants to hear of it.
+    if (!leading) {
+      return CompletableFuture.completedFuture(report.build());
+    }
     return CompletableFuture.supplyAsync(
         () -> {
           shard.report().ifPresent(report::setLeading);
-          return report.setReplayedIndex(replayedIndex).build();
+          return report.build();
         },
         thread);
   }
