@@ -53,7 +53,7 @@ public record Settings(
           /* roundMicros= */ 500,
           /* receiptMillis= */ 10 * 60_000,
           /* idempotencyKeyMillis= */ 24 * 3_600_000,
-          /* deliveryMillis= */ 50,
+          /* deliveryMillis= */ 100,
           /* shelveMillis= */ 2_000,
           /* minCatchUpRate= */ 10_000,
           /* maxCatchUpRate= */ 60_000,
