@@ -55,6 +55,11 @@ final class Engine {
     NodeOptions options =
         new NodeOptions() {
           @Override
+          public int getElectionTimeoutMs() {
+            return ELECTION_TIMEOUT_MS; // Whatever GuardedNode sets the timer to.
+          }
+
+          @Override
           public int getLeaderLeaseTimeoutMs() {
             return STEP_DOWN_MS; // No read relies on a lease; JRaft uses it only to step down.
           }
@@ -64,7 +69,6 @@ final class Engine {
     options.setRaftMetaUri(folder.vote().toString());
     options.setSnapshotUri(folder.snapshots().toString());
     options.setDisableCli(true);
-    options.setElectionTimeoutMs(ELECTION_TIMEOUT_MS);
     options.setSharedTimerPool(true);
     options.setSharedElectionTimer(true);
     options.setSharedVoteTimer(true);

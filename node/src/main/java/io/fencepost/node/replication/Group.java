@@ -99,6 +99,12 @@ final class Group {
     return peer;
   }
 
+  /** How many replicas lie between that one and this, going round the list. */
+  int placesAfter(String node) {
+    List<String> nodes = List.copyOf(peers.keySet());
+    return Math.floorMod(nodes.indexOf(self) - nodes.indexOf(node) - 1, nodes.size());
+  }
+
   Optional<String> nodeAt(String address) {
     return peers.keySet().stream().filter(node -> peer(node).toString().equals(address)).findAny();
   }

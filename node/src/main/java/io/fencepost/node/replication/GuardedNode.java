@@ -32,15 +32,20 @@ final class GuardedNode extends NodeImpl {
           .build();
   private static final long SYNC_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Engine.STEP_DOWN_MS);
+  private static final int REWIND_MS = 25;
+  private static final int TURN_MS = 125;
 
+  private final Group group;
   private final RestartGuard guard;
   private final ReplicaFolder folder;
   private final ReplicaStorage storage;
   private volatile @Nullable Heard heard;
   private volatile long snapshotTargetIndex;
+  private volatile long rewoundNanos = System.nanoTime();
 
   GuardedNode(Group group, RestartGuard guard, ReplicaFolder folder, ReplicaStorage storage) {
     super(group.id(), group.peer(group.self()));
+    this.group = group;
     this.guard = guard;
     this.folder = folder;
     this.storage = storage;
@@ -152,6 +157,7 @@ final class GuardedNode extends NodeImpl {
             request.getCommittedIndex(),
             System.nanoTime());
     try {
+      rewindElectionTimer(request.getServerId());
       stopIfReplayedEntriesDiffer(request, done);
       return super.handleAppendEntriesRequest(request, done);
     } catch (RuntimeException e) {
@@ -160,6 +166,20 @@ final class GuardedNode extends NodeImpl {
         LOG.warn("{} could not take entries", getNodeId(), e);
       }
       return NOT_NOW;
+    }
+  }
+
+  /**
+   * JRaft's timer runs free, so a silence that begins just after one look is noticed only at the
+   * second look after it. Here it counts from the leader's last message. And the followers stand in
+   * turn, because a split vote costs another whole timeout.
+   */
+  private void rewindElectionTimer(String leaderAddress) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - rewoundNanos >= TimeUnit.MILLISECONDS.toNanos(REWIND_MS)) {
+      rewoundNanos = nowNanos;
+      int turn = group.nodeAt(leaderAddress).map(group::placesAfter).orElse(0);
+      resetElectionTimeoutMs(Engine.ELECTION_TIMEOUT_MS + REWIND_MS + turn * TURN_MS);
     }
   }
 
