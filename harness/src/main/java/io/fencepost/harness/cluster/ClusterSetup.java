@@ -25,7 +25,11 @@ final class ClusterSetup {
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError");
   private static final List<String> NODE_COLLECTOR =
-      List.of("-XX:+UseShenandoahGC", "-XX:-ShenandoahUncommit", "-XX:+UseTransparentHugePages");
+      List.of(
+          "-XX:+UseShenandoahGC",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:-ShenandoahUncommit",
+          "-XX:+UseTransparentHugePages");
   // Dozens of stores share one machine with the nodes. See journal/stand-in-store.md.
   private static final List<String> STORE_OPTIONS =
       List.of("-Xms96m", "-Xmn64m", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
