@@ -95,6 +95,7 @@ public final class Shards implements AutoCloseable {
         shards.replicas.put(shard.getId(), new Replica(shard, charter, folder, node));
       }
       shards.replicas.values().forEach(replica -> replica.start(shards.replication, founding));
+      charter.getDatabasesList().forEach(node::connect);
       return shards;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot use the data folder " + data + ": " + e, e);

@@ -6,6 +6,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.store.StoreClient;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -44,6 +45,14 @@ final class Surroundings implements AutoCloseable {
 
   Target target(Database database) {
     return targets.computeIfAbsent(database, first -> new StoreClient(first.getAddress()));
+  }
+
+  /**
+   * Opens the connection ahead of need, with an empty batch. A process's first takes over a second
+   * to load its code, part of it on the shard's thread, just as the node has begun to lead.
+   */
+  void connect(Database database) {
+    target(database).apply(List.of());
   }
 
   @Override
