@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * votes of a majority, and each voter stores the later term first. So if a majority still has this
  * term, nobody had been elected after this leader when the round began.
  *
- * <p>Neither side takes one of JRaft's locks, so a round never waits for a disk or for entries.
+ * <p>It takes none of JRaft's locks on either side, and travels apart from entries.
  */
 final class Confirmation implements InvokeCallback {
   private static final int TIMEOUT_MS = Engine.ELECTION_TIMEOUT_MS / 2;
