@@ -62,8 +62,11 @@ final class StatusText {
     if (!database.state().equals("catching_up")) {
       return cap;
     }
-    int done = (int) (database.progress() * BAR_WIDTH);
     Long seconds = database.secondsToGo();
+    if (seconds == null && database.parked() > 0) {
+      return "held back by parked entities " + cap;
+    }
+    int done = (int) (database.progress() * BAR_WIDTH);
     return "[%s%s] %s, %s %s"
         .formatted(
             "#".repeat(done),
@@ -84,16 +87,14 @@ final class StatusText {
           answered ? bytes(node.heapUsedBytes()) : "-",
           answered ? bytes(node.diskFreeBytes()) : "-",
           node.replicas().stream()
-              .map(StatusText::recovery)
+              .map(replica -> recovery(replica, status))
               .filter(text -> !text.isEmpty())
               .collect(Collectors.joining("; ")));
     }
     return table.toString();
   }
 
-  private static String recovery(ClusterStatus.Replica replica) {
-    String copied =
-        replica.copiedBytes() == 0 ? "" : ", " + bytes(replica.copiedBytes()) + " copied";
+  private static String recovery(ClusterStatus.Replica replica, ClusterStatus status) {
     return switch (replica.role()) {
       case "waiting" ->
           "shard %d waits for %s"
@@ -105,9 +106,24 @@ final class StatusText {
               replica.shard(),
               replica.replayedIndex(),
               replica.targetIndex(),
-              copied);
+              copied(replica, status));
       default -> "";
     };
+  }
+
+  private static String copied(ClusterStatus.Replica replica, ClusterStatus status) {
+    if (replica.copiedBytes() == 0) {
+      return "";
+    }
+    long snapshotBytes =
+        status.nodes().stream()
+            .flatMap(node -> node.replicas().stream())
+            .filter(other -> other.shard() == replica.shard())
+            .mapToLong(ClusterStatus.Replica::snapshotBytes)
+            .max()
+            .orElse(0);
+    String whole = snapshotBytes < replica.copiedBytes() ? "" : " of " + bytes(snapshotBytes);
+    return ", " + bytes(replica.copiedBytes()) + whole + " copied";
   }
 
   private static String shards(ClusterStatus status) {

@@ -53,6 +53,7 @@ class DatabaseRecoveryTest {
 
     long parked = save("a", "2");
     awaitAlarm("pharmacy is ahead");
+    eventually().until(() -> StatusText.of(cluster.status()).contains("held back by parked"));
     run("database", "retry", "pharmacy");
     awaitAlarm("pharmacy is ahead");
     assertThat(run("database", "parked", "pharmacy").out())

@@ -160,7 +160,7 @@ final class Upkeep {
       return report.setRole(Role.WAITING).addAllWaitingFor(guard.waitingFor());
     }
     if (node.isLeader(false)) {
-      return report.setRole(Role.LEADER);
+      return report.setRole(Role.LEADER).setSnapshotBytes(storage.snapshotBytes());
     }
     if (progress.isKeepingUp()) {
       return report.setRole(Role.FOLLOWER);

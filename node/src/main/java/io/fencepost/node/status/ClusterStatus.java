@@ -40,7 +40,11 @@ public record ClusterStatus(
       long diskFreeBytes,
       List<Replica> replicas) {}
 
-  /** Its role is leader, follower, waiting or catching_up. */
+  /**
+   * Its role is leader, follower, waiting or catching_up.
+   *
+   * @param snapshotBytes a leader's only: what a replica that is rebuilt has to copy
+   */
   public record Replica(
       int shard,
       String role,
@@ -49,7 +53,8 @@ public record ClusterStatus(
       long replayedIndex,
       List<String> waitingFor,
       long targetIndex,
-      long copiedBytes) {}
+      long copiedBytes,
+      long snapshotBytes) {}
 
   /** It has a leader only if that node itself answered that it serves. */
   public record Shard(

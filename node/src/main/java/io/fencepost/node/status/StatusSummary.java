@@ -99,7 +99,8 @@ final class StatusSummary {
         report.getReplayedIndex(),
         report.getWaitingForList(),
         report.getTargetIndex(),
-        report.getCopiedBytes());
+        report.getCopiedBytes(),
+        report.getSnapshotBytes());
   }
 
   private ClusterStatus.Shard shard(ShardLayout layout) {

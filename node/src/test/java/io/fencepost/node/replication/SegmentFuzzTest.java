@@ -1,0 +1,67 @@
+package io.fencepost.node.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The input takes the place of a log's first segment, which held three entries. */
+class SegmentFuzzTest {
+  private static final long STAMP = 0x5eed_5eed_5eed_5eedL;
+  private static final long END_INDEX = 4;
+  private static final byte[] FIRST =
+      segmentOf(List.of(new LogBounds(1, 1, 1, 0).toRecord(), entry(1), entry(2), entry(3)));
+  private static final byte[] SECOND =
+      segmentOf(List.of(new LogBounds(1, END_INDEX, 1, FIRST.length).toRecord()));
+
+  @TempDir static Path folder;
+
+  static Stream<byte[]> seeds() {
+    return Stream.of(FIRST.clone());
+  }
+
+  /** Only the last segment may end early: that is an old disk, which the restart guard expects. */
+  @MethodSource("seeds")
+  @FuzzTest
+  void aLogHoldsOnlyWhatWasWrittenOrIsCalledDamaged(byte[] first) throws IOException {
+    recover(List.of(first), 1);
+    recover(List.of(first, SECOND), END_INDEX);
+  }
+
+  private static void recover(List<byte[]> segments, long leastNextIndex) throws IOException {
+    for (Path file : LogFiles.all(folder)) {
+      Files.delete(file);
+    }
+    for (int i = 0; i < segments.size(); i++) {
+      Files.write(folder.resolve("%010d-%016x.segment".formatted(i + 1, STAMP)), segments.get(i));
+    }
+    LogRecovery log;
+    try {
+      log = new LogRecovery(folder);
+    } catch (DamagedDataException damaged) {
+      return;
+    }
+    assertThat(log.index.firstIndex()).isEqualTo(1);
+    assertThat(log.index.nextIndex()).isBetween(leastNextIndex, END_INDEX);
+  }
+
+  private static LogRecord entry(long index) {
+    return new LogRecord(LogRecord.DATA, index, 1, ByteBuffer.wrap(new byte[] {(byte) index}));
+  }
+
+  /** Each record is a batch of its own. */
+  private static byte[] segmentOf(List<LogRecord> records) {
+    ByteBuffer bytes = ByteBuffer.allocate(records.stream().mapToInt(LogRecord::bytes).sum());
+    for (LogRecord record : records) {
+      bytes.put(record.header(STAMP, bytes.position())).put(record.body().duplicate());
+    }
+    return bytes.array();
+  }
+}
