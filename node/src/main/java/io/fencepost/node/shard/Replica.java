@@ -246,6 +246,9 @@ final class Replica implements LogListener {
   private void crash(Throwable thrown) {
     if (thrown instanceof DamagedDataException) {
       Replication.markDamaged(logFolder);
+      throw Fatal.stop(
+          "Shard " + layout.getId() + " is damaged. Start the node again, and it rebuilds from its peers.",
+          thrown);
     }
     Fatal.stop("Shard " + layout.getId() + " cannot go on", thrown);
   }
