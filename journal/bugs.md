@@ -129,3 +129,35 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
 - **Fix:** 2 MiB at most, and a follower's report no longer passes through the shard's thread.
 - **Kept found by:** nothing automatic, since only the time was wrong. `failover.json` shows it as
   `unavailable_ms`.
+
+## A hundred unfinished HTTP requests took a node's heap
+
+- **What:** bodies were meant to count against the memory budget as they arrived, through Armeria's
+  `peekData`. But asked for a whole body, Armeria gathers it first and peeks afterwards. 100 clients that
+  each sent 4 MB and stopped one byte short made a node hold 400 MB while it counted 266 KB, and a node
+  with 256 MB died. Single gRPC calls were counted in the same way.
+- **Found by:** the test below, at its first run. We first blamed the million abandoned locks of the test
+  beside it, which had only met the dead node; they leave a live heap of about 35 MB.
+- **Fix:** `Admission.asItArrives` hands the body on piece by piece.
+- **Kept found by:** `StreamLimitsTest.silentAndUnfinishedHttpRequestsForMoreThanTheHeapShutNobodyOutOnceGone`.
+
+## A leader's rotten table spread to the follower that it rebuilt
+
+- **What:** a table that was damaged after the start was sent in every snapshot until the six-hourly
+  scrub, and each time it was the follower that stopped. Worse, the follower scrubbed in the background
+  while it acknowledged entries, so two replicas that held an update could both give up their logs.
+- **Found by:** reading the code.
+- **Fix:** a leader checks a snapshot while it sends it, and a follower before it takes it. Scrubbing the
+  live tables would not do, since a snapshot keeps files that they have compacted away.
+- **Kept found by:** `DamagedDiskTest.aLeaderThatSendsARottenSnapshotFindsOutAndIsRebuiltToo`, for the
+  leader's check. No test reaches the follower's window.
+
+## Decoders that failed in the wrong way
+
+- **What:** a vote file with a good checksum and an unreadable address gave a null vote. A config file in
+  a broken encoding was blamed on its permissions. A store's row that was too short threw a bare
+  `BufferUnderflowException`. The first and last lie behind checksums, so no disk is likely to cause them.
+- **Found by:** `.ci/fuzz`, each within seconds. A minute each on the framing, HTTP, patches, the stamp,
+  the shard's image, a snapshot's list of files, the log's segments and a whole shard found nothing.
+- **Fix:** each now says that the file is damaged or malformed.
+- **Kept found by:** the inputs of `ReplicaFilesFuzzTest`, `NodeFilesFuzzTest` and `RowFuzzTest`.

@@ -24,8 +24,11 @@ record LogBounds(long firstIndex, long nextIndex, long firstSegment, int previou
 
   static LogBounds of(LogRecord record) throws IOException {
     ByteBuffer body = record.body().duplicate();
-    if (body.get() != FORMAT) {
+    if (body.hasRemaining() && body.get() != FORMAT) {
       throw new IOException("The log was written by a newer version of Fencepost.");
+    }
+    if (record.body().remaining() != BODY_BYTES) {
+      throw new DamagedDataException("a record of the log's bounds has the wrong length");
     }
     return new LogBounds(body.getLong(), record.index(), body.getLong(), body.getInt());
   }

@@ -247,7 +247,9 @@ final class Replica implements LogListener {
     if (thrown instanceof DamagedDataException) {
       Replication.markDamaged(logFolder);
       throw Fatal.stop(
-          "Shard " + layout.getId() + " is damaged. Start the node again, and it rebuilds from its peers.",
+          "Shard "
+              + layout.getId()
+              + " is damaged. Start the node again, and it rebuilds from its peers.",
           thrown);
     }
     Fatal.stop("Shard " + layout.getId() + " cannot go on", thrown);

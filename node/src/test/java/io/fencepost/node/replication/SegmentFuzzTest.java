@@ -3,10 +3,12 @@ package io.fencepost.node.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,14 +44,33 @@ class SegmentFuzzTest {
     for (int i = 0; i < segments.size(); i++) {
       Files.write(folder.resolve("%010d-%016x.segment".formatted(i + 1, STAMP)), segments.get(i));
     }
+    boolean forged = holdsForgery(segments.get(0));
     LogRecovery log;
     try {
       log = new LogRecovery(folder);
     } catch (DamagedDataException damaged) {
       return;
+    } catch (IOException refused) {
+      assertThat(forged).isTrue();
+      assertThat(refused).hasMessageContaining("newer version");
+      return;
     }
-    assertThat(log.index.firstIndex()).isEqualTo(1);
-    assertThat(log.index.nextIndex()).isBetween(leastNextIndex, END_INDEX);
+    if (!forged) {
+      assertThat(log.index.firstIndex()).isEqualTo(1);
+      assertThat(log.index.nextIndex()).isBetween(leastNextIndex, END_INDEX);
+    }
+  }
+
+  /** Jazzer watches comparisons, and so can give a record of its own the right checksum. */
+  private static boolean holdsForgery(byte[] segment) {
+    for (int at = 0; at < segment.length; at++) {
+      LogRecord record = LogRecord.parse(ByteBuffer.wrap(segment), at, STAMP);
+      if (record != null
+          && Bytes.indexOf(FIRST, Arrays.copyOfRange(segment, at, at + record.bytes())) < 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static LogRecord entry(long index) {
