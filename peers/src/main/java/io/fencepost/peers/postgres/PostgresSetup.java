@@ -40,6 +40,8 @@ final class PostgresSetup {
       dynamic_shared_memory_type = mmap
       max_connections = %d
       wal_buffers = 64MB
+      # One standby's copy would recycle the segment that the other's has just begun in.
+      wal_keep_size = 256MB
       min_wal_size = 6GB
       max_wal_size = 16GB
       checkpoint_timeout = 30min
