@@ -161,3 +161,14 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
   the shard's image, a snapshot's list of files, the log's segments and a whole shard found nothing.
 - **Fix:** each now says that the file is damaged or malformed.
 - **Kept found by:** the inputs of `ReplicaFilesFuzzTest`, `NodeFilesFuzzTest` and `RowFuzzTest`.
+
+## One lost packet cost a long run its verdict
+
+- **What:** in two of three runs on separate machines with 9 million entities, reading one store ended in
+  "UNAVAILABLE: io exception". The client gave up connecting after 1 s, just when TCP resends a lost first
+  packet, and the checker tried once. It connects to later stores while earlier ones fill the link.
+- **Found by:** the benchmark. We first blamed memory, but a store of 1.7 million entities served 7 slow
+  readers at once in 280 MB. A listener that ignores the first packets gives the very message. That this
+  is what happened in those runs is an inference: the message hid its cause, which it now names.
+- **Fix:** connecting may take 2 s, and `QuietStore` goes on where a connection failed or broke.
+- **Kept found by:** `StoreReadingTest`.

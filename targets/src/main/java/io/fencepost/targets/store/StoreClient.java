@@ -46,7 +46,10 @@ import java.util.function.Consumer;
 public final class StoreClient implements Target {
   private static final int DEADLINE_SECONDS = 5;
   private static final int STREAM_STALL_SECONDS = 30;
-  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+
+  /** TCP resends a lost first packet after one second, and that one deserves its answer too. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
   private static final int RECONNECT_MILLIS = 100;
 
   private static final EventLoopGroup LOOPS =
