@@ -162,6 +162,10 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
 - **Fix:** each now says that the file is damaged or malformed.
 - **Kept found by:** the inputs of `ReplicaFilesFuzzTest`, `NodeFilesFuzzTest` and `RowFuzzTest`.
 
+Two other findings were the fuzz tests' own. Jazzer solves checksums, so the test of the log's segments
+now tells a forged record from a damaged one. And its protobuf mutator built a patch with a null
+idempotency key, which none of 36,408 orders of those fields on the wire gives, so the shard's test now takes bytes.
+
 ## One lost packet cost a long run its verdict
 
 - **What:** in two of three runs on separate machines with 9 million entities, reading one store ended in

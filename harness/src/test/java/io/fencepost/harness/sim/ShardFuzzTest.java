@@ -32,10 +32,10 @@ class ShardFuzzTest {
       id: 1 entity: "b" read {}
       """;
 
-  static Stream<List<Request>> stories() throws TextFormat.ParseException {
-    List<Request> story = new ArrayList<>();
+  static Stream<List<byte[]>> stories() throws TextFormat.ParseException {
+    List<byte[]> story = new ArrayList<>();
     for (String line : STORY.lines().toList()) {
-      story.add(TextFormat.parse(line, Request.class));
+      story.add(TextFormat.parse(line, Request.class).toByteArray());
     }
     return Stream.of(story);
   }
@@ -44,10 +44,11 @@ class ShardFuzzTest {
     return stories().map(story -> play(story.subList(0, 5)).image().toByteArray());
   }
 
+  /** Bytes, because Jazzer's protobuf mutator can build messages that no bytes stand for. */
   @MethodSource("stories")
   @FuzzTest
   void noRequestThatPassesTheCheckStopsAReplicaOrPartsTwo(
-      @NotNull @WithSize(max = 40) List<@NotNull Request> requests) {
+      @NotNull @WithSize(max = 40) List<byte @NotNull []> requests) {
     play(requests).assertReplicasAgreeAndEveryRequestWasAnsweredOnce();
   }
 
@@ -79,9 +80,15 @@ class ShardFuzzTest {
   }
 
   /** Each request's id also says what happens after it. */
-  private static ShardPair play(List<Request> requests) {
+  private static ShardPair play(List<byte[]> requests) {
     ShardPair shard = new ShardPair();
-    for (Request request : requests) {
+    for (byte[] wire : requests) {
+      Request request;
+      try {
+        request = Request.parseFrom(wire);
+      } catch (InvalidProtocolBufferException malformed) {
+        continue;
+      }
       shard.send(request);
       switch (Math.floorMod(request.getId(), 8)) {
         case 1, 2 -> shard.advance(1);
