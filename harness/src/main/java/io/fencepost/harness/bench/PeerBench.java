@@ -43,7 +43,7 @@ public record PeerBench(
 
   // Guesses that only size the servers.
   private static final int HOLDS_IN_A_SEARCH = 4;
-  private static final int WRITES_A_SECOND_IN_A_CONVOY = 2_000;
+  private static final int MOST_WRITES_A_SECOND = 25_000;
 
   public Report run(Bench.Place place) throws IOException, InterruptedException {
     Workload scaled = workload.scaled(scale);
@@ -107,19 +107,18 @@ public record PeerBench(
     return addresses;
   }
 
+  /** A search and a closed loop go as fast as the peer can, whatever the file's rates. */
   private long expectedWrites(Workload scaled) {
+    boolean isUnpaced =
+        holdSeconds > 0 || scaled.traffic().stream().anyMatch(stream -> stream.writers() > 0);
+    double rate =
+        isUnpaced
+            ? MOST_WRITES_A_SECOND
+            : scaled.traffic().stream().mapToDouble(TrafficStream::rate).sum();
     double seconds =
         scaled.warmupSeconds()
             + (holdSeconds > 0 ? HOLDS_IN_A_SEARCH * holdSeconds : scaled.durationSeconds());
-    double writes = scaled.preload() ? scaled.entities() : 0;
-    for (TrafficStream stream : scaled.traffic()) {
-      if (stream.op() != TrafficStream.Op.READ) {
-        writes +=
-            seconds * (stream.writers() > 0 ? WRITES_A_SECOND_IN_A_CONVOY : stream.rate())
-                + stream.burst();
-      }
-    }
-    return (long) writes;
+    return (scaled.preload() ? scaled.entities() : 0) + (long) (rate * seconds);
   }
 
   private Report.@Nullable Network network() throws IOException {
