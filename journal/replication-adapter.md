@@ -5,6 +5,9 @@ front of it. This file says where the library was not enough, and what was done 
 not provoked. Figures are from three processes on loopback, on a 32-core machine that was busy with other work (load average 20 to
 170), with a listener that does nothing and a leader that proposes about once a millisecond. They were taken with a throwaway driver.
 
+The log's files and the transport have been replaced since: see [log-files.md](log-files.md) and [thread-hops.md](thread-hops.md).
+What is said below of RocksDB's log, of Bolt, of `AppendProcessor`, of JRaft's read check and of the election timer is history.
+
 Everything here leans on the inside of version 1.4.1. Read it again before an upgrade.
 
 ## The guard
@@ -91,10 +94,8 @@ the snapshot in 20 s and was level 10 s later. Killed again and started 20 s lat
 - A transfer that is interrupted starts again from nothing.
 - The leader does not check the inside of tables before it sends them. If one is damaged, the receiver halts, rebuilds and is sent it again,
   until the leader notices or leadership moves.
-- RocksDB takes a flipped bit in its newest write-ahead file for a torn tail, and drops what follows. With peers that is an old disk, which the
-  guard covers. A shard with one replica loses those entries silently.
 - An election must fit a few syncs into 350 ms. Disks that all take over about 50 ms for a sync may elect nobody (reasoned, not measured).
 - If the only holder of the best log dies after it has answered, the others show as catching up and wait for it. To go on without it,
   restart them and override.
 - The port has no authentication and no encryption. JRaft's generated classes predate protobuf 22, which flags them as open to denial
-  of service (the warning is turned off), and Bolt decodes an unexpected reply with Hessian. Keep the port on a private network.
+  of service (the warning is turned off). Keep the port on a private network.
