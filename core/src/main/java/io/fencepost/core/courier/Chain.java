@@ -3,6 +3,7 @@ package io.fencepost.core.courier;
 import io.fencepost.core.state.QueueEntry;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a courier has in hand of one entity's updates for its database. */
 final class Chain {
@@ -44,6 +45,11 @@ final class Chain {
   /** Whether its oldest unconfirmed entry is in hand. */
   boolean canSend() {
     return !fetched.isEmpty() || !fresh.isEmpty() && (!behind || followsConfirmed());
+  }
+
+  /** After a failover most chains get stale answers, and this spares each a search of the line. */
+  boolean hasInHand(long token) {
+    return Stream.concat(fetched.stream(), fresh.stream()).anyMatch(it -> it.token() == token);
   }
 
   /** Adds its oldest entries to the batch, as far as they link up and there is room. */

@@ -68,7 +68,7 @@ final class Verdicts {
 
   /** A later entry of the chain cannot have been trimmed while this one is unconfirmed. */
   private boolean isOurs(Chain chain, long token) {
-    if (token != chain.recognised && queue.holds(chain.entity, token)) {
+    if (token != chain.recognised && (chain.hasInHand(token) || queue.holds(chain.entity, token))) {
       chain.recognised = token;
     }
     return token == chain.recognised;
