@@ -7,7 +7,6 @@ import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ShardLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,22 +25,16 @@ final class Sites implements AutoCloseable {
 
   final Charter charter;
   final List<Site> all = new ArrayList<>();
+  private final ClaimedPorts ports = new ClaimedPorts();
 
   Sites(Path folder, int count) throws IOException {
     Charter.Builder draft = Charter.newBuilder().setClusterId("St. Olav's 1");
     ShardLayout.Builder layout = ShardLayout.newBuilder().setId(7);
-    List<ServerSocket> reserved = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       String name = String.valueOf((char) ('a' + i));
-      reserved.add(new ServerSocket(0));
       draft.addMembers(
-          Member.newBuilder()
-              .setName(name)
-              .setReplicationAddress("127.0.0.1:" + reserved.get(i).getLocalPort()));
+          Member.newBuilder().setName(name).setReplicationAddress("127.0.0.1:" + ports.get(i)));
       layout.addReplicas(name);
-    }
-    for (ServerSocket socket : reserved) {
-      socket.close();
     }
     charter = draft.addShards(layout).build();
     for (Member member : charter.getMembersList()) {
@@ -141,5 +134,6 @@ final class Sites implements AutoCloseable {
   public void close() {
     all.forEach(Site::stop);
     heal();
+    ports.close();
   }
 }
