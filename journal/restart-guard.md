@@ -25,6 +25,8 @@ A node cannot tell an old disk from a good one. So at **every** start, for each 
 2. Until all have answered, it does not vote, stand or acknowledge anything.
 3. From then on it follows no leader below the highest term heard. It votes or stands only in a
    higher term, and only for a log at least as good as the best heard.
+4. While it has no leader and its own log is below that best, it asks all the others again every 3 s. If
+   their best log is now lower, that one counts. The term never falls. ("Wrong guesses" says why.)
 
 Why this works: whatever B promised and forgot, it promised to a candidate or a leader. That node
 stored the term and held the entry first, and B asks it. Nothing is stored, and no clock is used.
@@ -77,6 +79,11 @@ lost next, and then nobody can be elected ([bugs](bugs.md)). So a replica that i
 has no leader asks all the others again. If the entry was committed after all, then both disks that
 held it are gone, and the shard goes on without it and logs a warning: the survivors cannot tell the
 two cases apart.
+
+An independent review found that safe: the second round needs every voter's answer, as the first did, so
+it bounds what was forgotten just as well, and a committed entry stays in the floor while any disk has it.
+It does turn one case, two disks lost in turn, from a shard that waits into one that goes on. And unlike
+an override it makes no tokens leap, since the replica that lowers its floor is not the one that will lead.
 
 ## Limits of the evidence
 
