@@ -176,3 +176,16 @@ idempotency key, which none of 36,408 orders of those fields on the wire gives, 
   is what happened in those runs is an inference: the message hid its cause, which it now names.
 - **Fix:** connecting may take 2 s, and `QuietStore` goes on where a connection failed or broke.
 - **Kept found by:** `StoreReadingTest`.
+
+## Tests that were replaced after a failure
+
+Each was checked by someone who did not write the change.
+
+| test and change | was it wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The simulator's `LeaseCheck` stopped requiring that a late commit is refused (seed 773) | Yes. Until the leader ends the lease nobody else has the lock, and no promise rests on a clock | **It was not:** it set no bound on how late. It now requires a refusal once the leader has ticked past the end. The mutant `lease-outlives-its-end` survived the simulator before, and seed 1 now catches it |
+| `PowerLossTest` restarts the nodes first (`a3a11f3`) | No. It only caught its mutant for an unclear reason | **It was not:** the restart also syncs whatever founding left unsynced. Both cases now run |
+| The lag rule follows the backlog from before the preload (`66a3619`) | Yes. It took the true backlog for 0 while status rightly reported the preload's | Yes. The bounds are the same, and those samples are now compared with the truth |
+| The independent checker's clients wait 6 s, not 3 (`07e7777`) | Yes. They left just as a leaderless node answers | Stricter. No rule depends on that time, and more answers are checked |
+| Torture's patterns for the files to damage (`0742274`) | Yes. They matched nothing | Stricter |
+| Torture asks every 300 ms whether the nodes have recovered (`0742274`) | It opened connections needlessly fast | Yes. The condition and the 120 s are the same, and asking less often gives fewer chances to pass |

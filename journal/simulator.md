@@ -59,7 +59,8 @@ bounds it from above in between.
 ## Checks that can fail
 
 `harness/mutants` holds the defects as patches, each naming the test that must catch it and the words
-that it must fail with. All eleven were caught, in 3 min 48 s.
+that it must fail with. The first eleven were caught, in 3 min 48 s. Two came later, and are caught too:
+`lease-outlives-its-end`, and `cut-off-node-answers`, which shows that torture's probe of a cut-off node can fail.
 
 | defect | caught by | as |
 | --- | --- | --- |
@@ -85,7 +86,8 @@ crash, but the simulator objects first.
 
 - The lease check first held that a commit arriving after the lease's end is never taken, and seed 773
   broke it. The check was wrong: until the leader has noticed the end, nobody else has the lock. It now
-  requires that a commit in time is never fenced, and that no grant follows an unused one early.
+  requires that a commit in time is never fenced, and that no grant follows an unused one early. That
+  alone let a lease run on for any time, so it also requires that none is taken once the leader has ticked past its end.
 - The check of `TOO_OLD` excused deposed leaders, and so hid a bug for 75,689 seeds.
 - A seed names a run only for one version of the code: one more kind of fault changed what every seed
   does. So each bug also has a test that sets up its case by hand, and was seen to fail without the fix.

@@ -27,14 +27,26 @@ import org.junit.jupiter.api.io.TempDir;
 class PowerLossTest {
   @Test
   void whatWasAcknowledgedSurvivesWhenEveryNodeLosesPower(@TempDir Path folder) throws Exception {
+    // A restart flushes the log so far. Nodes that lost all of it would only refuse to serve.
+    cutThePower(folder, /* restartFirst= */ true);
+  }
+
+  /** A restart would also sync any file or folder that founding had left unsynced. */
+  @Test
+  void itSurvivesInAClusterThatHasNeverRestarted(@TempDir Path folder) throws Exception {
+    cutThePower(folder, /* restartFirst= */ false);
+  }
+
+  private static void cutThePower(Path folder, boolean restartFirst) throws Exception {
     try (RiggedCluster rig = new RiggedCluster(folder, any -> Set.of(Rigging.DISK), any -> 100);
         LocalCluster cluster = start(folder, rig)) {
       List<String> nodes = cluster.nodes().stream().map(ClusterProcess::name).toList();
-      // A restart flushes the log so far. Nodes that lost all of it would only refuse to serve.
-      try (Fencepost client = connect(cluster)) {
-        client.update("patient/first", record -> Change.put("pharmacy", "1"));
+      if (restartFirst) {
+        try (Fencepost client = connect(cluster)) {
+          client.update("patient/first", record -> Change.put("pharmacy", "1"));
+        }
+        rig.killTogether(nodes).run();
       }
-      rig.killTogether(nodes).run();
 
       Map<String, Long> acknowledged = new HashMap<>();
       try (Fencepost client = connect(cluster)) {

@@ -27,6 +27,8 @@ final class LeaseCheck {
     /** A commit that is late, but comes before the leader has noticed that, may go either way. */
     boolean usedInTime;
 
+    boolean usedAfterEndWasNoticed;
+
     Lease(Exchange asked, int leaseMillis) {
       this.asked = asked;
       grantedNanos = asked.node().clockNanos();
@@ -60,6 +62,7 @@ final class LeaseCheck {
     if (lease != null && lease.use == null && !exchange.request().hasRenew()) {
       lease.use = exchange;
       lease.usedInTime = !lease.hasRunOut();
+      lease.usedAfterEndWasNoticed = exchange.node().tickedNanos() >= lease.endNanos;
     }
   }
 
@@ -75,6 +78,10 @@ final class LeaseCheck {
       Rule.LOCKS.require(
           code != Code.FENCED || !lease.usedInTime,
           "a commit of %s was fenced while its lease ran",
+          exchange.entity());
+      Rule.LOCKS.require(
+          !response.hasSaved() || !lease.usedAfterEndWasNoticed,
+          "a commit of %s was taken after its lease had ended",
           exchange.entity());
       if (response.hasSaved() && lease.hasRunOut()) {
         world.saw(Sighting.SAVED_AFTER_LEASE_RAN_OUT);

@@ -38,6 +38,7 @@ final class Node {
   private int life;
   private long frozenUntilMicros;
   private long tickDueMicros = NEVER;
+  private long tickedNanos = Long.MIN_VALUE;
   private int replayed;
   private int hearsUpTo = Integer.MAX_VALUE;
   private boolean replayDue;
@@ -82,6 +83,11 @@ final class Node {
   /** Tells its reigns apart, from each other and from all others. 0 if it does not serve. */
   int reign() {
     return isServing() ? reign : 0;
+  }
+
+  /** When, by its own clock, the shard last did what was due. */
+  long tickedNanos() {
+    return tickedNanos;
   }
 
   long clockNanos() {
@@ -281,8 +287,13 @@ final class Node {
     }
     if (shard.isServing()) {
       // Now and then more comes in before the thread gets round to its tick.
-      tickIn(world.chance(0.1) ? 100 : (long) (shard.tick() / clockSpeed / 1_000) + 1);
+      tickIn(world.chance(0.1) ? 100 : (long) (tick() / clockSpeed / 1_000) + 1);
     }
+  }
+
+  private long tick() {
+    tickedNanos = clockNanos();
+    return shard.tick();
   }
 
   private void tickIn(long micros) {
