@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Storage {
   enum Table {
+    /** Only {@link #get} and {@link #put} apply to this one. */
     RECORDS,
     RECEIPTS,
     BACKLOG,

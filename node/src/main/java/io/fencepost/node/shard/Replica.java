@@ -184,7 +184,6 @@ final class Replica implements LogListener {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    node.scrubber.execute(this::scrub);
   }
 
   @Override

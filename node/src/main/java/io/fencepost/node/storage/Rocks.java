@@ -1,5 +1,7 @@
 package io.fencepost.node.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Storage;
 import io.fencepost.node.replication.DamagedDataException;
@@ -158,6 +160,8 @@ final class Rocks implements Storage, AutoCloseable {
   }
 
   private ColumnFamilyHandle family(Table table) {
-    return families.get(table.ordinal() + 1);
+    int index = RocksOptions.TABLES.indexOf(table);
+    checkArgument(index >= 0, "RocksDB does not hold %s", table);
+    return families.get(index + 1);
   }
 }

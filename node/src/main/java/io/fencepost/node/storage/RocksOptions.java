@@ -3,7 +3,6 @@ package io.fencepost.node.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fencepost.core.port.Storage.Table;
-import io.fencepost.protocol.Limits;
 import io.fencepost.targets.rocks.RocksLibrary;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +14,6 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.HashLinkedListMemTableConfig;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.RocksDB;
@@ -28,7 +26,7 @@ final class RocksOptions {
     RocksLibrary.load();
   }
 
-  private static final Cache CACHE = new LRUCache(512 * MIB);
+  private static final Cache CACHE = new LRUCache(128 * MIB);
 
   /** Without a WAL, only an atomic flush leaves the tables at one and the same point of the log. */
   static final DBOptions DATABASE =
@@ -47,7 +45,9 @@ final class RocksOptions {
   /** For a quick look at a snapshot, without opening all of its files. */
   static final DBOptions GLANCE = new DBOptions().setMaxOpenFiles(32);
 
-  /** The default family, and then one for each {@link Table}, in order. */
+  static final List<Table> TABLES = List.of(Table.RECEIPTS, Table.BACKLOG, Table.PARKED);
+
+  /** The default family, and then one for each of {@link #TABLES}, in order. */
   static final List<ColumnFamilyDescriptor> FAMILIES = families();
 
   private RocksOptions() {}
@@ -55,23 +55,11 @@ final class RocksOptions {
   private static List<ColumnFamilyDescriptor> families() {
     List<ColumnFamilyDescriptor> families = new ArrayList<>();
     families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, plain(32 * MIB)));
-    for (Table table : Table.values()) {
+    for (Table table : TABLES) {
       byte[] name = table.name().toLowerCase(Locale.ROOT).getBytes(UTF_8);
-      families.add(
-          new ColumnFamilyDescriptor(name, table == Table.RECORDS ? records() : plain(64 * MIB)));
+      families.add(new ColumnFamilyDescriptor(name, plain(64 * MIB)));
     }
     return List.copyOf(families);
-  }
-
-  /** Records are only ever looked up by key, so their memtable need not be kept in order. */
-  private static ColumnFamilyOptions records() {
-    return plain(128 * MIB)
-        .useCappedPrefixExtractor(Limits.MAX_KEY_BYTES)
-        .setMemTableConfig(
-            new HashLinkedListMemTableConfig()
-                .setBucketCount(1 << 18)
-                .setIfLogBucketDistWhenFlush(false))
-        .setMemtablePrefixBloomSizeRatio(0);
   }
 
   private static ColumnFamilyOptions plain(long memtableBytes) {

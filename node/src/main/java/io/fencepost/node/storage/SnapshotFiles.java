@@ -17,15 +17,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * A snapshot on disk: hard links to the tables' files, which never change, a copy of the manifest
- * that lists them, and the image of what the shard held in memory.
+ * A snapshot on disk: hard links to the tables' files, which never change, the lists of those
+ * files, and the image of what the shard held in memory.
  */
 final class SnapshotFiles {
   private static final String IMAGE = "shard-image";
+  private static final String RECORD_FILES = "record-files";
   private static final String CURRENT = "CURRENT";
   private static final String MANIFEST = "MANIFEST-";
 
@@ -35,7 +37,7 @@ final class SnapshotFiles {
    * Takes what has been flushed. RocksDB's own checkpoint would first flush again, and so take in
    * whatever was replayed since the snapshot was asked for.
    */
-  static void save(RocksDB db, Path live, ShardImage image, Path snapshot)
+  static void save(RocksDB db, Path live, ShardImage image, List<String> recordFiles, Path snapshot)
       throws IOException, RocksDBException {
     db.disableFileDeletions();
     try {
@@ -54,6 +56,9 @@ final class SnapshotFiles {
     } finally {
       db.enableFileDeletions();
     }
+    write(
+        snapshot.resolve(RECORD_FILES),
+        String.join("\n", recordFiles).getBytes(StandardCharsets.UTF_8));
     write(snapshot.resolve(IMAGE), image.toByteArray());
     try (FileChannel folder = FileChannel.open(snapshot, READ)) {
       folder.force(true);
@@ -79,6 +84,17 @@ final class SnapshotFiles {
     }
   }
 
+  /** In the order in which they must be read. */
+  static List<Path> recordFiles(Path snapshot) throws IOException {
+    try {
+      return Files.readAllLines(snapshot.resolve(RECORD_FILES)).stream()
+          .map(snapshot::resolve)
+          .toList();
+    } catch (NoSuchFileException e) {
+      throw new DamagedDataException("The snapshot in " + snapshot + " is incomplete", e);
+    }
+  }
+
   static void makeEmpty(Path folder) throws IOException {
     if (Files.exists(folder)) {
       MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -87,7 +103,7 @@ final class SnapshotFiles {
   }
 
   static boolean isTableFile(String name) {
-    return name.endsWith(".sst") || name.endsWith(".blob");
+    return name.endsWith(".sst");
   }
 
   private static void write(Path file, byte[] content) throws IOException {

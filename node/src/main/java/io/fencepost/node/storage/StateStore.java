@@ -3,13 +3,17 @@ package io.fencepost.node.storage;
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.port.Storage;
 import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.node.storage.records.RecordFiles;
 import io.fencepost.protocol.ShardImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -21,8 +25,9 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
 /**
- * One replica's tables, and their snapshots. The live folder is never trusted after a start: it is
- * emptied, and made anew from the last snapshot and the log.
+ * One replica's tables, and their snapshots: the records in {@link RecordFiles}, the rest in
+ * RocksDB. The live folder is never trusted after a start: it is emptied, and made anew from the
+ * last snapshot and the log.
  *
  * <p>The shard's thread owns it. Other threads read only inside {@link #whileOpen}, because loading
  * a snapshot closes the database underneath.
@@ -33,6 +38,7 @@ public final class StateStore implements Storage, AutoCloseable {
   private final Path folder;
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
   private Rocks rocks;
+  private RecordFiles records;
   private long logIndex;
   private boolean closed;
 
@@ -40,12 +46,14 @@ public final class StateStore implements Storage, AutoCloseable {
     this.folder = folder;
     SnapshotFiles.makeEmpty(folder);
     rocks = Rocks.open(folder);
+    records = new RecordFiles(folder);
   }
 
   /** The writes that follow are those of this log entry. */
   public void beginEntry(long index) {
     logIndex = index;
     rocks.markLogIndex(index);
+    records.checkHealth();
   }
 
   /** Empty if the store has been closed. */
@@ -66,10 +74,12 @@ public final class StateStore implements Storage, AutoCloseable {
   public Runnable beginSnapshot(ShardImage image, Path snapshot) {
     rocks.markLogIndex(logIndex);
     rocks.beginFlush();
+    CompletableFuture<List<String>> recordFiles = records.snapshot(snapshot);
     Rocks source = rocks;
     long index = logIndex;
     return () -> {
-      if (!whileOpen(() -> rocks == source && finishSnapshot(image, snapshot, index))
+      List<String> names = await(recordFiles);
+      if (!whileOpen(() -> rocks == source && finishSnapshot(image, names, snapshot, index))
           .orElse(false)) {
         throw new CancellationException("The state moved on before the snapshot was taken");
       }
@@ -80,15 +90,14 @@ public final class StateStore implements Storage, AutoCloseable {
   public ShardImage load(Path snapshot) {
     inUse.writeLock().lock();
     try {
-      rocks.close();
-      closed = true;
-      SnapshotFiles.makeEmpty(folder);
+      closeAndEmpty();
       try {
         ShardImage image = SnapshotFiles.restore(snapshot, folder);
         reopen();
+        records.load(SnapshotFiles.recordFiles(snapshot));
         return image;
       } catch (DamagedDataException damage) {
-        SnapshotFiles.makeEmpty(folder);
+        closeAndEmpty();
         reopen();
         throw damage;
       }
@@ -105,21 +114,27 @@ public final class StateStore implements Storage, AutoCloseable {
    */
   public void scrub() {
     scrub(folder, this::isLive);
+    whileOpen(() -> records).ifPresent(RecordFiles::scrub);
   }
 
   /** The same for a snapshot, which may hold files that the tables have since let go of. */
   public static void scrubSnapshot(Path snapshot) {
     scrub(snapshot, file -> true);
+    RecordFiles.scrubSnapshot(snapshot);
   }
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    return rocks.get(table, key);
+    return table == Table.RECORDS ? records.get(key) : rocks.get(table, key);
   }
 
   @Override
   public void put(Table table, byte[] key, byte[] value) {
-    rocks.put(table, key, value);
+    if (table == Table.RECORDS) {
+      records.put(key, value);
+    } else {
+      rocks.put(table, key, value);
+    }
   }
 
   @Override
@@ -143,6 +158,7 @@ public final class StateStore implements Storage, AutoCloseable {
     try {
       if (!closed) {
         rocks.close();
+        records.close();
       }
       closed = true;
     } finally {
@@ -150,18 +166,33 @@ public final class StateStore implements Storage, AutoCloseable {
     }
   }
 
+  private void closeAndEmpty() throws IOException {
+    close();
+    SnapshotFiles.makeEmpty(folder);
+  }
+
+  private static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
   private void reopen() {
     rocks = Rocks.open(folder);
+    records = new RecordFiles(folder);
     closed = false;
   }
 
   /** False if a memtable filled up meanwhile, so that the files hold later entries too. */
-  private boolean finishSnapshot(ShardImage image, Path snapshot, long index) {
+  private boolean finishSnapshot(
+      ShardImage image, List<String> recordFiles, Path snapshot, long index) {
     try {
       while (rocks.isFlushing()) {
         LockSupport.parkNanos(POLL_NANOS);
       }
-      SnapshotFiles.save(rocks.db(), folder, image, snapshot);
+      SnapshotFiles.save(rocks.db(), folder, image, recordFiles, snapshot);
       return Rocks.logIndexIn(snapshot) == index;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,0 +1,98 @@
+package io.fencepost.node.storage.records;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Wins back the room of superseded rows, by copying what is live out of the emptiest segments. */
+final class Cleaner {
+  /** More slack would mean less copying, and more disk. */
+  private static final double MAX_BYTES_PER_LIVE_BYTE = 1.5;
+
+  private static final long SLACK_BYTES = 2L * Segment.FULL_BYTES;
+
+  /** What even the smallest file counts for, so that small ones are merged too. */
+  private static final int LEAST_FILE_BYTES = Segment.FULL_BYTES / 8;
+
+  private record Move(Fingerprint key, long from, long to) {}
+
+  private record Candidate(Segment segment, int liveBytes, int costBytes) {}
+
+  private final Segments segments;
+  private final Index index;
+  private final Consumer<List<Segment>> retire;
+
+  /**
+   * @param retire is given segments that nothing points to any more
+   */
+  Cleaner(Segments segments, Index index, Consumer<List<Segment>> retire) {
+    this.segments = segments;
+    this.index = index;
+    this.retire = retire;
+  }
+
+  /** Makes one new segment out of some old ones. Returns false if there was no need. */
+  boolean cleanSome() throws IOException {
+    List<Segment> sources = choose();
+    if (sources.isEmpty()) {
+      return false;
+    }
+    Segment copy = segments.create();
+    List<Move> moves = new ArrayList<>();
+    for (Segment source : sources) {
+      copyLiveRows(source, copy, moves);
+    }
+    if (copy.bytes() > 0) {
+      copy.writeOut();
+    }
+    for (Move move : moves) {
+      if (!index.move(move.key(), move.from(), move.to())) {
+        segments.superseded(move.to());
+      }
+    }
+    segments.replace(sources, copy);
+    retire.accept(sources);
+    return true;
+  }
+
+  private List<Segment> choose() {
+    List<Candidate> candidates =
+        segments.sealed().stream()
+            .filter(Segment::isOnDisk)
+            .map(
+                it -> new Candidate(it, it.liveBytes.get(), Math.max(it.bytes(), LEAST_FILE_BYTES)))
+            .sorted(Comparator.comparingDouble(it -> (double) it.liveBytes() / it.costBytes()))
+            .toList();
+    long liveBytes = candidates.stream().mapToLong(Candidate::liveBytes).sum();
+    long costBytes = candidates.stream().mapToLong(Candidate::costBytes).sum();
+    List<Segment> sources = new ArrayList<>();
+    if (costBytes > liveBytes * MAX_BYTES_PER_LIVE_BYTE + SLACK_BYTES) {
+      long copyBytes = 0;
+      for (Candidate candidate : candidates) {
+        copyBytes += candidate.liveBytes();
+        boolean worthIt = candidate.liveBytes() * MAX_BYTES_PER_LIVE_BYTE < candidate.costBytes();
+        if (!worthIt || copyBytes > Segment.FULL_BYTES) {
+          break;
+        }
+        sources.add(candidate.segment());
+      }
+    }
+    return sources;
+  }
+
+  private void copyLiveRows(Segment source, Segment copy, List<Move> moves) throws IOException {
+    byte[] rows = Files.readAllBytes(source.file);
+    Rows.forEach(
+        rows,
+        (offset, length) -> {
+          Fingerprint key = Rows.fingerprint(rows, offset);
+          long place = Place.of(source.handle, offset, length);
+          if (index.get(key) == place) {
+            moves.add(new Move(key, place, copy.appendCopy(rows, offset, length)));
+          }
+        });
+  }
+}

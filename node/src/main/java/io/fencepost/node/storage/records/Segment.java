@@ -1,0 +1,121 @@
+package io.fencepost.node.storage.records;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import io.fencepost.node.replication.DamagedDataException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run of rows: filled in memory by one thread, then written once to a file that never changes.
+ * Any thread may read a row whose place it has from the {@link Index}.
+ */
+final class Segment {
+  static final int FULL_BYTES = 8 << 20;
+
+  /** The intent log shares the disk, and its syncs must not queue behind a whole segment. */
+  private static final int SYNC_EVERY_BYTES = 1 << 20;
+
+  final int handle;
+  final Path file;
+
+  /** Of the rows that the index points to. */
+  final AtomicInteger liveBytes = new AtomicInteger();
+
+  private volatile byte @Nullable [] memory;
+  private volatile @Nullable FileChannel channel;
+  private volatile int bytes;
+
+  Segment(int handle, Path file) {
+    this.handle = handle;
+    this.file = file;
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  boolean isOnDisk() {
+    return channel != null;
+  }
+
+  long append(byte[] key, byte[] value) {
+    int length = Rows.length(key.length, value.length);
+    Rows.write(roomFor(length), bytes, key, value);
+    return advance(length);
+  }
+
+  long appendCopy(byte[] rows, int offset, int length) {
+    System.arraycopy(rows, offset, roomFor(length), bytes, length);
+    return advance(length);
+  }
+
+  /** Null if the segment has been deleted, which means that the row has a new place. */
+  byte @Nullable [] read(long place) throws IOException {
+    int offset = Place.offset(place);
+    byte[] inMemory = memory;
+    if (inMemory != null) {
+      return Arrays.copyOfRange(inMemory, offset, offset + Place.length(place));
+    }
+    ByteBuffer row = ByteBuffer.allocate(Place.length(place));
+    try {
+      while (row.hasRemaining()) {
+        if (requireNonNull(channel).read(row, offset + row.position()) < 0) {
+          throw new DamagedDataException(file + " has been cut short");
+        }
+      }
+      return row.array();
+    } catch (ClosedChannelException deleted) {
+      return null;
+    }
+  }
+
+  void writeOut() throws IOException {
+    byte[] rows = requireNonNull(memory);
+    try (FileChannel out = FileChannel.open(file, CREATE_NEW, WRITE)) {
+      for (int done = 0; done < bytes; out.force(false)) {
+        done += out.write(ByteBuffer.wrap(rows, done, Math.min(SYNC_EVERY_BYTES, bytes - done)));
+      }
+    }
+    openFile();
+    memory = null;
+  }
+
+  void openFile() throws IOException {
+    bytes = (int) Files.size(file);
+    channel = FileChannel.open(file, READ);
+  }
+
+  void close() throws IOException {
+    FileChannel open = channel;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  private byte[] roomFor(int length) {
+    byte[] rows = memory;
+    if (rows == null) {
+      rows = new byte[Math.max(FULL_BYTES, length)];
+      memory = rows;
+    }
+    return rows;
+  }
+
+  private long advance(int length) {
+    long place = Place.of(handle, bytes, length);
+    bytes = Place.offset(place) + length;
+    liveBytes.addAndGet(length);
+    return place;
+  }
+}
