@@ -48,7 +48,7 @@ public record Settings(
           /* maxWaitersPerEntity= */ 20_000,
           /* maxWaiters= */ 100_000,
           /* maxLocks= */ 200_000,
-          /* maxTurnPatches= */ 256,
+          /* maxTurnPatches= */ 64,
           /* tokenBlock= */ 10_000_000,
           /* roundMicros= */ 500,
           /* receiptMillis= */ 10 * 60_000,
