@@ -8,6 +8,7 @@ import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Workers;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Cancel;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.LogEntry;
@@ -32,6 +33,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private long nowNanos;
   private long lastId;
   private boolean pharmacyUp;
+  private boolean stalled;
 
   /** The default settings, but for these. */
   LoneShard(Map<String, Integer> changes) {
@@ -67,6 +69,22 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     shard.handle(Call.of(request.setId(++lastId).build(), this));
     settle();
     return lastId;
+  }
+
+  void cancel(long id, String entity) {
+    Request.Builder request = Request.newBuilder().setId(id).setEntity(entity);
+    shard.handle(Call.of(request.setCancel(Cancel.getDefaultInstance()).build(), this));
+    settle();
+  }
+
+  /** The shard's thread runs on, but the log, the workers and the databases answer nothing. */
+  void stall() {
+    stalled = true;
+  }
+
+  void resume() {
+    stalled = false;
+    settle();
   }
 
   Response answerTo(long id) {
@@ -146,7 +164,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   }
 
   private void settle() {
-    for (shard.tick(); !tasks.isEmpty(); shard.tick()) {
+    for (shard.tick(); !stalled && !tasks.isEmpty(); shard.tick()) {
       tasks.remove().run();
     }
   }

@@ -25,6 +25,7 @@ final class Commits {
 
   private final Context reign;
   private final Grants grants;
+  private int inLog;
 
   Commits(Context reign, Grants grants) {
     this.reign = reign;
@@ -43,6 +44,11 @@ final class Commits {
     } else {
       call.fail(Failures.busy("Many copies of this commit are in flight."));
     }
+  }
+
+  /** How many are accepted and not yet replayed. */
+  int begun() {
+    return inLog;
   }
 
   private void answerWithoutGrant(Call call) {
@@ -113,6 +119,7 @@ final class Commits {
 
   private void accept(Call call, Grant grant, Intent.Builder intent) {
     grants.stopLease(grant);
+    inLog++;
     int updates = intent.getStepsCount();
     Saved saved = Saved.newBuilder().setVersion(grant.token + updates - 1).build();
     intent.addReceipts(Outcomes.receiptFor(call).setSaved(saved));
@@ -121,6 +128,7 @@ final class Commits {
         .add(
             intent.build(),
             entry -> {
+              inLog--;
               reign.counts().setSavedUpdates(reign.counts().getSavedUpdates() + updates);
               call.answer(Response.newBuilder().setSaved(saved));
               reign.locks().passOn(grant.lock, entry);

@@ -54,6 +54,7 @@ final class Patches implements Turns {
   private final Set<Waiter> running = new LinkedHashSet<>();
 
   private List<Call> copiesToRetry = new ArrayList<>();
+  private int inLog;
 
   Patches(Context reign) {
     this.reign = reign;
@@ -85,6 +86,11 @@ final class Patches implements Turns {
     } else {
       admit(call);
     }
+  }
+
+  /** How many have had their wait for the lock, and are not yet replayed. */
+  int begun() {
+    return running.size() + inLog;
   }
 
   /** Copies whose original has ended come in anew, to find its receipt or to take its place. */
@@ -222,11 +228,13 @@ final class Patches implements Turns {
 
   /** The intent has one receipt for each call. */
   private void log(Intent intent, List<Call> calls, LongConsumer then) {
+    inLog += calls.size();
     reign
         .proposals()
         .add(
             intent,
             entry -> {
+              inLog -= calls.size();
               then.accept(entry);
               long saved = reign.counts().getSavedUpdates() + intent.getStepsCount();
               reign.counts().setSavedUpdates(saved);

@@ -38,6 +38,7 @@ public final class Reign {
   private final Commits commits;
   private final Patches patches;
   private final Reads reads;
+  private final Intake intake;
   private final List<Courier> couriers = new ArrayList<>();
   private boolean movingHorizon;
 
@@ -66,6 +67,7 @@ public final class Reign {
     commits = new Commits(context, grants);
     patches = new Patches(context);
     reads = new Reads(context);
+    intake = new Intake(ports.nanoClock(), settings.maxWaiters(), this::begun, this::begin);
     for (ApplyQueue queue : state.queues().all()) {
       couriers.add(new Courier(queue, settings, ports, proposals));
     }
@@ -79,22 +81,9 @@ public final class Reign {
   }
 
   public void handle(Call call) {
-    if (call.request().hasCancel()) {
-      context.locks().cancel(call);
-      return;
-    }
-    if (context.confirmations().waiting() >= context.settings().maxWaiters() && !hasGrant(call)) {
-      call.fail(Failures.busy("Too many requests wait for this shard's majority."));
-      return;
-    }
     switch (call.request().getOperationCase()) {
-      case LOCK -> grants.lock(call);
-      case COMMIT -> commits.commit(call);
-      case RENEW -> grants.renew(call);
-      case RELEASE -> grants.release(call);
-      case PATCH -> patches.patch(call);
-      case READ -> reads.read(call);
-      default -> throw new IllegalArgumentException("An unchecked request reached the shard");
+      case LOCK, PATCH, READ, CANCEL -> intake.offer(call);
+      default -> begin(call);
     }
   }
 
@@ -120,6 +109,7 @@ public final class Reign {
   public long tick() {
     long nowNanos = context.ports().nanoClock().getAsLong();
     context.timers().runDue(nowNanos);
+    intake.advance(nowNanos);
     patches.retryCopies();
     long nextRound =
         Math.min(context.confirmations().flush(nowNanos), context.proposals().flush(nowNanos));
@@ -128,6 +118,7 @@ public final class Reign {
 
   public void end() {
     guard.end();
+    intake.end();
     context.confirmations().end();
     context.proposals().end();
     context.locks().end();
@@ -147,6 +138,30 @@ public final class Reign {
           courier.report().setBudgetBytes(context.budgets().bytesFor(courier.queue())));
     }
     return report.build();
+  }
+
+  private void begin(Call call) {
+    if (call.request().hasCancel()) {
+      context.locks().cancel(call);
+      return;
+    }
+    if (context.confirmations().waiting() >= context.settings().maxWaiters() && !hasGrant(call)) {
+      call.fail(Failures.busy("Too many requests wait for this shard's majority."));
+      return;
+    }
+    switch (call.request().getOperationCase()) {
+      case LOCK -> grants.lock(call);
+      case COMMIT -> commits.commit(call);
+      case RENEW -> grants.renew(call);
+      case RELEASE -> grants.release(call);
+      case PATCH -> patches.patch(call);
+      case READ -> reads.read(call);
+      default -> throw new IllegalArgumentException("An unchecked request reached the shard");
+    }
+  }
+
+  private int begun() {
+    return context.confirmations().waiting() + commits.begun() + patches.begun();
   }
 
   /** Work that has begun goes on however busy the shard is, or a flood of reads could starve it. */
