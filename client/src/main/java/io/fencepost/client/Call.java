@@ -10,6 +10,7 @@ import io.fencepost.protocol.Response;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,12 @@ final class Call {
   /** Leaves room for the request's id. */
   private static final int MAX_REQUEST_BYTES = Limits.MAX_MESSAGE_BYTES - 64;
 
+  private static final Failure HELD_BACK =
+      Failure.newBuilder()
+          .setCode(Code.BUSY)
+          .setDetail("The shard gets more requests than it can serve. Try again shortly.")
+          .build();
+
   private final Router router;
   private final String entity;
   private final Function<Route, Request.Builder> nextCopy;
@@ -34,6 +41,8 @@ final class Call {
   private long copyId;
   private boolean inDoubt;
   private boolean ended;
+  private @Nullable LongSupplier remainingNanos;
+  private long heldSinceNanos;
   private @Nullable Pause pause;
   private @Nullable Failure lastFailure;
 
@@ -61,6 +70,34 @@ final class Call {
 
   String entity() {
     return entity;
+  }
+
+  /** Marks a lock, a patch or a read, which an overloaded shard is spared until it has room. */
+  Call asNewWork(LongSupplier remainingNanos) {
+    this.remainingNanos = remainingNanos;
+    return this;
+  }
+
+  boolean isNewWork() {
+    return remainingNanos != null;
+  }
+
+  void heldBack() {
+    lastFailure = HELD_BACK;
+    heldSinceNanos = router.timers().nanos();
+  }
+
+  /**
+   * Refuses it if it was held back for longer than it has left. Otherwise a long queue would send
+   * nothing but calls that are about to time out.
+   */
+  boolean refuseIfTooLate() {
+    long heldNanos = router.timers().nanos() - heldSinceNanos;
+    boolean tooLate = !inDoubt && remainingNanos != null && remainingNanos.getAsLong() < heldNanos;
+    if (tooLate) {
+      refuse(HELD_BACK);
+    }
+    return tooLate;
   }
 
   /** Sends the next copy as soon as there is a leader. */
@@ -169,7 +206,13 @@ final class Call {
         inDoubt |= isWrite();
         findLeader(failure);
       }
-      case BUSY -> retryLater();
+      case BUSY -> {
+        if (failure.getOverloaded() && isNewWork()) {
+          dispatch();
+        } else {
+          retryLater();
+        }
+      }
       default -> {
         if (!inDoubt) {
           refuse(failure);

@@ -82,16 +82,20 @@ final class Lines {
       if (waiting.isEmpty()) {
         lines.remove(key);
       } else if (lock == null) {
-        lock = new Call(router, key.entity(), route -> nextCopy(), this::granted, this::failed);
+        lock =
+            new Call(router, key.entity(), route -> nextCopy(), this::granted, this::failed)
+                .asNewWork(this::remainingNanos);
         lock.dispatch();
       }
     }
 
     private Request.Builder nextCopy() {
-      Caller first = waiting.getFirst();
-      long remainingNanos = Math.max(first.remainingNanos(), waiting.getLast().remainingNanos());
       int callers = Math.min(waiting.size(), Limits.MAX_TURN_UPDATES);
-      return Tenure.lock(first.options, remainingNanos, callers);
+      return Tenure.lock(waiting.getFirst().options, remainingNanos(), callers);
+    }
+
+    private long remainingNanos() {
+      return Math.max(waiting.getFirst().remainingNanos(), waiting.getLast().remainingNanos());
     }
 
     private void granted(Response response) {

@@ -33,11 +33,12 @@ final class LockOperation extends Operation<Grant> {
 
   private Call newCall() {
     return new Call(
-        session.router(),
-        entity,
-        route -> Tenure.lock(options, remainingNanos(), 0),
-        this::granted,
-        this::failed);
+            session.router(),
+            entity,
+            route -> Tenure.lock(options, remainingNanos(), 0),
+            this::granted,
+            this::failed)
+        .asNewWork(this::remainingNanos);
   }
 
   private void granted(Response response) {

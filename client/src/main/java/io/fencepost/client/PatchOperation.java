@@ -39,7 +39,8 @@ final class PatchOperation extends Operation<EntityRecord> {
   }
 
   private Call newCall() {
-    return new Call(session.router(), entity, this::nextCopy, this::saved, this::failed);
+    return new Call(session.router(), entity, this::nextCopy, this::saved, this::failed)
+        .asNewWork(this::remainingNanos);
   }
 
   private Request.Builder nextCopy(Route route) {

@@ -11,11 +11,12 @@ final class ReadOperation extends Operation<EntityRecord> {
     super(session, entity, options, executor);
     call =
         new Call(
-            session.router(),
-            entity,
-            route -> Request.newBuilder().setRead(Read.getDefaultInstance()),
-            response -> succeed(EntityRecord.of(response.getRecord())),
-            this::fail);
+                session.router(),
+                entity,
+                route -> Request.newBuilder().setRead(Read.getDefaultInstance()),
+                response -> succeed(EntityRecord.of(response.getRecord())),
+                this::fail)
+            .asNewWork(this::remainingNanos);
   }
 
   @Override

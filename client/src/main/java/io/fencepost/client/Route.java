@@ -28,6 +28,7 @@ final class Route {
   private final Set<Link> beingProbed = new HashSet<>();
   private final Backoff backoff = new Backoff();
   private final Timers.Timer nextProbe;
+  private final Throttle throttle;
   private int nextReplica;
   private @Nullable Link leader;
   private long term;
@@ -40,10 +41,23 @@ final class Route {
     this.replicas = List.copyOf(replicasByName.values());
     this.timers = timers;
     nextProbe = timers.create(this::probe);
+    throttle = new Throttle(timers, this::sendToLeader);
   }
 
   void send(Call call) {
-    if (trusted && leader != null && leader.isUp()) {
+    if (call.isNewWork() && hasLeader()) {
+      throttle.pass(call);
+    } else {
+      sendToLeader(call);
+    }
+  }
+
+  private boolean hasLeader() {
+    return trusted && leader != null && leader.isUp();
+  }
+
+  private void sendToLeader(Call call) {
+    if (leader != null && hasLeader()) {
       atLeader.add(call);
       call.sendOn(leader);
     } else {
@@ -64,6 +78,7 @@ final class Route {
   void remove(Call call) {
     if (!atLeader.remove(call)) {
       waiting.remove(call);
+      throttle.remove(call);
     }
   }
 
@@ -75,6 +90,11 @@ final class Route {
     if (response.hasLogTimeMs()) {
       logTimeMillis = response.getLogTimeMs();
       logTimeHeardNanos = timers.nanos();
+    }
+    if (response.getFailure().getOverloaded()) {
+      throttle.refused();
+    } else if (call.isNewWork() && !response.hasFailure()) {
+      throttle.served();
     }
   }
 
@@ -112,7 +132,7 @@ final class Route {
 
   /** Sends the waiting calls, if there now is a leader to send them to. */
   void flush() {
-    if (trusted && leader != null && leader.isUp() && !waiting.isEmpty()) {
+    if (hasLeader() && !waiting.isEmpty()) {
       nextProbe.cancel();
       List<Call> calls = List.copyOf(waiting);
       waiting.clear();
@@ -135,6 +155,7 @@ final class Route {
     if (moved) {
       // The old leader may be frozen or cut off, and never answer.
       resendAll();
+      throttle.lift();
     }
     flush();
   }

@@ -131,6 +131,10 @@ final class ScriptedNode implements Transport.Stream {
     loop.runDueTasks();
   }
 
+  void refuseAsOverloaded(Request request) {
+    fail(request, Failure.newBuilder().setCode(Code.BUSY).setOverloaded(true));
+  }
+
   private void fail(Request request, Failure.Builder failure) {
     answer(request, Response.newBuilder().setFailure(failure));
   }
