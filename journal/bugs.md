@@ -177,6 +177,25 @@ idempotency key, which none of 36,408 orders of those fields on the wire gives, 
 - **Fix:** connecting may take 2 s, and `QuietStore` goes on where a connection failed or broke.
 - **Kept found by:** `StoreReadingTest`.
 
+## A record file that had lost whole rows passed for sound
+
+- **What:** only rows have checksums, so a file cut at a row's end, or to nothing, passed them all. The
+  cleaner took it for empty and deleted it, and the next snapshot recorded the short length as right.
+  A replica that started from that snapshot would have served older records, or none, without an error.
+- **Found by:** an independent review of the code. It takes a disk that forgets under a running node.
+- **Fix:** the cleaner, the scrub and each snapshot compare a file's length with what was written.
+- **Kept found by:** `ShortFileTest`, whose three tests failed before the fix.
+
+## A start no longer checked the tables
+
+- **What:** loading the record files checks them, so the scrub after a load went when they came. But
+  receipts and backlogs are still in RocksDB's tables, whose damage then waited for a read or the six-hourly scrub.
+- **Found by:** `DamagedDiskTest`, which waited two minutes for a replica to be set aside. We first
+  blamed a race with that scrub.
+- **Fix:** loading a snapshot checks its tables first, and so before the replica acknowledges anything.
+  A start with a large backlog is slower by one read of it.
+- **Kept found by:** `DamagedDiskTest`, which now damages tables and record files in separate runs.
+
 ## Tests that were replaced after a failure
 
 Each was checked by someone who did not write the change.

@@ -15,20 +15,25 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that come back old or rotten. {@link SnapshotTest} has the empty ones. */
 class DamagedDiskTest {
   /** Enough log for several snapshots. */
   private static final int MANY_UPDATES = 2_000;
 
+  private static final String TABLES = ".sst";
+  private static final String RECORD_FILES = ".blob";
+
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(spec -> spec.shards(1).setting("snapshot_bytes", 32 << 10));
 
-  @Test
-  void anOldDiskAndThenADamagedOneAreRebuiltWhileTheOthersServe() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {TABLES, RECORD_FILES})
+  void anOldDiskAndThenADamagedOneAreRebuiltWhileTheOthersServe(String suffix) throws IOException {
     LocalCluster nodes = cluster.processes();
     try (Writers writers = cluster.writers(patients(200)).add(16, cluster.connect())) {
       writers.awaitMore(100);
@@ -42,7 +47,7 @@ class DamagedDiskTest {
       comeBack("node-2");
 
       nodes.kill("node-3");
-      flipABitInEveryTable("node-3");
+      flipABitInEvery(suffix, "node-3");
       writers.awaitMore(100);
       nodes.launch("node-3");
       // Damage that only the scrub finds stops the node, and the next start rebuilds it.
@@ -55,8 +60,9 @@ class DamagedDiskTest {
     cluster.assertEveryUpdateArrivedOnceAndInOrder();
   }
 
-  @Test
-  void aLeaderThatSendsARottenSnapshotFindsOutAndIsRebuiltToo() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {TABLES, RECORD_FILES})
+  void aLeaderThatSendsARottenSnapshotFindsOutAndIsRebuiltToo(String suffix) throws IOException {
     LocalCluster nodes = cluster.processes();
     try (Writers writers = cluster.writers(patients(200)).add(16, cluster.connect())) {
       writers.awaitMore(MANY_UPDATES);
@@ -64,7 +70,7 @@ class DamagedDiskTest {
     cluster.assertEveryUpdateArrivedOnceAndInOrder();
     eventually().until(() -> nodes.leaderOf("any").equals("node-1"));
 
-    flipABitInEveryTable("node-1");
+    flipABitInEvery(suffix, "node-1");
     nodes.kill("node-3");
     cluster.wipe("node-3");
     nodes.launch("node-3");
@@ -104,9 +110,9 @@ class DamagedDiskTest {
   }
 
   /** In place, since the live tables are links to the same files. */
-  private void flipABitInEveryTable(String node) throws IOException {
+  private void flipABitInEvery(String suffix, String node) throws IOException {
     try (Stream<Path> files = Files.walk(shardFolder(node).resolve("replica/snapshots"))) {
-      List<Path> tables = files.filter(file -> file.toString().endsWith(".sst")).toList();
+      List<Path> tables = files.filter(file -> file.toString().endsWith(suffix)).toList();
       assertThat(tables).isNotEmpty();
       Set<Object> flipped = new HashSet<>();
       for (Path table : tables) {

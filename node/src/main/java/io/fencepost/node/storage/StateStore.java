@@ -92,6 +92,8 @@ public final class StateStore implements Storage, AutoCloseable {
     try {
       closeAndEmpty();
       try {
+        // Now, before the replica acknowledges anything. Loading the records checks those.
+        scrub(snapshot, file -> true);
         ShardImage image = SnapshotFiles.restore(snapshot, folder);
         reopen();
         records.load(SnapshotFiles.recordFiles(snapshot));

@@ -85,6 +85,7 @@ final class Cleaner {
 
   private void copyLiveRows(Segment source, Segment copy, List<Move> moves) throws IOException {
     byte[] rows = Files.readAllBytes(source.file);
+    source.checkLength();
     Rows.forEach(
         rows,
         (offset, length) -> {

@@ -68,6 +68,7 @@ public final class RecordFiles implements AutoCloseable {
     for (Segment segment : segments.sealed()) {
       if (segment.isOnDisk() && !closing) {
         scrub(segment.file);
+        scrub(segment::checkLength);
       }
     }
   }
@@ -122,12 +123,12 @@ public final class RecordFiles implements AutoCloseable {
     sealFilling();
     // A segment is retired only after it has left this list, so its deletion comes after the links.
     synchronized (segments) {
-      List<Path> files = segments.sealed().stream().map(segment -> segment.file).toList();
+      List<Segment> sealed = segments.sealed();
       return CompletableFuture.supplyAsync(
           () -> {
-            attempt(() -> link(files, folder));
+            attempt(() -> link(sealed, folder));
             checkHealth();
-            return files.stream().map(file -> file.getFileName().toString()).toList();
+            return sealed.stream().map(it -> it.file.getFileName().toString()).toList();
           },
           writing);
     }
@@ -209,15 +210,20 @@ public final class RecordFiles implements AutoCloseable {
     }
   }
 
-  private static void link(List<Path> files, Path folder) throws IOException {
-    for (Path file : files) {
-      Files.createLink(folder.resolve(file.getFileName()), file);
+  private static void link(List<Segment> sealed, Path folder) throws IOException {
+    for (Segment segment : sealed) {
+      segment.checkLength();
+      Files.createLink(folder.resolve(segment.file.getFileName()), segment.file);
     }
   }
 
   private static void scrub(Path file) {
+    scrub(() -> Rows.forEach(Files.readAllBytes(file), (offset, length) -> {}));
+  }
+
+  private static void scrub(DiskWork check) {
     try {
-      Rows.forEach(Files.readAllBytes(file), (offset, length) -> {});
+      check.run();
     } catch (NoSuchFileException gone) {
       // It was cleaned away, or its snapshot was.
     } catch (ClosedByInterruptException stopping) {

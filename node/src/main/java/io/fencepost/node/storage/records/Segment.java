@@ -96,6 +96,13 @@ final class Segment {
     channel = FileChannel.open(file, READ);
   }
 
+  /** A file that has lost whole rows passes every checksum. */
+  void checkLength() throws IOException {
+    if (Files.size(file) != bytes) {
+      throw new DamagedDataException(file + " is not as long as it was written");
+    }
+  }
+
   void close() throws IOException {
     FileChannel open = channel;
     if (open != null) {

@@ -1,0 +1,69 @@
+package io.fencepost.node.storage.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.google.common.primitives.Bytes;
+import io.fencepost.node.replication.DamagedDataException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RowsFuzzTest {
+  private static final byte[] KEY = "patient/1".getBytes(UTF_8);
+  private static final int KEY_AT = 10;
+
+  static Stream<byte[]> seeds() {
+    byte[] row = rowOf(KEY, "{}".getBytes(UTF_8));
+    return Stream.of(row, Bytes.concat(rowOf(new byte[1], new byte[40]), row), new byte[32]);
+  }
+
+  @MethodSource("seeds")
+  @FuzzTest
+  void aFileIsWholeRowsOrIsCalledDamaged(byte[] file) {
+    readThrough(file);
+    readThrough(withGoodChecksum(file));
+  }
+
+  private static void readThrough(byte[] file) {
+    AtomicInteger end = new AtomicInteger();
+    try {
+      Rows.forEach(
+          file,
+          (offset, length) -> {
+            assertThat(offset).isEqualTo(end.getAndAdd(length));
+            checkRow(Arrays.copyOfRange(file, offset, offset + length));
+          });
+      assertThat(end).hasValue(file.length);
+    } catch (DamagedDataException damaged) {
+      assertThat(damaged).hasMessageContaining("checksum");
+    }
+  }
+
+  private static void checkRow(byte[] row) {
+    int keyBytes = ByteBuffer.wrap(row).getShort(Integer.BYTES);
+    byte[] key = Arrays.copyOfRange(row, KEY_AT, KEY_AT + keyBytes);
+    byte[] value = Rows.value(row, key);
+    assertThat(Rows.fingerprint(row, 0)).isEqualTo(Fingerprint.of(key, 0, key.length));
+    assertThat(Rows.length(key.length, value.length)).isEqualTo(row.length);
+    assertThat(row).containsSequence(Bytes.concat(new byte[] {row[KEY_AT - 1]}, key, value));
+  }
+
+  /** Takes the file for one row, so that the fuzzer gets past the checksum to the lengths. */
+  private static byte[] withGoodChecksum(byte[] file) {
+    byte[] row = Arrays.copyOf(file, Math.max(file.length, Integer.BYTES));
+    CRC32C crc = new CRC32C();
+    crc.update(row, Integer.BYTES, row.length - Integer.BYTES);
+    return ByteBuffer.wrap(row).putInt((int) crc.getValue()).array();
+  }
+
+  private static byte[] rowOf(byte[] key, byte[] value) {
+    byte[] row = new byte[Rows.length(key.length, value.length)];
+    Rows.write(row, 0, key, value);
+    return row;
+  }
+}

@@ -1,0 +1,64 @@
+package io.fencepost.node.storage.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fencepost.node.replication.DamagedDataException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A file that has lost whole rows passes every checksum. Its records must not just vanish. */
+class ShortFileTest {
+  @TempDir Path root;
+  private RecordFiles records;
+
+  @BeforeEach
+  void emptyTheFileOfOneRecord() throws IOException {
+    records = new RecordFiles(folder("live"));
+    records.put("quiet".getBytes(UTF_8), new byte[10]);
+    String name = records.snapshot(folder("first")).join().get(0);
+    Files.write(root.resolve("live").resolve(name), new byte[0]);
+  }
+
+  @AfterEach
+  void close() {
+    records.close();
+  }
+
+  @Test
+  void noSnapshotIsMadeOfIt() throws IOException {
+    assertThatThrownBy(records.snapshot(folder("second"))::join)
+        .hasCauseInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
+  void theScrubNoticesIt() {
+    assertThatThrownBy(records::scrub).isInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
+  void theCleanerDoesNotTakeItForEmpty() {
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(this::makeWorkForTheCleaner)
+                    .isInstanceOf(DamagedDataException.class));
+  }
+
+  private void makeWorkForTheCleaner() {
+    records.put("busy".getBytes(UTF_8), new byte[Segment.FULL_BYTES / 2]);
+    records.checkHealth();
+  }
+
+  private Path folder(String name) throws IOException {
+    return Files.createDirectory(root.resolve(name));
+  }
+}
