@@ -33,8 +33,14 @@ final class Tuning implements AutoCloseable {
   private static final long REFILL_MICROS = 20_000;
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A store that has just started flushes what it recovered, and may face a backlog. */
+  private static final long FIRST_BACKGROUND_BYTES_PER_SECOND = 512 * MIB;
+
+  /** Slowly: a store that is held up by its flushes looks just like one with little to do. */
+  private static final double BACKGROUND_DECAY = 0.9;
+
   private final RateLimiter background =
-      new RateLimiter(MIN_BACKGROUND_BYTES_PER_SECOND, REFILL_MICROS);
+      new RateLimiter(FIRST_BACKGROUND_BYTES_PER_SECOND, REFILL_MICROS);
   private final BloomFilter filter = new BloomFilter(10);
   private final CompactionOptionsUniversal universal =
       new CompactionOptionsUniversal().setSizeRatio(20).setMinMergeWidth(4);
@@ -95,9 +101,10 @@ final class Tuning implements AutoCloseable {
     long bytesPerSecond = (long) (periodBytes * 1e9 / elapsedNanos);
     periodStartNanos += elapsedNanos;
     periodBytes = 0;
+    long needed = bytesPerSecond * BACKGROUND_BYTES_PER_LOGGED_BYTE;
+    long decayed = (long) (background.getBytesPerSecond() * BACKGROUND_DECAY);
     background.setBytesPerSecond(
-        Math.max(
-            MIN_BACKGROUND_BYTES_PER_SECOND, bytesPerSecond * BACKGROUND_BYTES_PER_LOGGED_BYTE));
+        Math.max(MIN_BACKGROUND_BYTES_PER_SECOND, Math.max(needed, decayed)));
     if (memtableBytes < LAST_MEMTABLE_BYTES && memtableBytes < bytesPerSecond * MEMTABLE_SECONDS) {
       memtableBytes = Math.min(LAST_MEMTABLE_BYTES, 2 * memtableBytes);
       rocks.setOptions(
