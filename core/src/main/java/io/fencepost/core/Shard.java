@@ -19,6 +19,7 @@ import io.fencepost.protocol.ShardImage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,8 +138,8 @@ public final class Shard {
     return Optional.ofNullable(reign).map(Reign::report);
   }
 
-  /** Together with the storage as it is now, a snapshot. */
-  public ShardImage image() {
+  /** Together with the storage as it is now, a snapshot. Another thread may finish it. */
+  public Supplier<ShardImage> image() {
     return state.image();
   }
 

@@ -15,6 +15,10 @@ import java.util.List;
 final class CatchUp {
   private static final int MAX_NAMED_CHAINS = 1_000;
   private static final int MAX_ENTRIES_IN_HAND = 4 * Batch.MAX_ENTRIES;
+
+  /** The sweep leaves room in hand, and in the database's own queue, for fresh updates. */
+  private static final int MAX_ENTRIES_IN_HAND_TO_SWEEP = 3 * Batch.MAX_ENTRIES / 2;
+
   private static final long MAX_BYTES_IN_HAND = 16 << 20;
   private static final long REST_NANOS = 100_000_000;
 
@@ -48,9 +52,9 @@ final class CatchUp {
         || chains.fetchedBytes() >= MAX_BYTES_IN_HAND) {
       return;
     }
-    int allowance = pace.allowance();
+    int allowance = chains.fetchedEntries() < MAX_ENTRIES_IN_HAND_TO_SWEEP ? pace.allowance() : 0;
     List<Chain> named = new ArrayList<>();
-    if (allowance > 0 || queue.catchUpCap() == 0) {
+    if (pace.allowance() > 0 || queue.catchUpCap() == 0) {
       name(chains.behindFresh, named, MAX_NAMED_CHAINS);
     }
     name(chains.behindOld, named, Math.min(allowance, MAX_NAMED_CHAINS));

@@ -8,7 +8,9 @@ import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /**
  * The updates that one database has not yet confirmed: the young in the {@link Line}, the old in
@@ -133,7 +135,7 @@ public final class ApplyQueue {
     }
   }
 
-  QueueImage image() {
+  Supplier<QueueImage> image() {
     QueueImage.Builder image =
         QueueImage.newBuilder()
             .setDatabase(database)
@@ -144,8 +146,8 @@ public final class ApplyQueue {
             .setSweptTo(sweptTo)
             .setPaused(paused)
             .setCatchUpCap(catchUpCap);
-    line.between(0, line.end()).forEach(entry -> image.addLine(entry.toStored()));
-    return image.build();
+    List<QueueEntry> entries = line.between(0, line.end());
+    return () -> image.addAllLine(entries.stream().map(QueueEntry::toStored).toList()).build();
   }
 
   private void shelve(QueueEntry entry) {

@@ -16,6 +16,8 @@ import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.Step;
 import io.fencepost.protocol.StepPart;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Everything that a shard has committed. It changes only by replaying the log, which consults no
@@ -129,7 +131,10 @@ public final class ShardState {
     return allSaved ? Replayed.APPLIED : Replayed.REFUSED_INTENT;
   }
 
-  public ShardImage image() {
+  /**
+   * Fixes the content now. The bulk of the work is in the supplier, which any thread may call once.
+   */
+  public Supplier<ShardImage> image() {
     ShardImage.Builder image =
         ShardImage.newBuilder()
             .setFormat(FORMAT)
@@ -141,8 +146,8 @@ public final class ShardState {
             .setWallMs(wallMillis)
             .setLeaderlessMs(leaderlessMillis)
             .setReceipts(receipts.image());
-    queues.all().forEach(queue -> image.addQueues(queue.image()));
-    return image.build();
+    List<Supplier<QueueImage>> queueImages = queues.all().stream().map(ApplyQueue::image).toList();
+    return () -> image.addAllQueues(queueImages.stream().map(Supplier::get).toList()).build();
   }
 
   private void begin(BeginReign begin) {

@@ -169,7 +169,7 @@ final class Node {
   }
 
   Snapshot takeSnapshot() {
-    snapshot = new Snapshot(replayed, shard.image(), storage.copy());
+    snapshot = new Snapshot(replayed, shard.image().get(), storage.copy());
     return snapshot;
   }
 

@@ -101,7 +101,7 @@ final class Recovery {
   }
 
   private boolean linesAreEmpty() {
-    return leader().shard().image().getQueuesList().stream()
+    return leader().shard().image().get().getQueuesList().stream()
         .allMatch(queue -> queue.getLineCount() == 0);
   }
 

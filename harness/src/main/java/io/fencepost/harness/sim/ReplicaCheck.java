@@ -45,7 +45,7 @@ final class ReplicaCheck {
   }
 
   void checkImage(Node node) {
-    ShardImage image = node.shard().image();
+    ShardImage image = node.shard().image().get();
     ShardImage first = images.putIfAbsent(node.replayed(), image);
     if (first == null) {
       checkQueues(node, image);

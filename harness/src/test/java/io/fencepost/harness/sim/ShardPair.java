@@ -73,13 +73,13 @@ final class ShardPair implements Log, Workers, Caller {
     advance(0);
     leader().stoppedLeading();
     term++;
-    leader().restore(leader().image());
+    leader().restore(leader().image().get());
     leader().beganLeading(term, 0);
     advance(1);
   }
 
   ShardImage image() {
-    return leader().image();
+    return leader().image().get();
   }
 
   void restore(ShardImage image) {
@@ -90,7 +90,7 @@ final class ShardPair implements Log, Workers, Caller {
     assertThat(leader().isServing()).isTrue();
     changeLeader();
     assertThat(unanswered).isZero();
-    assertThat(replicas.get(0).image()).isEqualTo(replicas.get(1).image());
+    assertThat(replicas.get(0).image().get()).isEqualTo(replicas.get(1).image().get());
     assertThat(storages.get(0).fingerprint()).isEqualTo(storages.get(1).fingerprint());
   }
 

@@ -71,7 +71,7 @@ public final class StateStore implements Storage, AutoCloseable {
    * rest of the work, for another thread; that throws {@link CancellationException} if the snapshot
    * was overtaken, and is to be tried again later.
    */
-  public Runnable beginSnapshot(ShardImage image, Path snapshot) {
+  public Runnable beginSnapshot(Supplier<ShardImage> image, Path snapshot) {
     rocks.markLogIndex(logIndex);
     rocks.beginFlush();
     CompletableFuture<List<String>> recordFiles = records.snapshot(snapshot);
@@ -79,7 +79,7 @@ public final class StateStore implements Storage, AutoCloseable {
     long index = logIndex;
     return () -> {
       List<String> names = await(recordFiles);
-      if (!whileOpen(() -> rocks == source && finishSnapshot(image, names, snapshot, index))
+      if (!whileOpen(() -> rocks == source && finishSnapshot(image.get(), names, snapshot, index))
           .orElse(false)) {
         throw new CancellationException("The state moved on before the snapshot was taken");
       }
