@@ -146,7 +146,11 @@ final class BenchCommand implements Callable<Integer> {
 
   private Report runOnNodes(Bench.Place place) throws IOException, InterruptedException {
     ClusterSpec.Builder nodes =
-        ClusterSpec.builder().nodeHeapMegabytes(heapMegabytes()).addNodeOptions(nodeOptions);
+        ClusterSpec.builder()
+            .nodeHeapMegabytes(heapMegabytes())
+            // As a node started by the launcher does; tests and the demo prefer a quick start.
+            .addNodeOptions(List.of("-XX:+AlwaysPreTouch"))
+            .addNodeOptions(nodeOptions);
     Subject subject = machines.givenNodes().orElse(new LocalNodes(nodes));
     return new Bench(workload(), scale, findRate ? holdSeconds : 0, subject).run(place);
   }

@@ -26,10 +26,7 @@ final class ClusterSetup {
           "-XX:+ExitOnOutOfMemoryError");
   private static final List<String> NODE_COLLECTOR =
       List.of(
-          "-XX:+UseShenandoahGC",
-          "-XX:+UnlockExperimentalVMOptions",
-          "-XX:-ShenandoahUncommit",
-          "-XX:+UseTransparentHugePages");
+          "-XX:+UseShenandoahGC", "-XX:InitialRAMPercentage=100", "-XX:+UseTransparentHugePages");
   // Dozens of stores share one machine with the nodes. See journal/stand-in-store.md.
   private static final List<String> STORE_OPTIONS =
       List.of("-Xms96m", "-Xmn64m", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
