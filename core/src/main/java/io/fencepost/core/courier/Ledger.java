@@ -40,6 +40,7 @@ final class Ledger {
     this.queue = queue;
     this.chains = chains;
     this.log = log;
+    shelvedBelow = queue.line().start();
   }
 
   /** What the queue holds, less what is confirmed and only waits to be trimmed. */
@@ -51,22 +52,15 @@ final class Ledger {
     return queue.bytes() - untrimmedBytes;
   }
 
-  /** How much a replica will have to delete from disk for the draft. */
-  int draftDeletions() {
-    return draft.getConfirmedBacklogCount();
-  }
-
   void confirmed(Chain chain, QueueEntry entry) {
     if (entry.position() >= shelvedBelow) {
       positions.add(entry.position());
     } else {
       draft.addConfirmedBacklog(
           BacklogEntryId.newBuilder()
-              .setEntity(entry.entity())
-              .setToken(entry.token())
+              .setToken(entry.position())
               .setBytes(entry.bytes())
               .setTimeMs(entry.timeMillis()));
-      keepUntilReplayed(chain);
     }
     draftEntries++;
     draftBytes += entry.bytes();
@@ -80,7 +74,7 @@ final class Ledger {
   }
 
   /** Logs the draft, and with it shelves what was committed before that log time. */
-  void flush(long shelveBeforeMillis, String sweptTo) {
+  void flush(long shelveBeforeMillis) {
     Collections.sort(positions);
     List<QueueEntry> shelving = toShelve(shelveBeforeMillis);
     if (draftEntries == 0 && named.isEmpty() && shelving.isEmpty()) {
@@ -90,16 +84,12 @@ final class Ledger {
       shelvedBelow = shelving.get(shelving.size() - 1).position() + 1;
       draft.setShelveBelow(shelvedBelow);
     }
-    if (draftDeletions() > 0) {
-      draft.setSweptTo(sweptTo);
-    }
     addRanges();
     List<Chain> kept = named;
     long entries = draftEntries;
     long bytes = draftBytes;
     log.add(
-        draft.setDatabase(queue.database().getId()).build(),
-        () -> replayed(kept, shelving, entries, bytes));
+        draft.setDatabase(queue.database().getId()).build(), () -> replayed(kept, entries, bytes));
     draft = Progress.newBuilder();
     named = new ArrayList<>();
     positions.clear();
@@ -107,10 +97,9 @@ final class Ledger {
     draftBytes = 0;
   }
 
-  private void replayed(List<Chain> kept, List<QueueEntry> shelved, long entries, long bytes) {
+  private void replayed(List<Chain> kept, long entries, long bytes) {
     untrimmedEntries -= entries;
     untrimmedBytes -= bytes;
-    shelved.forEach(chains::shelved);
     for (Chain chain : kept) {
       chain.unreplayed--;
       chains.file(chain);

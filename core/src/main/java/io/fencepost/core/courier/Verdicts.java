@@ -1,7 +1,6 @@
 package io.fencepost.core.courier;
 
 import com.google.common.base.Ascii;
-import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.ParkedChain;
@@ -16,12 +15,10 @@ import java.util.List;
 final class Verdicts {
   private static final int MAX_MESSAGE_CHARS = 500;
 
-  private final ApplyQueue queue;
   private final Chains chains;
   private final Ledger ledger;
 
-  Verdicts(ApplyQueue queue, Chains chains, Ledger ledger) {
-    this.queue = queue;
+  Verdicts(Chains chains, Ledger ledger) {
     this.chains = chains;
     this.ledger = ledger;
   }
@@ -52,13 +49,8 @@ final class Verdicts {
         doubt(chain, entry, Reason.DATABASE_AHEAD, answer);
       }
       case GAP -> {
-        if (entry.previous() > chain.confirmed && queue.holds(chain.entity, entry.previous())) {
-          // The predecessor is still in the queue. It has to go first.
-          chain.behind = true;
-        } else {
-          boolean lacks = held < entry.previous();
-          doubt(chain, entry, lacks ? Reason.DATABASE_BEHIND : Reason.DATABASE_AHEAD, answer);
-        }
+        boolean lacks = held < entry.previous();
+        doubt(chain, entry, lacks ? Reason.DATABASE_BEHIND : Reason.DATABASE_AHEAD, answer);
       }
       case REJECTED -> park(chain, entry, Reason.REJECTED, answer);
       default -> {}
@@ -68,7 +60,8 @@ final class Verdicts {
 
   /** A later entry of the chain cannot have been trimmed while this one is unconfirmed. */
   private boolean isOurs(Chain chain, long token) {
-    if (token != chain.recognised && (chain.hasInHand(token) || queue.holds(chain.entity, token))) {
+    if (token != chain.recognised
+        && chain.fresh.stream().anyMatch(entry -> entry.token() == token)) {
       chain.recognised = token;
     }
     return token == chain.recognised;
