@@ -3,21 +3,35 @@ package io.fencepost.core.courier;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Backlog;
-import io.fencepost.core.state.QueueEntry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Reads the backlog in commit order. What has arrived meanwhile is let through on top of the pace.
+ * Brings a backlog into the courier's hands. An entity with a fresh update has its predecessors
+ * read at once; the rest is swept in key order, at the {@link Pace}. One read is in flight at a
+ * time, off the shard's thread.
  */
 final class CatchUp {
+  private static final int MAX_NAMED_CHAINS = 1_000;
+  private static final int MAX_ENTRIES_IN_HAND = 4 * Batch.MAX_ENTRIES;
+
+  /** The sweep leaves room in hand, and in the database's own queue, for fresh updates. */
+  private static final int MAX_ENTRIES_IN_HAND_TO_SWEEP = 3 * Batch.MAX_ENTRIES / 2;
+
+  private static final long MAX_BYTES_IN_HAND = 16 << 20;
+  private static final long REST_NANOS = 100_000_000;
+
+  /** With parked chains, a sweep can pass over much and find nothing to do. */
+  private static final long REST_WITH_PARKED_NANOS = 2_000_000_000L;
+
   private final ApplyQueue queue;
   private final Chains chains;
   private final Pace pace;
   private final Ports ports;
   private final Runnable onFetched;
-  private boolean fetching;
-  private long lastEnd;
+  private String sweptTo;
+  private long restUntilNanos;
 
   CatchUp(ApplyQueue queue, Chains chains, Pace pace, Ports ports, Runnable onFetched) {
     this.queue = queue;
@@ -25,31 +39,68 @@ final class CatchUp {
     this.pace = pace;
     this.ports = ports;
     this.onFetched = onFetched;
+    sweptTo = queue.sweptTo();
+  }
+
+  String sweptTo() {
+    return sweptTo;
   }
 
   void fetchIfDue(long nowNanos) {
-    long from = chains.nextPosition;
-    long until = queue.line().start();
-    long arrived = Math.min(queue.line().end() - lastEnd, Batch.MAX_ENTRIES);
-    long most = Math.min(pace.allowance() + arrived, 2 * Batch.MAX_ENTRIES);
-    if (fetching || from >= until || !chains.hasRoom() || most == 0) {
+    if (chains.isFetching()
+        || chains.fetchedEntries() >= MAX_ENTRIES_IN_HAND
+        || chains.fetchedBytes() >= MAX_BYTES_IN_HAND) {
       return;
     }
-    lastEnd = queue.line().end();
-    fetching = true;
+    int allowance = chains.fetchedEntries() < MAX_ENTRIES_IN_HAND_TO_SWEEP ? pace.allowance() : 0;
+    List<Chain> named = new ArrayList<>();
+    if (pace.allowance() > 0 || queue.catchUpCap() == 0) {
+      name(chains.behindFresh, named, MAX_NAMED_CHAINS);
+    }
+    name(chains.behindOld, named, Math.min(allowance, MAX_NAMED_CHAINS));
+    boolean sweeps =
+        queue.backlogCount() > 0 && nowNanos >= restUntilNanos && chains.behindOld.isEmpty();
+    int sweepEntries = sweeps ? allowance : 0;
+    if (!named.isEmpty() || sweepEntries > 0) {
+      fetch(named, sweepEntries);
+    }
+  }
+
+  private static void name(ArrayDeque<Chain> from, List<Chain> named, int most) {
+    for (int taken = 0; taken < most && !from.isEmpty(); taken++) {
+      named.add(from.removeFirst());
+    }
+  }
+
+  private void fetch(List<Chain> named, int sweepEntries) {
+    Fetch fetch = new Fetch();
+    named.forEach(chain -> fetch.named.add(new Fetch.Found(chain.entity, chain.confirmed)));
     Backlog backlog = queue.backlog();
-    List<QueueEntry> entries = new ArrayList<>();
+    String after = sweptTo;
+    boolean anyParked = queue.parked() > 0;
+    chains.beginFetch();
     ports
         .fetchers()
-        .run(
-            () -> backlog.read(from, until, entry -> entries.add(entry) && entries.size() < most),
-            reachedEnd -> {
-              fetching = false;
-              entries.forEach(chains::take);
-              chains.nextPosition =
-                  reachedEnd ? until : entries.get(entries.size() - 1).position() + 1;
-              pace.spend((int) Math.max(0, entries.size() - arrived));
-              onFetched.run();
-            });
+        .run(() -> fetch.read(backlog, after, sweepEntries, anyParked), done -> take(named, done));
+  }
+
+  private void take(List<Chain> named, Fetch fetch) {
+    for (int i = 0; i < named.size(); i++) {
+      chains.fetched(named.get(i), fetch.named.get(i).entries, fetch.named.get(i).complete);
+    }
+    for (Fetch.Found found : fetch.swept) {
+      Chain chain = chains.adopt(found.entity);
+      if (chain != null) {
+        chains.fetched(chain, found.entries, found.complete);
+      }
+    }
+    chains.endFetch();
+    pace.spend(fetch.entries());
+    if (fetch.sweptTo != null) {
+      sweptTo = fetch.sweptTo;
+      long restNanos = queue.parked() > 0 ? REST_WITH_PARKED_NANOS : REST_NANOS;
+      restUntilNanos = sweptTo.isEmpty() ? ports.nanoClock().getAsLong() + restNanos : 0;
+    }
+    onFetched.run();
   }
 }

@@ -2,28 +2,71 @@ package io.fencepost.core.courier;
 
 import io.fencepost.core.state.QueueEntry;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What a courier has in hand of one entity's updates for its database. */
 final class Chain {
   final String entity;
+
+  /** Unconfirmed entries read from the backlog. They come before all of {@link #fresh}. */
+  final ArrayDeque<QueueEntry> fetched = new ArrayDeque<>(0);
+
+  /** Unconfirmed entries of the line. */
   final ArrayDeque<QueueEntry> fresh = new ArrayDeque<>(1);
+
+  /** Whether the backlog may hold unconfirmed entries beyond {@link #fetched}. */
+  boolean behind;
+
   boolean inFlight;
+
+  /** Whether it stands in one of the lists of {@link Chains}, or is being fetched. */
   boolean listed;
+
   boolean parked;
+
+  /** The token of the last entry that the database confirmed. */
+  long confirmed;
+
+  /** The highest token of the database's that was found to be one of ours. */
   long recognised;
+
+  /** The token of an entry that got an impossible answer once, and is being offered again. */
   long doubted;
+
+  /** How many of the things said about it in progress records have not yet been replayed. */
   int unreplayed;
 
-  Chain(String entity) {
+  Chain(String entity, boolean behind) {
     this.entity = entity;
+    this.behind = behind;
   }
 
+  /** Whether its oldest unconfirmed entry is in hand. */
+  boolean canSend() {
+    return !fetched.isEmpty() || !fresh.isEmpty() && (!behind || followsConfirmed());
+  }
+
+  /** After a failover most chains get stale answers, and this spares each a search of the line. */
+  boolean hasInHand(long token) {
+    return Stream.concat(fetched.stream(), fresh.stream()).anyMatch(it -> it.token() == token);
+  }
+
+  /** Adds its oldest entries to the batch, as far as they link up and there is room. */
   void offerTo(Batch batch) {
-    for (QueueEntry entry : fresh) {
-      if (batch.isFull()) {
-        return;
+    long last = -1;
+    for (ArrayDeque<QueueEntry> entries : List.of(fetched, fresh)) {
+      for (QueueEntry entry : entries) {
+        if (batch.isFull() || last >= 0 && entry.previous() != last) {
+          return;
+        }
+        batch.add(this, entry);
+        last = entry.token();
       }
-      batch.add(this, entry);
     }
+  }
+
+  private boolean followsConfirmed() {
+    return fresh.getFirst().previous() == confirmed;
   }
 }

@@ -54,7 +54,7 @@ public final class Courier {
     this.log = log;
     chains = new Chains(queue);
     ledger = new Ledger(queue, chains, log);
-    verdicts = new Verdicts(chains, ledger);
+    verdicts = new Verdicts(queue, chains, ledger);
     pace = new Pace(settings);
     catchUp = new CatchUp(queue, chains, pace, ports, this::sendIfUp);
     arrivals = new Rate(queue.line().end());
@@ -195,6 +195,6 @@ public final class Courier {
   private void logProgress(long nowNanos) {
     boolean onDisk = queue.backlogCount() > 0;
     nextProgressNanos = nowNanos + (onDisk ? BACKLOG_PROGRESS_NANOS : PROGRESS_NANOS);
-    ledger.flush(log.queueTimeMillis() - settings.shelveMillis());
+    ledger.flush(log.queueTimeMillis() - settings.shelveMillis(), catchUp.sweptTo());
   }
 }

@@ -40,7 +40,6 @@ final class Ledger {
     this.queue = queue;
     this.chains = chains;
     this.log = log;
-    shelvedBelow = queue.line().start();
   }
 
   /** What the queue holds, less what is confirmed and only waits to be trimmed. */
@@ -52,15 +51,22 @@ final class Ledger {
     return queue.bytes() - untrimmedBytes;
   }
 
+  /** How much a replica will have to delete from disk for the draft. */
+  int draftDeletions() {
+    return draft.getConfirmedBacklogCount();
+  }
+
   void confirmed(Chain chain, QueueEntry entry) {
     if (entry.position() >= shelvedBelow) {
       positions.add(entry.position());
     } else {
       draft.addConfirmedBacklog(
           BacklogEntryId.newBuilder()
-              .setToken(entry.position())
+              .setEntity(entry.entity())
+              .setToken(entry.token())
               .setBytes(entry.bytes())
               .setTimeMs(entry.timeMillis()));
+      keepUntilReplayed(chain);
     }
     draftEntries++;
     draftBytes += entry.bytes();
@@ -74,7 +80,7 @@ final class Ledger {
   }
 
   /** Logs the draft, and with it shelves what was committed before that log time. */
-  void flush(long shelveBeforeMillis) {
+  void flush(long shelveBeforeMillis, String sweptTo) {
     Collections.sort(positions);
     List<QueueEntry> shelving = toShelve(shelveBeforeMillis);
     if (draftEntries == 0 && named.isEmpty() && shelving.isEmpty()) {
@@ -84,12 +90,16 @@ final class Ledger {
       shelvedBelow = shelving.get(shelving.size() - 1).position() + 1;
       draft.setShelveBelow(shelvedBelow);
     }
+    if (draftDeletions() > 0) {
+      draft.setSweptTo(sweptTo);
+    }
     addRanges();
     List<Chain> kept = named;
     long entries = draftEntries;
     long bytes = draftBytes;
     log.add(
-        draft.setDatabase(queue.database().getId()).build(), () -> replayed(kept, entries, bytes));
+        draft.setDatabase(queue.database().getId()).build(),
+        () -> replayed(kept, shelving, entries, bytes));
     draft = Progress.newBuilder();
     named = new ArrayList<>();
     positions.clear();
@@ -97,9 +107,10 @@ final class Ledger {
     draftBytes = 0;
   }
 
-  private void replayed(List<Chain> kept, long entries, long bytes) {
+  private void replayed(List<Chain> kept, List<QueueEntry> shelved, long entries, long bytes) {
     untrimmedEntries -= entries;
     untrimmedBytes -= bytes;
+    shelved.forEach(chains::shelved);
     for (Chain chain : kept) {
       chain.unreplayed--;
       chains.file(chain);

@@ -1,6 +1,7 @@
 package io.fencepost.core.courier;
 
 import com.google.common.base.Ascii;
+import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.ParkedChain;
@@ -15,10 +16,12 @@ import java.util.List;
 final class Verdicts {
   private static final int MAX_MESSAGE_CHARS = 500;
 
+  private final ApplyQueue queue;
   private final Chains chains;
   private final Ledger ledger;
 
-  Verdicts(Chains chains, Ledger ledger) {
+  Verdicts(ApplyQueue queue, Chains chains, Ledger ledger) {
+    this.queue = queue;
     this.chains = chains;
     this.ledger = ledger;
   }
@@ -49,8 +52,13 @@ final class Verdicts {
         doubt(chain, entry, Reason.DATABASE_AHEAD, answer);
       }
       case GAP -> {
-        boolean lacks = held < entry.previous();
-        doubt(chain, entry, lacks ? Reason.DATABASE_BEHIND : Reason.DATABASE_AHEAD, answer);
+        if (entry.previous() > chain.confirmed && queue.holds(chain.entity, entry.previous())) {
+          // The predecessor is still in the queue. It has to go first.
+          chain.behind = true;
+        } else {
+          boolean lacks = held < entry.previous();
+          doubt(chain, entry, lacks ? Reason.DATABASE_BEHIND : Reason.DATABASE_AHEAD, answer);
+        }
       }
       case REJECTED -> park(chain, entry, Reason.REJECTED, answer);
       default -> {}
@@ -60,8 +68,7 @@ final class Verdicts {
 
   /** A later entry of the chain cannot have been trimmed while this one is unconfirmed. */
   private boolean isOurs(Chain chain, long token) {
-    if (token != chain.recognised
-        && chain.fresh.stream().anyMatch(entry -> entry.token() == token)) {
+    if (token != chain.recognised && (chain.hasInHand(token) || queue.holds(chain.entity, token))) {
       chain.recognised = token;
     }
     return token == chain.recognised;

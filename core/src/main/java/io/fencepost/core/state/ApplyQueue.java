@@ -99,7 +99,7 @@ public final class ApplyQueue {
 
   /** Slow: for when a database has answered something unexpected. */
   public boolean holds(String entity, long token) {
-    return line.holds(entity, token);
+    return backlog.holds(entity, token) || line.holds(entity, token);
   }
 
   void add(String entity, long token, long previous, long timeMillis, ByteString value) {
@@ -158,7 +158,7 @@ public final class ApplyQueue {
   }
 
   private void trim(BacklogEntryId entry) {
-    backlog.remove(entry.getToken());
+    backlog.remove(entry.getEntity(), entry.getToken());
     ages.remove(entry.getTimeMs());
     backlogBytes -= entry.getBytes();
   }

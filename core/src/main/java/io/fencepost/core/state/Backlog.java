@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * The old end of one apply queue, and its parked chains: on disk, in commit order. Workers may read
- * it.
+ * The old end of one apply queue, and its parked chains: on disk, by entity and then by token, so
+ * that a fresh update can pull its own predecessors forward. Workers may read it.
+ *
+ * <p>A key is the database's id, the entity, a byte that UTF-8 never uses, and the token.
  */
 public final class Backlog {
   private static final byte END_OF_ENTITY = (byte) 0xFF;
@@ -27,14 +29,18 @@ public final class Backlog {
     this.database = database;
   }
 
-  /** Visits the entries from one position up to, but not including, another. */
-  public boolean read(long from, long until, Predicate<QueueEntry> visitor) {
-    return storage.scan(
-        Table.BACKLOG,
-        key("", from),
-        key("", until),
-        (key, value) ->
-            visitor.test(QueueEntry.from(Stored.parse(StoredQueueEntry.parser(), value))));
+  /** Visits one entity's entries above a token. Returns whether it reached their end. */
+  public boolean readChain(String entity, long afterToken, Predicate<QueueEntry> visitor) {
+    return read(key(entity, afterToken + 1), key(entity, Long.MAX_VALUE), visitor);
+  }
+
+  /**
+   * Visits the entries of all entities after one, or from the first if that is empty. Returns
+   * whether it reached their end.
+   */
+  public boolean readAfter(String entity, Predicate<QueueEntry> visitor) {
+    byte[] from = entity.isEmpty() ? prefix(database) : key(entity, Long.MAX_VALUE);
+    return read(from, prefix(database + 1), visitor);
   }
 
   public boolean isParked(String entity) {
@@ -54,12 +60,17 @@ public final class Backlog {
     return chains;
   }
 
-  void add(QueueEntry entry) {
-    storage.put(Table.BACKLOG, key("", entry.position()), entry.toStored().toByteArray());
+  boolean holds(String entity, long token) {
+    return storage.get(Table.BACKLOG, key(entity, token)) != null;
   }
 
-  void remove(long position) {
-    storage.delete(Table.BACKLOG, key("", position));
+  void add(QueueEntry entry) {
+    byte[] content = entry.content().build().toByteArray();
+    storage.put(Table.BACKLOG, key(entry.entity(), entry.token()), content);
+  }
+
+  void remove(String entity, long token) {
+    storage.delete(Table.BACKLOG, key(entity, token));
   }
 
   void park(ParkedChain chain) {
@@ -68,6 +79,22 @@ public final class Backlog {
 
   void unparkAll() {
     storage.deleteRange(Table.PARKED, prefix(database), prefix(database + 1));
+  }
+
+  private boolean read(byte[] from, byte[] until, Predicate<QueueEntry> visitor) {
+    return storage.scan(
+        Table.BACKLOG, from, until, (key, value) -> visitor.test(entry(key, value)));
+  }
+
+  private static QueueEntry entry(byte[] key, byte[] value) {
+    StoredQueueEntry content = Stored.parse(StoredQueueEntry.parser(), value);
+    return new QueueEntry(
+        QueueEntry.SHELVED,
+        new String(key, Integer.BYTES, key.length - FRAME_BYTES, UTF_8),
+        ByteBuffer.wrap(key).getLong(key.length - Long.BYTES),
+        content.getPrevious(),
+        content.getTimeMs(),
+        content.getValue());
   }
 
   private byte[] key(String entity, long token) {

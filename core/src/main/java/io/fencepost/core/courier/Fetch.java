@@ -1,0 +1,92 @@
+package io.fencepost.core.courier;
+
+import io.fencepost.core.state.Backlog;
+import io.fencepost.core.state.QueueEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One bounded read of a backlog: some named chains, then the sweep's next stretch. */
+final class Fetch {
+  private static final int MAX_CHAIN_ENTRIES = Batch.MAX_ENTRIES;
+  private static final int MAX_ENTRIES = 2 * Batch.MAX_ENTRIES;
+  private static final int FULL_BYTES = 4 << 20;
+
+  /** Some of one entity's entries, from its oldest unconfirmed one on. */
+  static final class Found {
+    final String entity;
+    final long afterToken;
+    final List<QueueEntry> entries = new ArrayList<>();
+    boolean complete;
+
+    Found(String entity, long afterToken) {
+      this.entity = entity;
+      this.afterToken = afterToken;
+    }
+  }
+
+  /** To be filled in before the read. */
+  final List<Found> named = new ArrayList<>();
+
+  final List<Found> swept = new ArrayList<>();
+
+  /** Where the sweep got to: empty if it reached the end, null if it did not run. */
+  @Nullable String sweptTo;
+
+  private int entries;
+  private long bytes;
+
+  /** Runs on a worker, which has this object to itself until it is done. */
+  Fetch read(Backlog backlog, String sweepAfter, int sweepEntries, boolean anyParked) {
+    for (Found found : named) {
+      found.complete =
+          !isFull()
+              && backlog.readChain(
+                  found.entity,
+                  found.afterToken,
+                  entry -> take(found, entry) && found.entries.size() < MAX_CHAIN_ENTRIES);
+    }
+    if (sweepEntries > 0) {
+      sweep(backlog, sweepAfter, sweepEntries);
+      swept.removeIf(found -> anyParked && backlog.isParked(found.entity));
+    }
+    return this;
+  }
+
+  int entries() {
+    return entries;
+  }
+
+  private void sweep(Backlog backlog, String after, int most) {
+    int until = entries + most;
+    boolean reachedEnd =
+        backlog.readAfter(after, entry -> take(sweptChainOf(entry), entry) && entries < until);
+    swept.forEach(found -> found.complete = true);
+    if (reachedEnd) {
+      sweptTo = "";
+    } else {
+      Found last = swept.get(swept.size() - 1);
+      last.complete = false;
+      sweptTo = last.entity;
+    }
+  }
+
+  private Found sweptChainOf(QueueEntry entry) {
+    if (swept.isEmpty() || !swept.get(swept.size() - 1).entity.equals(entry.entity())) {
+      swept.add(new Found(entry.entity(), 0));
+    }
+    return swept.get(swept.size() - 1);
+  }
+
+  /** Returns whether there is room for more. */
+  private boolean take(Found found, QueueEntry entry) {
+    found.entries.add(entry);
+    entries++;
+    bytes += entry.bytes();
+    return !isFull();
+  }
+
+  private boolean isFull() {
+    return entries >= MAX_ENTRIES || bytes >= FULL_BYTES;
+  }
+}
