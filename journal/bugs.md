@@ -208,3 +208,6 @@ Each was checked by someone who did not write the change.
 | The independent checker's clients wait 6 s, not 3 (`07e7777`) | Yes. They left just as a leaderless node answers | Stricter. No rule depends on that time, and more answers are checked |
 | Torture's patterns for the files to damage (`0742274`) | Yes. They matched nothing | Stricter |
 | Torture asks every 300 ms whether the nodes have recovered (`0742274`) | It opened connections needlessly fast | Yes. The condition and the 120 s are the same, and asking less often gives fewer chances to pass |
+
+Not yet checked by anyone else: `StoriesTest` allowed 5,000 patches fewer than 50 log records, which turns of
+64 in place of 256 cannot meet (84). It now allows the full turns and 30 more, which for 256 is 49.

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.core.Settings;
 import io.fencepost.harness.sim.DatabaseModel.Health;
 import io.fencepost.harness.sim.Hospital.Pending;
 import io.fencepost.protocol.Code;
@@ -62,7 +63,8 @@ class StoriesTest {
 
     assertThat(hospital.count(PATIENT, "records")).isEqualTo(5_000);
     assertThat(hospital.isUpToDate("records", PATIENT)).isTrue();
-    assertThat(hospital.cluster.log.size()).isLessThan(50);
+    int fullTurns = 5_000 / Settings.DEFAULTS.maxTurnPatches();
+    assertThat(hospital.cluster.log.size()).isLessThan(fullTurns + 30);
   }
 
   @Test
