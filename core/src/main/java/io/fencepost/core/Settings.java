@@ -55,7 +55,7 @@ public record Settings(
           /* idempotencyKeyMillis= */ 24 * 3_600_000,
           /* deliveryMillis= */ 100,
           /* shelveMillis= */ 2_000,
-          /* minCatchUpRate= */ 10_000,
+          /* minCatchUpRate= */ 20_000,
           /* maxCatchUpRate= */ 60_000,
           /* backlogBudgetBytes= */ 0,
           /* snapshotBytes= */ 256 << 20);

@@ -85,7 +85,9 @@ final class CatchUp {
   }
 
   private void take(List<Chain> named, Fetch fetch) {
+    int pulledForward = 0;
     for (int i = 0; i < named.size(); i++) {
+      pulledForward += named.get(i).fresh.isEmpty() ? 0 : fetch.named.get(i).entries.size();
       chains.fetched(named.get(i), fetch.named.get(i).entries, fetch.named.get(i).complete);
     }
     for (Fetch.Found found : fetch.swept) {
@@ -95,7 +97,8 @@ final class CatchUp {
       }
     }
     chains.endFetch();
-    pace.spend(fetch.entries());
+    // What fresh updates pull forward comes on top of the pace, but not of an operator's cap.
+    pace.spend(fetch.entries() - (queue.catchUpCap() == 0 ? pulledForward : 0));
     if (fetch.sweptTo != null) {
       sweptTo = fetch.sweptTo;
       long restNanos = queue.parked() > 0 ? REST_WITH_PARKED_NANOS : REST_NANOS;

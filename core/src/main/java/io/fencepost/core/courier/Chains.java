@@ -6,8 +6,10 @@ import io.fencepost.core.state.QueueEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +33,9 @@ final class Chains {
   private final ApplyQueue queue;
   private final Map<String, Chain> byEntity = new HashMap<>();
   private final List<Chain> finishedDuringFetch = new ArrayList<>();
+  private final Set<String> shelvedDuringFetch = new HashSet<>();
   private long nextPosition;
   private boolean fetching;
-  private boolean shelvedDuringFetch;
   private long fetchedEntries;
   private long fetchedBytes;
 
@@ -121,7 +123,9 @@ final class Chains {
 
   /** Replay has just moved the entry from the line to the backlog, unless it was trimmed. */
   void shelved(QueueEntry entry) {
-    shelvedDuringFetch = true;
+    if (fetching) {
+      shelvedDuringFetch.add(entry.entity());
+    }
     Chain chain = byEntity.get(entry.entity());
     if (chain != null && entry.token() > chain.confirmed) {
       if (!chain.fresh.isEmpty() && chain.fresh.getFirst().token() == entry.token()) {
@@ -134,7 +138,6 @@ final class Chains {
 
   void beginFetch() {
     fetching = true;
-    shelvedDuringFetch = false;
   }
 
   /** A chain for an entity that the sweep came upon, or null if it is already being seen to. */
@@ -157,13 +160,14 @@ final class Chains {
       fetchedEntries++;
       fetchedBytes += entry.bytes();
     }
-    chain.behind = !complete || shelvedDuringFetch;
+    chain.behind = !complete || shelvedDuringFetch.contains(chain.entity);
     chain.listed = false;
     file(chain);
   }
 
   void endFetch() {
     fetching = false;
+    shelvedDuringFetch.clear();
     finishedDuringFetch.forEach(chain -> chain.listed = false);
     finishedDuringFetch.forEach(this::file);
     finishedDuringFetch.clear();

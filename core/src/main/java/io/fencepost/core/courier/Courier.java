@@ -70,6 +70,9 @@ public final class Courier {
     arrivals.observe(queue.line().end(), nowNanos);
     departures.observe(confirmed, nowNanos);
     peakPending = queue.backlogCount() == 0 ? 0 : Math.max(peakPending, ledger.pendingEntries());
+    if (outage != null || queue.backlogCount() == 0) {
+      pace.observeUsual(log.latencyNanos());
+    }
     if (queue.count() == 0) {
       return;
     }

@@ -10,11 +10,13 @@ final class Pace {
   private static final long ADJUST_EVERY_NANOS = 100_000_000;
   private static final long SLOW_DATABASE_NANOS = 200_000_000;
   private static final long SLOW_COMMIT_NANOS = 5_000_000;
+  private static final int USUAL_SAMPLES = 1_000;
   private static final double BURST_SECONDS = 0.02;
 
   private final Settings settings;
   private double rate;
   private double allowance;
+  private double usualCommitNanos;
   private long lastNanos;
   private long nextAdjustNanos;
 
@@ -23,13 +25,20 @@ final class Pace {
     rate = settings.minCatchUpRate();
   }
 
+  /** How long commits take while nothing is catching up. On a slow network, slow is normal. */
+  void observeUsual(long commitNanos) {
+    usualCommitNanos += (commitNanos - usualCommitNanos) / USUAL_SAMPLES;
+  }
+
   /**
    * @param cap the operator's, which outranks the minimum; 0 for none
    */
   void advance(long nowNanos, long databaseNanos, long commitNanos, int cap) {
     if (nowNanos >= nextAdjustNanos) {
       nextAdjustNanos = nowNanos + ADJUST_EVERY_NANOS;
-      boolean slow = databaseNanos > SLOW_DATABASE_NANOS || commitNanos > SLOW_COMMIT_NANOS;
+      boolean slow =
+          databaseNanos > SLOW_DATABASE_NANOS
+              || commitNanos > Math.max(SLOW_COMMIT_NANOS, 2 * usualCommitNanos);
       rate *= slow ? 0.85 : 1.15;
       rate = Math.max(settings.minCatchUpRate(), Math.min(rate, settings.maxCatchUpRate()));
     }
