@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -25,10 +27,8 @@ public final class PortBlock implements AutoCloseable {
   private static final int SIZE = STORES_OFFSET + MOST_DATABASES;
   static final int HIGHEST_BASE = 65_536 - SIZE;
 
-  // Free blocks lie below the ports that Linux gives to outgoing connections, one of which could
-  // otherwise take the port of a node that is down.
   private static final int FREE_FROM = 10_000;
-  private static final int FREE_UNTIL = 32_768;
+  private static final Path OUTGOING_PORTS = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
   private final int base;
   private final ServerSocket claim;
@@ -43,7 +43,7 @@ public final class PortBlock implements AutoCloseable {
     if (base != 0) {
       return tryClaim(base).orElseThrow(() -> inUse(HOST + ":" + (base + CLAIM_OFFSET)));
     }
-    int blocks = (FREE_UNTIL - FREE_FROM) / SIZE;
+    int blocks = (freeUntil() - FREE_FROM) / SIZE;
     int first = ThreadLocalRandom.current().nextInt(blocks);
     for (int i = 0; i < blocks; i++) {
       Optional<PortBlock> block = tryClaim(FREE_FROM + (first + i) % blocks * SIZE);
@@ -87,6 +87,20 @@ public final class PortBlock implements AutoCloseable {
   public void close() {
     try {
       claim.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Free blocks lie below the ports that Linux gives to outgoing connections, one of which could
+   * otherwise take the port of a node that is down.
+   */
+  private static int freeUntil() {
+    try {
+      int firstOutgoing =
+          Integer.parseInt(Files.readAllLines(OUTGOING_PORTS).get(0).split("\\s")[0]);
+      return Math.max(firstOutgoing, FREE_FROM + 20 * SIZE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
