@@ -27,7 +27,7 @@ callers' patience, and from then on it worked only for callers who had left. Ten
 | outcomes left unknown | 228,057 | 234 |
 | `/v1/status` silent for 2 s | 9 times | never |
 | changes of leader | 0 | 0 |
-| most heap left after a collection, from 40,000 on | 1,514 MiB | 875 MiB |
+| most heap in use at the end of a collection, on one node | 1,514 MiB | 875 MiB |
 
 A cold start is an overload too. In another pair of runs, 10,000 a second from the first moment cost 169,969 failures
 in 30 s before, and that run saw five changes of leader. After, it cost 367, and there was none.
@@ -49,7 +49,8 @@ earns 1.125 new requests. A call that was held back for longer than it has left 
 | the same with 4,096 | 18,692 | 17,824 | 60,629 |
 | **both, 2,048; sent if it has as long left as it was held** | 23,816 | 22,304 | 225 |
 
-These five ran while the records were still in RocksDB. We had expected refusals to be cheap enough for the shard
+These five ran while the records were still in RocksDB, and the first had not recovered from its cold start.
+We had expected refusals to be cheap enough for the shard
 alone to do. They are not: each is read, queued, answered and sent again, on the cores that the real work needs. And a
 queue that is served in order sends only calls at the end of their time, unless it drops them early.
 
@@ -71,6 +72,9 @@ Beside 4,000 updates a second, nothing failed in any of these, before or after. 
 | 5,000 writers who think for 1 s | 1,215 | 1,169 |
 | 5,000 writers on one entity | 921 | 987 |
 | 19,000 patching one entity | 4,518 | 6,566 |
+
+The first two rows were noise. Three more of each, as the JVMs warmed: 320, 376 and 126 before against 339, 297 and 110
+after; on one entity 1,370, 1,198 and 455 against 1,346, 1,224 and 501. The last row was not repeated.
 
 40,000 patches and 40,000 reads a second together completed 11,170 of each. With the bound set to 2 and the times to 20 and 5 ms,
 so that the simulator meets them all the time, 5,000 seeds found no violation.
