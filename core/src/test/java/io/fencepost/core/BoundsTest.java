@@ -90,6 +90,9 @@ class BoundsTest {
     shard.bringPharmacyBack();
     shard.pass(ofSeconds(1));
     assertThat(update(shard, part("pharmacy", "1")).hasSaved()).isTrue();
+    assertThat(shard.ask(patch("key", increment("pharmacy"))).getFailure()).isEqualTo(patch);
+    assertThat(patch.getDetail()).contains("use a new key");
+    assertThat(commit.getDetail()).doesNotContain("key");
   }
 
   @Test

@@ -54,7 +54,17 @@ final class Outcomes {
     }
     return receipt.hasSaved()
         ? response.setSaved(receipt.getSaved())
-        : response.setFailure(receipt.getRefused());
+        : response.setFailure(refusalOf(receipt, write));
+  }
+
+  /** The advice is added to the answer, so that no receipt has to store it. */
+  private static Failure refusalOf(Receipt receipt, Call write) {
+    Failure refusal = receipt.getRefused();
+    if (!write.request().getPatch().hasIdempotencyKey()) {
+      return refusal;
+    }
+    String advice = " This idempotency key keeps this answer: to try again, use a new key.";
+    return refusal.toBuilder().setDetail(refusal.getDetail() + advice).build();
   }
 
   static boolean isOfEntity(Receipt receipt, Call write) {
