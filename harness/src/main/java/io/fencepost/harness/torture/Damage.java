@@ -11,10 +11,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/** What a failing disk does to files that were synced. Each method says what it did. */
+/**
+ * What a failing disk does to files that were synced. Each method says what it did, or returns
+ * empty if there was no such file.
+ */
 final class Damage {
   private static final String LOG_FILES = "glob:**/replica/log/*.segment";
   private static final String SNAPSHOT_FILES = "glob:**/replica/snapshots/snapshot_*/*";
@@ -31,10 +35,10 @@ final class Damage {
   /**
    * Loses the end of the log file that was written last, as a disk that lied about a sync would.
    */
-  static String tearLog(Path data, Random random) throws IOException {
+  static Optional<String> tearLog(Path data, Random random) throws IOException {
     List<Path> files = findLog(data);
     if (files.isEmpty()) {
-      return "no log to tear";
+      return Optional.empty();
     }
     Path newest =
         files.stream()
@@ -48,20 +52,24 @@ final class Damage {
         file.write(ByteBuffer.allocate(1), size - 1); // The size survived, and the blocks did not.
       }
     }
-    return "tore " + data.relativize(newest) + " at byte " + end;
+    return Optional.of("tore " + data.relativize(newest) + " at byte " + end);
   }
 
-  static String flipLogBits(Path data, Random random) throws IOException {
+  static Optional<String> flipLogBits(Path data, Random random) throws IOException {
     return flipBits(data, findLog(data), random);
   }
 
-  static String flipSnapshotBits(Path data, Random random) throws IOException {
+  static Optional<String> flipSnapshotBits(Path data, Random random) throws IOException {
     return flipBits(data, find(data, SNAPSHOT_FILES), random);
   }
 
-  private static String flipBits(Path data, List<Path> files, Random random) throws IOException {
+  private static Optional<String> flipBits(Path data, List<Path> files, Random random)
+      throws IOException {
+    if (files.isEmpty()) {
+      return Optional.empty();
+    }
     List<String> flipped = new ArrayList<>();
-    for (int flips = 1 + random.nextInt(MOST_FLIPS); flips > 0 && !files.isEmpty(); flips--) {
+    for (int flips = 1 + random.nextInt(MOST_FLIPS); flips > 0; flips--) {
       Path path = files.get(random.nextInt(files.size()));
       long offset = random.nextLong(Math.max(1, endOfContent(path)));
       try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
@@ -72,7 +80,7 @@ final class Damage {
       }
       flipped.add(data.relativize(path) + " at byte " + offset);
     }
-    return "flipped a bit in " + flipped;
+    return Optional.of("flipped a bit in " + flipped);
   }
 
   /** The log's files that hold records. Damage to one that waits to be used would prove nothing. */

@@ -29,6 +29,12 @@ final class Findings {
     note("now:  " + step);
   }
 
+  /** A step that has begun found nothing to damage. */
+  synchronized void missed(Step step) {
+    faults--;
+    note("nothing to damage, so the node only restarts and no fault is counted: " + step);
+  }
+
   synchronized void probed(int requests) {
     probes += requests;
   }

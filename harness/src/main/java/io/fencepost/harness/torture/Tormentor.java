@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 
@@ -139,12 +140,16 @@ final class Tormentor {
         timeline.pass(1 + random.nextInt(10));
         yield victim.tamper(rollBack);
       }
-      case TEAR_LOG -> victim.tamper(data -> findings.note(Damage.tearLog(data, random)));
-      case FLIP_LOG_BITS -> victim.tamper(data -> findings.note(Damage.flipLogBits(data, random)));
+      case TEAR_LOG -> victim.tamper(data -> report(step, Damage.tearLog(data, random)));
+      case FLIP_LOG_BITS -> victim.tamper(data -> report(step, Damage.flipLogBits(data, random)));
       case FLIP_SNAPSHOT_BITS ->
-          victim.tamper(data -> findings.note(Damage.flipSnapshotBits(data, random)));
+          victim.tamper(data -> report(step, Damage.flipSnapshotBits(data, random)));
       default -> throw new IllegalArgumentException(step + " destroys no data");
     };
+  }
+
+  private void report(Step step, Optional<String> damage) {
+    damage.ifPresentOrElse(findings::note, () -> findings.missed(step));
   }
 
   /** False if that time, or the end of the timeline, comes first. */
