@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.harness.Words;
 import io.fencepost.node.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
@@ -79,12 +80,12 @@ final class InitCommand implements Callable<Integer> {
           identity -> identity.getFounded() && identity.getCharter().equals(charter),
           "has not joined. See its log, and check that it reaches its peers");
       System.out.printf(
-          "%s cluster %s: %d nodes, %d shards, %d databases.%n",
+          "%s cluster %s: %s, %s, %s.%n",
           alreadyFounded ? "Already founded" : "Founded",
           charter.getClusterId(),
-          charter.getMembersCount(),
-          charter.getShardsCount(),
-          charter.getDatabasesCount());
+          Words.count(charter.getMembersCount(), "node"),
+          Words.count(charter.getShardsCount(), "shard"),
+          Words.count(charter.getDatabasesCount(), "database"));
     }
     return ExitCode.OK;
   }

@@ -1,6 +1,7 @@
 package io.fencepost.harness.bench;
 
 import com.google.common.net.HostAndPort;
+import io.fencepost.harness.Words;
 import io.fencepost.harness.crew.Crew;
 import io.fencepost.harness.crew.FarClock;
 import io.fencepost.harness.fault.Fault;
@@ -67,7 +68,7 @@ public record GivenNodes(
   }
 
   private List<Crew.Store> found(Workload workload, Crew crew, Consumer<String> narrator) {
-    narrator.accept("Starting %d databases".formatted(workload.databases().size()));
+    narrator.accept("Starting " + Words.count(workload.databases().size(), "database"));
     List<Fault> inReach = workload.faults().stream().filter(it -> !isOutOfReach(it)).toList();
     List<Crew.Store> stores = crew.hostStores(workload.withFaults(inReach), addresses.get(0));
     Map<String, String> databases = new LinkedHashMap<>();

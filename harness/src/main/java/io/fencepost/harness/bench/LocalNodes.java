@@ -1,5 +1,6 @@
 package io.fencepost.harness.bench;
 
+import io.fencepost.harness.Words;
 import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.crew.Crew;
@@ -15,8 +16,10 @@ public record LocalNodes(ClusterSpec.Builder spec) implements Subject {
   public Subject.Deployment deploy(Workload workload, Crew crew, Consumer<String> narrator) {
     spec.databases(workload.databaseNames());
     narrator.accept(
-        "Starting %d nodes and %d databases"
-            .formatted(spec.build().nodes(), workload.databases().size()));
+        "Starting %s and %s"
+            .formatted(
+                Words.count(spec.build().nodes(), "node"),
+                Words.count(workload.databases().size(), "database")));
     LocalCluster cluster = crew.own().start(spec, workload.faults());
     return new Deployment(
         cluster.endpoints(),

@@ -1,5 +1,6 @@
 package io.fencepost.harness.torture;
 
+import io.fencepost.harness.Words;
 import java.util.List;
 
 /**
@@ -21,7 +22,12 @@ public record Outcome(
     StringBuilder text = new StringBuilder();
     violations.forEach(violation -> text.append(violation).append('\n'));
     return text
-        + "Verdict: %s. %d faults, %d halts, %,d updates checked, %,d requests to cut-off nodes."
-            .formatted(isClean() ? "clean" : "NOT CLEAN", faults, halts, checkedUpdates, probes);
+        + "Verdict: %s. %s, %s, %,d updates checked, %,d requests to cut-off nodes."
+            .formatted(
+                isClean() ? "clean" : "NOT CLEAN",
+                Words.count(faults, "fault"),
+                Words.count(halts, "halt"),
+                checkedUpdates,
+                probes);
   }
 }
