@@ -93,7 +93,7 @@ public final class Replication implements AutoCloseable {
       folder.markFounder();
     } else if (alone && !folder.isFounder() && !Files.exists(folder.vote())) {
       throw new IOException(
-          "It is empty, and has no other replica. Mount its disk or restore a backup.");
+          "It is empty, and has no other replica. Mount its disk, or put a copy of its data folder in its place.");
     }
     try {
       return new Replica(group, folder, listener, throttle);
@@ -102,7 +102,7 @@ public final class Replication implements AutoCloseable {
         throw new IOException(
             "It is damaged ("
                 + damage.getMessage()
-                + "), and has no other replica. Restore a backup.",
+                + "), and has no other replica. Only a copy of its data folder can replace it.",
             damage);
       }
       Path aside = folder.moveAside();

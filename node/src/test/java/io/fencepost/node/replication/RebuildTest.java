@@ -148,7 +148,9 @@ class RebuildTest {
       List<String> values = sites.leader().values();
       sites.awaitEverywhere(values.toArray(String[]::new));
       c.stop();
-      Path oldest = LogFiles.inUse(c.folder.resolve("log")).get(0);
+      List<Path> segments = LogFiles.inUse(c.folder.resolve("log"));
+      assertThat(segments).hasSizeGreaterThan(1);
+      Path oldest = segments.get(0);
       LogFiles.flipBit(oldest, LogFiles.endOfRecords(oldest) / 2);
 
       c.start();
@@ -165,7 +167,7 @@ class RebuildTest {
       Site a = sites.get(0);
       a.stop();
       a.flipBit("vote");
-      assertThatThrownBy(a::start).hasMessageContaining("damaged").hasMessageContaining("backup");
+      assertThatThrownBy(a::start).hasMessageContaining("damaged").hasMessageContaining("a copy");
       assertThat(a.folder.resolve("vote")).exists();
       a.stop();
       a.wipeDisk();
