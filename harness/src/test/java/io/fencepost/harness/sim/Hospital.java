@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A simulated cluster with the default settings, for stories. Every check watches them too. */
+/** A simulated cluster for stories. Every check watches them too. */
 final class Hospital {
   /** A request on its way. */
   final class Pending {
@@ -41,12 +41,13 @@ final class Hospital {
   }
 
   private final World world = new World(1, null);
-  final Cluster cluster =
-      new Cluster(world, Settings.DEFAULTS, List.of("records", "pharmacy"), 1, 1, 1);
-  private Node node = cluster.nodes.get(0);
+  final Cluster cluster;
+  private Node node;
   private long lastId;
 
-  Hospital() {
+  Hospital(Settings settings) {
+    cluster = new Cluster(world, settings, List.of("records", "pharmacy"), 1, 1, 1);
+    node = cluster.nodes.get(0);
     pass(Duration.ofMillis(200));
   }
 

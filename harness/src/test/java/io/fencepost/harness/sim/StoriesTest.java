@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fencepost.core.Settings;
 import io.fencepost.harness.sim.DatabaseModel.Health;
 import io.fencepost.harness.sim.Hospital.Pending;
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class StoriesTest {
   private static final String PATIENT = "patient/42";
 
-  private final Hospital hospital = new Hospital();
+  private final Hospital hospital = new Hospital(Settings.DEFAULTS);
 
   @Test
   void aFrozenWriterCannotOverwriteTheNextOne() {
@@ -55,6 +57,20 @@ class StoriesTest {
 
   @Test
   void fiveThousandPatchesOnOnePatientShareAFewSyncs() {
+    // The default turns of 64 need 79 records.
+    assertThat(logRecordsForFiveThousandPatches(hospital)).isLessThan(90);
+  }
+
+  @Test
+  void longerTurnsShareFewerStill() {
+    ObjectMapper json = new ObjectMapper();
+    ObjectNode defaults = json.valueToTree(Settings.DEFAULTS);
+    Settings settings = json.convertValue(defaults.put("maxTurnPatches", 256), Settings.class);
+
+    assertThat(logRecordsForFiveThousandPatches(new Hospital(settings))).isLessThan(50);
+  }
+
+  private static int logRecordsForFiveThousandPatches(Hospital hospital) {
     for (int writer = 0; writer < 5_000; writer++) {
       hospital.addOneByPatch(PATIENT, "records");
     }
@@ -63,8 +79,7 @@ class StoriesTest {
 
     assertThat(hospital.count(PATIENT, "records")).isEqualTo(5_000);
     assertThat(hospital.isUpToDate("records", PATIENT)).isTrue();
-    int fullTurns = 5_000 / Settings.DEFAULTS.maxTurnPatches();
-    assertThat(hospital.cluster.log.size()).isLessThan(fullTurns + 30);
+    return hospital.cluster.log.size();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -18,6 +19,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SegmentFuzzTest {
   private static final long STAMP = 0x5eed_5eed_5eed_5eedL;
   private static final long END_INDEX = 4;
+  private static final int LENGTH_AT = 8;
+  private static final int CHECKSUM_AT = 12;
   private static final byte[] FIRST =
       segmentOf(List.of(new LogBounds(1, 1, 1, 0).toRecord(), entry(1), entry(2), entry(3)));
   private static final byte[] SECOND =
@@ -26,7 +29,9 @@ class SegmentFuzzTest {
   @TempDir static Path folder;
 
   static Stream<byte[]> seeds() {
-    return Stream.of(FIRST.clone());
+    byte[] damaged = FIRST.clone();
+    damaged[FIRST.length - 1] ^= 1;
+    return Stream.of(FIRST.clone(), damaged);
   }
 
   /** Only the last segment may end early: that is an old disk, which the restart guard expects. */
@@ -58,19 +63,41 @@ class SegmentFuzzTest {
     if (!forged) {
       assertThat(log.index.firstIndex()).isEqualTo(1);
       assertThat(log.index.nextIndex()).isBetween(leastNextIndex, END_INDEX);
+      for (long index = 1; index < log.index.nextIndex(); index++) {
+        assertThat(segments.get(0)).containsSequence(asWritten(index));
+      }
     }
   }
 
-  /** Jazzer watches comparisons, and so can give a record of its own the right checksum. */
+  /**
+   * Jazzer watches comparisons, and so can give a record of its own the right checksum. The log's
+   * own parser must not be the judge of that, or any damage that it missed would be excused.
+   */
   private static boolean holdsForgery(byte[] segment) {
-    for (int at = 0; at < segment.length; at++) {
-      LogRecord record = LogRecord.parse(ByteBuffer.wrap(segment), at, STAMP);
-      if (record != null
-          && Bytes.indexOf(FIRST, Arrays.copyOfRange(segment, at, at + record.bytes())) < 0) {
-        return true;
+    ByteBuffer bytes = ByteBuffer.wrap(segment);
+    for (int at = 0; at + LogRecord.HEADER_BYTES <= segment.length; at++) {
+      long end = at + LogRecord.HEADER_BYTES + Integer.toUnsignedLong(bytes.getInt(at + LENGTH_AT));
+      if (bytes.getLong(at) == STAMP && end <= segment.length) {
+        byte[] record = Arrays.copyOfRange(segment, at, (int) end);
+        if (hasRightChecksum(record) && Bytes.indexOf(FIRST, record) < 0) {
+          return true;
+        }
       }
     }
     return false;
+  }
+
+  private static boolean hasRightChecksum(byte[] record) {
+    int from = CHECKSUM_AT + Integer.BYTES;
+    CRC32C crc = new CRC32C();
+    crc.update(record, from, record.length - from);
+    return (int) crc.getValue() == ByteBuffer.wrap(record).getInt(CHECKSUM_AT);
+  }
+
+  private static byte[] asWritten(long index) {
+    int bytes = entry(index).bytes();
+    int start = FIRST.length - (int) (END_INDEX - index) * bytes;
+    return Arrays.copyOfRange(FIRST, start, start + bytes);
   }
 
   private static LogRecord entry(long index) {
