@@ -91,7 +91,7 @@ class BoundsTest {
     shard.pass(ofSeconds(1));
     assertThat(update(shard, part("pharmacy", "1")).hasSaved()).isTrue();
     assertThat(shard.ask(patch("key", increment("pharmacy"))).getFailure()).isEqualTo(patch);
-    assertThat(patch.getDetail()).contains("use a new key");
+    assertThat(patch.getDetail()).contains("use a new idempotency key");
     assertThat(commit.getDetail()).doesNotContain("key");
   }
 

@@ -46,6 +46,15 @@ final class Outcomes {
         : receipt.setToken(write.request().getCommit().getToken());
   }
 
+  static Receipt.Builder refusedReceiptFor(Call patch, Failure refusal) {
+    String advice =
+        patch.request().getPatch().hasIdempotencyKey()
+            ? " To try again, use a new idempotency key."
+            : "";
+    return receiptFor(patch)
+        .setRefused(refusal.toBuilder().setDetail(refusal.getDetail() + advice));
+  }
+
   /** A receipt is durable, so anyone may answer from it without asking a majority. */
   static Response.Builder answerFrom(Receipt receipt, Call write) {
     Response.Builder response = Response.newBuilder();
@@ -54,17 +63,7 @@ final class Outcomes {
     }
     return receipt.hasSaved()
         ? response.setSaved(receipt.getSaved())
-        : response.setFailure(refusalOf(receipt, write));
-  }
-
-  /** The advice is added to the answer, so that no receipt has to store it. */
-  private static Failure refusalOf(Receipt receipt, Call write) {
-    Failure refusal = receipt.getRefused();
-    if (!write.request().getPatch().hasIdempotencyKey()) {
-      return refusal;
-    }
-    String advice = " This idempotency key keeps this answer: to try again, use a new key.";
-    return refusal.toBuilder().setDetail(refusal.getDetail() + advice).build();
+        : response.setFailure(receipt.getRefused());
   }
 
   static boolean isOfEntity(Receipt receipt, Call write) {

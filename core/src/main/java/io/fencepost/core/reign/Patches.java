@@ -197,11 +197,12 @@ final class Patches implements Turns {
       Waiter waiter = turn.get(calls.size());
       running.remove(waiter);
       calls.add(waiter.call);
-      Receipt.Builder receipt = Outcomes.receiptFor(waiter.call);
       if (result.refused() == null) {
-        intent.addSteps(result.step()).addReceipts(receipt.setSaved(result.saved()));
+        intent
+            .addSteps(result.step())
+            .addReceipts(Outcomes.receiptFor(waiter.call).setSaved(result.saved()));
       } else {
-        intent.addReceipts(receipt.setRefused(result.refused()));
+        intent.addReceipts(Outcomes.refusedReceiptFor(waiter.call, result.refused()));
       }
     }
     List<Waiter> rest = turn.subList(calls.size(), turn.size());
@@ -221,7 +222,7 @@ final class Patches implements Turns {
     Intent intent =
         Intent.newBuilder()
             .setEntity(call.entity())
-            .addReceipts(Outcomes.receiptFor(call).setRefused(failure))
+            .addReceipts(Outcomes.refusedReceiptFor(call, failure))
             .build();
     log(intent, List.of(call), entry -> {});
   }
