@@ -46,16 +46,16 @@ class BenchMachinesTest {
             {"at": 1, "do": "kill", "target": "database:lab", "for": 1},
             {"at": 2, "do": "pause", "target": "database:records", "for": 1}
             """);
-    try (PortBlock nodePorts = PortBlock.claim(0)) {
-      int port = nodePorts.base();
+    // Each machine claims its own ports, inside a block that stays claimed against other tests.
+    try (PortBlock ports = PortBlock.claim(0)) {
+      int port = ports.base();
       String nodes = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 2, port + 4);
       for (String node : nodes.split(",", -1)) {
         start("node", "--address", node, "--peers", nodes, "--data", folder.resolve(node));
       }
-      int leaderPort = freeBlock();
+      int leaderPort = port + 20;
       Process joiner =
-          start(
-              "bench", "--join", "127.0.0.1:" + leaderPort, "--port", freeBlock(), "--dir", folder);
+          start("bench", "--join", "127.0.0.1:" + leaderPort, "--port", port + 40, "--dir", folder);
 
       JsonNode report =
           cleanReport(workload, "--nodes", nodes, "--load-machines", 2, "--port", leaderPort);
@@ -121,11 +121,5 @@ class BenchMachinesTest {
   private JsonNode cleanReport(Path workload, Object... options) throws Exception {
     assertThat(bench(workload, options).assertSucceeded().out()).contains("Verdict: clean");
     return new ObjectMapper().readTree(folder.resolve("report.json").toFile());
-  }
-
-  private static int freeBlock() {
-    try (PortBlock block = PortBlock.claim(0)) {
-      return block.base();
-    }
   }
 }
