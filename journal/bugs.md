@@ -198,7 +198,7 @@ idempotency key, which none of 36,408 orders of those fields on the wire gives, 
 
 ## Tests that were replaced after a failure
 
-Each was checked by someone who did not write the change.
+Each was checked by someone who did not write the change, but for the last, which moved only ports.
 
 | test and change | was it wrong? | is the new one as strict? |
 | --- | --- | --- |
@@ -208,6 +208,10 @@ Each was checked by someone who did not write the change.
 | The independent checker's clients wait 6 s, not 3 (`07e7777`) | Yes. They left just as a leaderless node answers | Stricter. No rule depends on that time, and more answers are checked |
 | Torture's patterns for the files to damage (`0742274`) | Yes. They matched nothing | Stricter |
 | Torture asks every 300 ms whether the nodes have recovered (`0742274`) | It opened connections needlessly fast | Yes. The condition and the 120 s are the same, and asking less often gives fewer chances to pass |
-
-Not yet checked by anyone else: `StoriesTest` allowed 5,000 patches fewer than 50 log records, which turns of
-64 in place of 256 cannot meet (84). It now allows the full turns and 30 more, which for 256 is 49.
+| `StoriesTest` counts a convoy's log records by the size of a turn (`f5f6ec9`) | Yes. It allowed 5,000 patches fewer than 50 records, and turns of 64 in place of 256 need 84 | **It was not:** the limit followed the setting, so turns of 1 would have passed. Turns of 256 must again take fewer than 50, and the defaults fewer than 90 |
+| The mutant `lock-freed-before-durable` may also be caught as "not what its caller asked for" (`0872e96`) | Yes. Seed 1 now meets that sign of the same defect first | Yes. Of 300 seeds, 90 show that sign with the mutant and none without, and 164 others still show the earlier signs |
+| `SegmentFuzzTest` excuses records that Jazzer gave a right checksum (`40b8aa6`) | Yes. No checksum keeps out a forger | **It was not:** it asked the log's own parser what is forged, and so excused any damage that the parser missed. With the checksum's check removed, a flipped bit passed. The test now has its own judge, a damaged seed, and compares what was recovered with what was written. That defect fails it |
+| `ShardFuzzTest` takes bytes (`fbffe0e`) | Yes. It built a message that no node can receive | Yes. The assertions are the same, and every request reaches a node as bytes |
+| `RebuildTest` and torture damage segments, not RocksDB's files (`4eee1d2`) | Yes. Those files were gone | Yes. Each case has its counterpart and the same assertions. The case of an old segment now also requires a newer one. Torture counted a fault even when there was no snapshot to damage; it now says so, and counts none |
+| `LeaseCheck` as tightened in the first row (`8fee74d`) | It replaced a check that was too weak | Yes. It catches a lease that is 1 ms too long, in 13 of 300 seeds. It does not see a leader that ticks late, but `StoriesTest` fails on 50 ms of that |
+| `BenchMachinesTest` keeps its ports claimed | Yes. It gave up its claim before it used them, and they were taken | Yes. Only the port numbers changed |
