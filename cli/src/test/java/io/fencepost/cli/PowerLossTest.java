@@ -1,14 +1,13 @@
 package io.fencepost.cli;
 
-import static io.fencepost.cli.TestCluster.PATIENCE;
+import static io.fencepost.cli.DiskRig.connect;
+import static io.fencepost.cli.DiskRig.start;
 import static io.fencepost.cli.TestCluster.patients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.client.Change;
 import io.fencepost.client.Fencepost;
-import io.fencepost.client.Options;
 import io.fencepost.harness.cluster.ClusterProcess;
-import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.fault.RiggedCluster;
 import io.fencepost.harness.fault.Rigging;
@@ -70,18 +69,5 @@ class PowerLossTest {
                     .isEqualTo(version));
       }
     }
-  }
-
-  private static LocalCluster start(Path folder, RiggedCluster rig) {
-    ClusterSpec spec =
-        ClusterSpec.builder().shards(1).databases("pharmacy").environment(rig::environment).build();
-    LocalCluster cluster = LocalCluster.start(folder, spec);
-    rig.attach(cluster);
-    return cluster;
-  }
-
-  private static Fencepost connect(LocalCluster cluster) {
-    Options patient = Options.DEFAULTS.withTimeout(PATIENCE);
-    return Fencepost.builder(cluster.endpoints()).options(patient).connect();
   }
 }

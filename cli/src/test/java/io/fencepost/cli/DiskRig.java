@@ -1,0 +1,28 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.PATIENCE;
+
+import io.fencepost.client.Fencepost;
+import io.fencepost.client.Options;
+import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.fault.RiggedCluster;
+import java.nio.file.Path;
+
+/** One shard and one database, for the tests that tamper with disks. */
+final class DiskRig {
+  private DiskRig() {}
+
+  static LocalCluster start(Path folder, RiggedCluster rig) {
+    ClusterSpec spec =
+        ClusterSpec.builder().shards(1).databases("pharmacy").environment(rig::environment).build();
+    LocalCluster cluster = LocalCluster.start(folder, spec);
+    rig.attach(cluster);
+    return cluster;
+  }
+
+  static Fencepost connect(LocalCluster cluster) {
+    Options patient = Options.DEFAULTS.withTimeout(PATIENCE);
+    return Fencepost.builder(cluster.endpoints()).options(patient).connect();
+  }
+}
