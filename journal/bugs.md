@@ -26,6 +26,7 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
   15 s timeout, and blocked Netty's threads too. A second failure in that time left the shard without a working majority.
 - **Found** by freezing the leader of a loaded group again and again: 8 of 17 failovers took over a second, 5 of them over two.
 - **Fix.** `AppendProcessor` replaces that processor, and has no state that belongs to a connection. With that, and an election timeout 50 ms shorter, 12 of 12 took under 750 ms.
+  Both processors have since gone with Bolt ([thread hops](thread-hops.md)).
 - **Kept found** by no test of its own yet: it shows only as a slow failover. See [replication-adapter.md](replication-adapter.md).
 
 ## A power loss took whole folders

@@ -21,7 +21,9 @@ record Row(long token, long count, long runningHash, ByteString value) {
     if (stored == null) {
       return NEVER_WRITTEN;
     }
-    checkState(stored.length >= NUMBERS_BYTES, "A row of the store is damaged. Restore the store.");
+    checkState(
+        stored.length >= NUMBERS_BYTES,
+        "A row of the store is damaged. Replace its data folder with a copy.");
     ByteBuffer numbers = ByteBuffer.wrap(stored);
     return new Row(
         numbers.getLong(),
