@@ -197,6 +197,13 @@ idempotency key, which none of 36,408 orders of those fields on the wire gives, 
   A start with a large backlog is slower by one read of it.
 - **Kept found by:** `DamagedDiskTest`, which now damages tables and record files in separate runs.
 
+## A mutant that no longer did anything
+
+- **What:** `acknowledged-before-sync` turned off a switch that only JRaft's own log reads. Once the log was
+  ours, the mutant still applied, changed nothing, and so showed nothing about `PowerLossTest`.
+- **Found by:** `./fencepost mutants`, where it survived. `MutantsTest` only sees that a patch applies.
+- **Fix:** it now removes the sync from `SegmentWriter`, and the unchanged test catches it. The switch is gone.
+
 ## Tests that were replaced after a failure
 
 Each was checked by someone who did not write the change, but for the last, which moved only ports.

@@ -47,7 +47,7 @@ interleaving, nor which files exist to be damaged. So a bug also gets a scripted
 
 ## Can it fail?
 
-With the log's sync turned off (`raft.setSync(false)` in `Engine`), `torture --seed 5 --seconds 60` reported
+With the log's sync turned off (today the mutant `acknowledged-before-sync`), `torture --seed 5 --seconds 60` reported
 lost updates, stale reads, falling tokens and missing writes. With the sync, that seed is clean.
 `ShimTest` shows RocksDB losing exactly the write that it did not sync.
 

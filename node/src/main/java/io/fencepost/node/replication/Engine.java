@@ -86,7 +86,6 @@ final class Engine {
   }
 
   private static void tune(RaftOptions raft) {
-    raft.setSync(true);
     raft.setSyncMeta(true);
     raft.setMaxElectionDelayMs(ELECTION_TIMEOUT_MS / 2);
     raft.setElectionHeartbeatFactor(7);
