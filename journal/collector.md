@@ -1,0 +1,49 @@
+# The collector, and the cost of waking a thread
+
+## The problem
+
+The baseline could not carry the peak on 32 cores, yet no thread of a node was busy all the time. Half a core
+went to G1's pauses, and 40% of the API threads' time was in the kernel, sleeping and being woken.
+
+## The collector
+
+`peak-short.json` at full scale cut to 12 s, with a time-out of 8 s and 4 GiB of heap, on one 32-core machine; the
+same choice for nodes and load generator; one run each, with records still in RocksDB.
+
+| collector | completed a second | p50 ms | failed | resident, MB |
+| --- | --- | --- | --- | --- |
+| G1 with 1.5 GiB of young space (the generator on Parallel) | 13,037 | 6,853 | 46% | 5,320 |
+| ZGC | 34,372 | 207 | 0.8% | 10,938 |
+| **Shenandoah** | 31,014 | 114 | 2.3% | 5,463 |
+
+The G1 run was the first on its machine, and we learned only later that first runs are always worse (below), so
+it overstates the case. On separate machines, G1 with 2 GiB of young space did as well as Shenandoah (p50 12.5 ms
+against 16.3, p99 150 against 198), with pauses that showed as maxima of 22 to 25 ms in the rounds, against 11 to 15.
+A later pair on the 32-core machine gave p50 17.0 ms for Shenandoah and 19.3 for ZGC.
+
+We took Shenandoah: its pauses do not grow with a queue, as a copying collector's do just when the system is
+behind, and Java 17's ZGC maps its heap three times, which triples what operators see as resident. It is in
+Debian's and Temurin's JDKs, but not in Oracle's; `FENCEPOST_JAVA_OPTS=-XX:+UseZGC` replaces it.
+
+The heap is touched at the start, in huge pages. On these virtual machines the first touch of a page goes to
+the host: 8.5% of the generator's time was page faults, and the first run on a fresh machine was the worst of
+its series every time.
+
+## Fewer wake-ups
+
+| change | why |
+| --- | --- |
+| Followers replay every 5 ms, not at every entry | Nobody waits for them, and each entry woke a thread |
+| Four API loops, not eight; a third of the cores for the generator's clients, not half | A busy loop finds its next request without sleeping. Sixteen client threads took 8.8 cores (in an overloaded first run), six took 4.9 |
+| Deliveries gather for 100 ms, not 50 | A store spends over a millisecond on each batch, whatever its size. Lag p99 went from 60 to 110 ms, of the 250 allowed |
+| A snapshot's image is built by another thread | It ran too seldom to be compiled, and stopped the shard for 20 to 30 ms |
+| Records are read by a worker while the majority is asked | That read no longer holds up the shard |
+
+These were made together, and were not measured one by one.
+
+## Tried in vain
+
+- **Rounds 1 ms apart instead of 0.5:** p50 17.0 ms against 26.4 in one pair of runs, and no gain on separate
+  machines, where it lengthens every hand-over. It stays at 0.5, and a commit that others wait behind skips the pause.
+- **Data on tmpfs,** to find the disk's share: the median commit fell from 2.5-3.0 ms to 1.2, and the median update
+  from 17-26 ms to 9. So the shared disk is about half of the wait on one machine, and the processors the rest.
