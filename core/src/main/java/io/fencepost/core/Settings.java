@@ -18,7 +18,7 @@ import io.fencepost.protocol.Limits;
  *     rounds fewer and larger
  * @param receiptMillis how long a receipt lasts
  * @param idempotencyKeyMillis how long the receipt of a caller's own key lasts
- * @param deliveryMillis the least time between two batches of fresh updates for one database
+ * @param deliveryMillis the time between two batches of fresh updates for one database
  * @param shelveMillis how long an unconfirmed update stays in memory before it joins the backlog
  * @param minCatchUpRate backlog entries a second that a shard delivers however busy it is
  * @param maxCatchUpRate the most that it delivers however idle it is

@@ -24,6 +24,9 @@ public final class Courier {
   /** Progress that writes to disk is logged in small pieces, so that no replay of it takes long. */
   private static final long BACKLOG_PROGRESS_NANOS = 10_000_000;
 
+  /** Its multiples spread evenly, however many there are. */
+  private static final double GOLDEN_RATIO = 0.618_034;
+
   private static final int PARKED_CHAINS_SHOWN = 20;
 
   private final ApplyQueue queue;
@@ -121,7 +124,7 @@ public final class Courier {
   /** Fresh updates gather for a moment, since each batch costs the database a sync. */
   private void deliver(long nowNanos) {
     if (nowNanos >= nextDeliveryNanos && batchesInFlight < MAX_BATCHES_IN_FLIGHT) {
-      nextDeliveryNanos = nowNanos + settings.deliveryMillis() * 1_000_000L;
+      nextDeliveryNanos = nextBeat(nowNanos, settings.deliveryMillis() * 1_000_000L);
       chains.takeUpLine();
       send(MAX_BATCHES_IN_FLIGHT);
     }
@@ -195,9 +198,21 @@ public final class Courier {
     }
   }
 
+  /**
+   * Each courier keeps a beat of its own. Left to themselves they would all fall due together, and
+   * hold up the shard's thread, and the disk if databases share one, for the sum of their work.
+   */
+  private long nextBeat(long nowNanos, long periodNanos) {
+    if (periodNanos == 0) {
+      return nowNanos;
+    }
+    long offsetNanos = (long) (queue.database().getId() * GOLDEN_RATIO % 1 * periodNanos);
+    return nowNanos + periodNanos - Math.floorMod(nowNanos - offsetNanos, periodNanos);
+  }
+
   private void logProgress(long nowNanos) {
     boolean onDisk = queue.backlogCount() > 0;
-    nextProgressNanos = nowNanos + (onDisk ? BACKLOG_PROGRESS_NANOS : PROGRESS_NANOS);
+    nextProgressNanos = nextBeat(nowNanos, onDisk ? BACKLOG_PROGRESS_NANOS : PROGRESS_NANOS);
     ledger.flush(log.queueTimeMillis() - settings.shelveMillis(), catchUp.sweptTo());
   }
 }
