@@ -45,7 +45,7 @@ writes out once. An index maps half of the key's SHA-256 to the row. A read is o
 write is a copy. When the files hold over 1.5 times what is live, a cleaner copies the live rows out of the
 emptiest segments. A snapshot is hard links and a list of their order.
 
-This is some 600 lines of our own where a library stood, which we would rather not have. They are bearable
+This is some 750 lines of our own where a library stood, which we would rather not have. They are bearable
 because they need no recovery: a replica always starts from a snapshot and the log. Receipts and backlogs, which
 do need order, stay in RocksDB.
 
