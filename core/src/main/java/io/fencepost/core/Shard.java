@@ -46,6 +46,7 @@ public final class Shard {
   private @Nullable BeginReign claim;
 
   private @Nullable Reign reign;
+  private @Nullable Long leaderSeenNanos;
 
   /** Starts empty, on empty storage. */
   public Shard(HashRange range, List<Database> foundingDatabases, Settings settings, Ports ports) {
@@ -62,15 +63,18 @@ public final class Shard {
    */
   public void beganLeading(long term, long skipTokens) {
     stoppedLeading();
-    claim =
+    BeginReign.Builder begin =
         BeginReign.newBuilder()
             .setTerm(term)
             .setAttempt(++attempts)
             .setSkipTokens(skipTokens)
             .setReserveTokens(settings.tokenBlock())
             .setRange(range)
-            .addAllDatabases(foundingDatabases)
-            .build();
+            .addAllDatabases(foundingDatabases);
+    if (leaderSeenNanos != null) {
+      begin.setSinceLastLeaderMs((ports.nanoClock().getAsLong() - leaderSeenNanos) / 1_000_000);
+    }
+    claim = begin.build();
     ports
         .log()
         .propose(
@@ -85,6 +89,11 @@ public final class Shard {
   public void stoppedLeading() {
     claim = null;
     endReign();
+  }
+
+  /** The shard has a leader just now. This tells a later reign how long it was without one. */
+  public void sawLeader() {
+    leaderSeenNanos = ports.nanoClock().getAsLong();
   }
 
   /** Whether it is in a reign of its own, as far as it knows. */
@@ -131,7 +140,11 @@ public final class Shard {
 
   /** Does what is due. Returns the nanoseconds until it wants calling again, if nothing happens. */
   public long tick() {
-    return reign == null ? IDLE_NANOS : reign.tick();
+    if (reign == null) {
+      return IDLE_NANOS;
+    }
+    sawLeader();
+    return reign.tick();
   }
 
   public Optional<LeaderReport> report() {

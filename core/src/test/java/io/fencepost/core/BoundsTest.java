@@ -15,9 +15,12 @@ import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundsTest {
   @Test
@@ -101,9 +104,21 @@ class BoundsTest {
     update(shard, part("pharmacy", "1"));
     shard.pass(ofSeconds(5));
 
-    shard.interruptReign(ofSeconds(10));
+    shard.interruptReign(ofSeconds(10), Duration.ZERO);
 
     assertThat(shard.pharmacyQueue().getOldestMs()).isEqualTo(15_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 25})
+  void aWrongWallClockHardlyChangesTheAgeOfABacklog(int hoursOff) {
+    LoneShard shard = new LoneShard(Map.of());
+    update(shard, part("pharmacy", "1"));
+    shard.pass(ofSeconds(5));
+
+    shard.interruptReign(ofSeconds(10), Duration.ofHours(hoursOff));
+
+    assertThat(shard.pharmacyQueue().getOldestMs()).isBetween(15_000L, 17_000L);
   }
 
   @Test

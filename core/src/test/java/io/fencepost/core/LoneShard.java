@@ -31,6 +31,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private final Tables tables = new Tables();
   private final Shard shard;
   private long nowNanos;
+  private long wallErrorMillis;
   private long lastId;
   private boolean pharmacyUp;
   private boolean stalled;
@@ -49,7 +50,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
             mapper.convertValue(settings.put("roundMicros", 0), Settings.class),
             new Ports(
                 () -> nowNanos,
-                () -> nowNanos / 1_000_000,
+                () -> nowNanos / 1_000_000 + wallErrorMillis,
                 this,
                 tables,
                 this,
@@ -103,9 +104,10 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     nowNanos += time.toNanos();
   }
 
-  /** The shard has no leader for that long. */
-  void interruptReign(Duration time) {
+  /** The shard has no leader for that long, and the next one's wall clock is off by that much. */
+  void interruptReign(Duration time, Duration wallError) {
     shard.stoppedLeading();
+    wallErrorMillis = wallError.toMillis();
     freeze(time);
     shard.beganLeading(2, 0);
     settle();

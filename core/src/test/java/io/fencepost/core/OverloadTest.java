@@ -13,6 +13,7 @@ import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -80,7 +81,7 @@ class OverloadTest {
   void workThatNeverBeganIsAnsweredWhenTheReignEnds() {
     shard.stall();
     List<Long> locks = send(caller -> lock("other/" + caller));
-    shard.interruptReign(ofMillis(10));
+    shard.interruptReign(ofMillis(10), Duration.ZERO);
 
     assertThat(locks)
         .map(shard::answerTo)

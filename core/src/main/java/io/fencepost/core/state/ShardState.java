@@ -2,6 +2,7 @@ package io.fencepost.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Database;
@@ -26,6 +27,9 @@ import java.util.function.Supplier;
 public final class ShardState {
   /** Of log entries and images. */
   public static final int FORMAT = 1;
+
+  /** How long after a leader's last entry a replica may still take it for the leader. */
+  private static final long LEADER_MISSED_WITHIN_MILLIS = 2_000;
 
   /** What replay made of an entry. */
   public enum Replayed {
@@ -105,7 +109,7 @@ public final class ShardState {
   public Replayed replay(LogEntry entry) {
     checkFormat(entry.getFormat());
     if (entry.hasBeginReign()) {
-      leaderlessMillis += reign == 0 ? 0 : Math.max(0, entry.getWallMs() - wallMillis);
+      leaderlessMillis += reign == 0 ? 0 : gapBefore(entry);
       wallMillis = entry.getWallMs();
       begin(entry.getBeginReign());
       return Replayed.BEGAN_REIGN;
@@ -148,6 +152,16 @@ public final class ShardState {
             .setReceipts(receipts.image());
     List<Supplier<QueueImage>> queueImages = queues.all().stream().map(ApplyQueue::image).toList();
     return () -> image.addAllQueues(queueImages.stream().map(Supplier::get).toList()).build();
+  }
+
+  /** Two nodes' wall clocks may be hours apart, so they decide only what nothing else can. */
+  private long gapBefore(LogEntry entry) {
+    long byWallClocks = Math.max(0, entry.getWallMs() - wallMillis);
+    if (!entry.getBeginReign().hasSinceLastLeaderMs()) {
+      return byWallClocks;
+    }
+    long seen = entry.getBeginReign().getSinceLastLeaderMs();
+    return Longs.constrainToRange(byWallClocks, seen, seen + LEADER_MISSED_WITHIN_MILLIS);
   }
 
   private void begin(BeginReign begin) {

@@ -192,6 +192,9 @@ final class Replica implements LogListener {
   }
 
   private long tick() {
+    if (!leading && leader().filter(it -> !it.getNode().equals(node.nodeName)).isPresent()) {
+      shard.sawLeader();
+    }
     return shard.tick();
   }
 
