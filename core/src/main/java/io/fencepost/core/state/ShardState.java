@@ -2,7 +2,6 @@ package io.fencepost.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Database;
@@ -160,8 +159,9 @@ public final class ShardState {
     if (!entry.getBeginReign().hasSinceLastLeaderMs()) {
       return byWallClocks;
     }
-    long seen = entry.getBeginReign().getSinceLastLeaderMs();
-    return Longs.constrainToRange(byWallClocks, seen, seen + LEADER_MISSED_WITHIN_MILLIS);
+    long least = entry.getBeginReign().getSinceLastLeaderMs();
+    long most = least + LEADER_MISSED_WITHIN_MILLIS;
+    return least <= byWallClocks && byWallClocks <= most ? byWallClocks : most;
   }
 
   private void begin(BeginReign begin) {
