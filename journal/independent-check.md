@@ -84,3 +84,88 @@ no answer within 3 s; at the third, all 1,203 had one.
 
 Clients wait for each answer and send a fifth of their writes to a random node, so one silent node holds
 most of them up. The dips in their rate during a partition measure that, and not the cluster.
+
+## The second check, on `f94d925`
+
+Since the first, the log's files, the transport between nodes, the storage of records, overload and
+catch-up had been rewritten. Another checker, who also read none of the code, repeated the three runs
+once each, with the same program, faults, seeds and limits. Two things differed: clients waited 6 s in
+all runs, and nodes ran with the collector that `./fencepost` now gives them. The five machines were new
+ones of the same sizes, with round trips of 0.9 to 1.3 ms and syncs of 0.9 to 1.2 ms.
+
+**The three runs had no violation. Their record shows two defects that the checker does not test for
+(findings 7 and 8), and an added fourth run failed on `oldest_ms` (finding 9).**
+
+| | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| requests | 2,076,873 | 1,291,422 | 510,556 |
+| writes saved | 936,074 | 552,220 | 232,100 |
+| writes refused | 30,493 | 24,189 | 7,682 |
+| writes left unknown: applied, not applied | 211, 358 | 210, 606 | 50, 83 |
+| copies sent again | 81,571 | 80,645 | 14,972 |
+| rows that the databases applied | 1,872,177 | 1,105,157 | 464,913 |
+| requests to a cut-off node | 5,050 | 749 | 2,445 |
+| lag reports compared with a proven backlog | 241 | 406 | 0 |
+| most writes saved in a second | 5,878 | 3,968 | 5,254 |
+| violations | none | none | none |
+
+Fewer writes were saved than before: 41%, 33% and 23% fewer. Run 2's four power losses of all nodes
+stopped writes for 10, 12, 16 and 14 s, against 8, 8, 12 and 12 s. Other machines and more patient
+clients may explain that, or the code may. These runs cannot tell.
+
+**7. A wrong clock made `oldest_ms` 26 hours too high.** In run 2 one node's clock is 25 hours ahead and
+another's an hour behind. When a shard passed between them, `billing` had been down for 22 s, and the nodes
+said 93,621,924 ms until it had drained. Healthy databases showed 1 or 26 hours for a moment at four or more
+changes of leader. In all, 122 of 1,359 reports were an hour or more too high. The checker tests only that lag is not
+understated, and this error covered the very seconds of finding 1. So **run 2's pass says nothing about that fix.**
+
+**8. After a partition of 14 s, the hand-back left a shard without a leader for 5 s.** It happened after
+all three such partitions of run 3, about 4 s after the repair, while every node and link was sound. All
+nodes answered `NO_QUORUM` for that shard. The first check's run 3 had no such gap, nor had run 1's
+partitions of 10 s. The cause was not found.
+
+| repaired at | the shard stopped | the returned node served | writes saved in each second around it |
+| --- | --- | --- | --- |
+| 34 s | 38.0 s | 43.1 s | 1,149, 113, 44, 49, 82, 58, 1,973 |
+| 58 s | 61.9 s | 67.0 s | 2,807, 124, 3, 10, 235, 21, 3,404 |
+| 82 s | 85.6 s | 90.8 s | 2,676, 4, 1, 246, 13, 664, 3,044 |
+
+**9. With all clocks set back during an outage, `oldest_ms` is understated again.** Finding 7 was answered
+at once (`dec036d`, `79c9f29`), and run 4 tried that on `79c9f29`: the same load for 130 s with seed 4, and `billing`
+down from 20 s to 115 s. All nodes were killed at 35 s and started at 40 s. They were killed again at 75 s, and
+started at 80 s with their clocks an hour back. Of 379,758 requests, 141,294 were saved writes. The only violations
+were **78 `oldest_ms understated`**, all after the second start:
+
+| second of the run | clocks | `billing` down for | `oldest_ms` |
+| --- | --- | --- | --- |
+| 52.6 | right | 32.6 s | 33,324 |
+| 74.6 | right | 54.6 s | 54,756 |
+| 91.0 | an hour back | 71.0 s | 58,910 |
+| 113.2 | an hour back | 93.2 s | 79,750 |
+
+The guarantees have since come to allow this, under promise 3. The README's "No promise depends on a clock" does not.
+
+### The first check's findings
+
+| finding | now |
+| --- | --- |
+| 1. `oldest_ms` understated | Fixed while the clocks are right (run 4). Still there when they are set back: finding 9 |
+| 2. A node that catches up is `unreachable` | Nearly gone. It is `catching_up` or `waiting`. A node still called itself `unreachable` in 7 of 3,289 reports, each among its first after a start |
+| 3. The hand-back to a rebuilt node stops a shard for 2 s | Not seen. No second of run 1's hand-backs after a rebuild saved fewer than 1,700 writes. But see finding 8 |
+| 4. A slow recovery after all links were restored | Still there, at the same place in run 1: five seconds saved 0, 33, 110, 0 and 93 writes |
+| 5. Noise in the log | Less. `channel init failed` is gone. Of run 1's 1,206 lines, 820 are frames of 15 `CANCELLED` stack traces, and 100 are JRaft's `Received entries of which the lastLog` |
+| 6. Reads with one link cut | Still there, and still undocumented. At the link's ends 90 of 320 reads got `NO_QUORUM` after 3 s; at the third node all 1,105 were answered |
+
+### What the guarantees promise and the checker does not check
+
+[docs/guarantees.md](../docs/guarantees.md) is newer than the checker. Beyond
+[the checker's own list](../checker/README.md#what-it-does-not-check), these runs do not reach:
+
+- A disk that fills up, fails a sync or flips bits; the loss of a second disk during a rebuild, with its
+  warning; a guard whose best log is lost; a cluster of one node, or of more than three.
+- That a node which restarts, even cleanly, waits while another is down. Only old and empty disks were tried so.
+- That the log's time stands still for receipts, and that a repeat after its receipt is *unknown*.
+- The shares of the backlog's budget, and the warning and alarm at 50% and 90%.
+- The leap of 2^40 after an override; shared turns; bounded memory under bad clients, and malformed input.
+
+One more was checked by hand: all 173 reports of runs 1 and 2 that lacked a shard's leader said `"complete": false`.
