@@ -118,11 +118,12 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
 - **Found by:** the independent checker, on separate machines ([its second run](independent-check.md)).
 - **Fix:** log entries also carry the leader's wall clock. At the start of a reign, replay adds the gap
   since the last entry to the time that apply queues go by. Receipts still go by log time alone, so a
-  wrong wall clock can make an age look too high, and nothing else.
+  wrong wall clock can make an age look wrong, and nothing else.
 - **The fix's own bug:** the second independent check set one node's clock 25 hours ahead, and an outage of
   22 s was reported as 26 hours once that node led. A new leader now also says how long ago it last knew a leader,
   by its monotonic clock, and the wall clocks may add 2 s to that at most. They decide alone only after a restart
-  in which the new leader has known none.
+  in which the new leader has known none. That case remains: with every node restarted on a clock set back by
+  an hour, the checker found the age 13 s too low. Nothing but a wall clock can measure a time when all were off.
 - **Kept found by:** `BoundsTest.theAgeOfABacklogIncludesTheTimeWithoutALeader` and
   `aWrongWallClockHardlyChangesTheAgeOfABacklog`.
 

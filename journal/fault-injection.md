@@ -55,6 +55,17 @@ The first 34 seeds, of 40 to 120 s on a crowded 32-core machine, failed four tim
 scripted workload found a fourth, in the restart guard's own rule. All are in [bugs](bugs.md). Three of the
 four left a shard or a node down for good while breaking no promise, so "stuck" was the check that earned most.
 
+## Two hours
+
+On commit `79c9f29`, seeds 401 to 424 ran for 300 s each, two at a time on separate 8-core machines: two hours, 1,945
+faults, no violation, and every cluster drained with no operator. So did seeds 201 to 224 and 301 to 324 on two commits
+shortly before it. On the same commit, 100,000 seeds of the simulator were clean (41 s on 28 cores).
+
+    for seed in $(seq 401 424); do ./fencepost torture --seed $seed --seconds 300; done
+
+An earlier start of seed 208 never got its cluster up. The harness had taken a port that this machine also gives to
+outgoing connections; it now asks which those are.
+
 ## Limits
 
 - Writes through `mmap` or stdio are not seen. Nothing that we rely on is written that way.
