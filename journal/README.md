@@ -26,6 +26,14 @@ that it is arithmetic or somebody else's.
 | [Fault injection](fault-injection.md) | A preloaded library that really loses unsynced writes, and relays for the network. No root, and no switches in the product |
 | [Overload](overload.md) | Begun work goes first, and clients send what a shard serves. Refusing at the node alone was not enough |
 | [Shared grants](shared-grants.md) | A client runs its waiting callers under one grant: five times the updates on one entity, with the lock still held until they are durable |
+| [Receipts](receipts.md) | Keys that begin with their age, so that 24 million expire by three deletions and no clock |
+| [The baseline](baseline.md) | Commit `311a27f` held half the peak, and collapsed under the whole |
+| [The state's layout](state-layout.md) | Sorting records that are only read by key was most of the shard's work. Appended files instead |
+| [The collector](collector.md) | Shenandoah, a touched heap, and fewer threads to wake |
+| [The convoy](convoy.md) | 5,000 writers go eight times as fast as ten, but a hand-over beside the peak is still too slow |
+| [The backlog](backlog.md) | By entity, not a single line: fresh updates arrive in a tenth of a second instead of seconds, at a price |
+| [The independent check](independent-check.md) | A checker written from the documents alone, on separate machines, and what it found |
+| [Bugs](bugs.md) | Each one that a fault test found: how, its fix, and what keeps it found |
 
 The experiments behind the first decisions are kept in the history, with their raw output:
 

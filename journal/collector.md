@@ -39,7 +39,8 @@ its series every time.
 | A snapshot's image is built by another thread | It ran too seldom to be compiled, and stopped the shard for 20 to 30 ms |
 | Records are read by a worker while the majority is asked | That read no longer holds up the shard |
 
-These were made together, and were not measured one by one.
+These were made together, and were not measured one by one. One more was: all 28 couriers used to fall due in the same
+moment. With a beat of its own for each, p99 on two sets of separate machines went from 52.5 to 44.5 ms and from 37.9 to 32.3.
 
 ## Tried in vain
 
