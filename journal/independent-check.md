@@ -169,3 +169,48 @@ The guarantees have since come to allow this, under promise 3. The README's "No 
 - The leap of 2^40 after an override; shared turns; bounded memory under bad clients, and malformed input.
 
 One more was checked by hand: all 173 reports of runs 1 and 2 that lacked a shard's leader said `"complete": false`.
+
+## The third check, on `79c9f29`
+
+The couriers' timing and the source of `oldest_ms` changed after `f94d925`. A third checker, who read none of the
+code either, repeated runs 2 and 3 once each, as in the second check, on five new machines of the same sizes
+(round trips of 1.1 to 1.8 ms, syncs of 1.0 to 1.7 ms). Runs 1 and 4 were not repeated, so finding 9 stands.
+
+**Neither run had a violation. Finding 7 is gone, finding 8 is still there, and finding 10 is new.**
+
+| | run 2 | run 3 |
+| --- | --- | --- |
+| requests | 1,029,677 | 527,953 |
+| writes saved | 434,833 | 238,887 |
+| writes refused | 20,113 | 8,454 |
+| writes left unknown: applied, not applied | 193, 627 | 54, 82 |
+| copies sent again | 71,005 | 16,434 |
+| rows that the databases applied | 870,277 | 478,719 |
+| requests to a cut-off node | 763 | 2,514 |
+| lag reports compared with a proven backlog | 372 | 0 |
+| most writes saved in a second | 3,232 | 5,123 |
+| violations | none | none |
+
+Run 2 saved 21% fewer writes than in the second check, and run 3 saved 3% more. The machines differ, so the cause is not known.
+
+**Finding 7 is gone.** With clocks 26 hours apart, the highest `oldest_ms` in 1,263 reports was 65,846, when `billing`
+had been down for a minute. The age errs on the old side, by under 2 s for each change of leader, and the errors add up.
+So this pass, unlike the last, does cover the seconds of finding 1. After that power loss each shard went back to the
+node that had led it, so the case in which the guarantees let wall clocks disagree was not reached with a backlog.
+
+| second of the run | what had happened | `billing` down for | `oldest_ms` |
+| --- | --- | --- | --- |
+| 140.3 | | 5.0 s | 5,123 |
+| 150.5 | a shard passed to the node an hour behind | 15.2 s | 16,694 |
+| 162.1 | it went back to the node 25 hours ahead | 26.8 s | 30,367 |
+| 192.4 | all nodes lost power | 57.1 s | 60,572 |
+
+**Finding 8 came back after all three partitions of 14 s.** The shard had no leader from about 38 to 43.5 s,
+62 to 67.0 s and 86 to 91.1 s.
+
+**10. After a partition, a node did not find one peer again for 20 s.** In run 2 the first node is cut off from 112
+to 122 s, and the second loses packets until 128 s. By 127 s the first led a shard again, and the other two saw all three
+as `up`. Yet it called the second `unreachable`, and that node's shard leaderless, until the second lost power at 142 s.
+So it is not known how long this would have lasted. From 129 to 139 s, with every link sound, it answered 85 of 280
+reads with `NO_QUORUM`, while the others answered all 5,345. Its reports rightly said `"complete": false`. In the second
+check's run 2 it had recovered by 126 s. The cause was not found; its log does not mention the peer in those seconds.
