@@ -32,7 +32,10 @@ clean, and nothing failed. One run each.
 | during the patches | 1.5 times | **735** | **154** | **219** |
 | lag p99, ms | 250 | 121 | 120 | 111 |
 
-Bold is a miss. The crowd does make it faster, by the ratios asked for. What is missed has one cause in common:
+Bold is a miss. A second run on 32 cores, on a busier host, was worse: `ten` 70 a second, 7.1 and 89 times that, a hand-over p99
+of 51 ms, and others' p99 of 165, 175 and 269 ms.
+
+The crowd does make it faster, by the ratios asked for, though so slow a `ten` flatters them. What is missed has one cause in common:
 beside the peak, one hand-over takes 8 to 11 ms instead of the 2.5 that `ten` needs. On one machine the processors
 are saturated; between machines it is two round trips through tunnels, of about 2 ms each, and the queues behind
 them ([performance](../docs/performance.md)). The others' p99 is itself set by the few busiest of those other
