@@ -1,8 +1,13 @@
 package io.fencepost.node.api;
 
+import com.linecorp.armeria.common.CancellationException;
 import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.common.stream.ClosedStreamException;
 import com.linecorp.armeria.common.util.EventLoopGroups;
+import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -11,9 +16,12 @@ import io.fencepost.node.http.ProblemHandler;
 import io.fencepost.protocol.CoordinatorGrpc;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ShardLeader;
+import io.grpc.Status;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** gRPC and HTTP/JSON on one port. */
 public final class ApiServer implements AutoCloseable {
@@ -23,6 +31,7 @@ public final class ApiServer implements AutoCloseable {
   /** A connection that leaves a ping unanswered for as long again is closed. */
   private static final Duration PING_INTERVAL = Duration.ofSeconds(10);
 
+  private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_CONNECTIONS = 32_768;
 
@@ -51,7 +60,7 @@ public final class ApiServer implements AutoCloseable {
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)
             .build(),
-        calls -> calls.decorate(admission::admitWhileArriving));
+        calls -> calls.decorate(admission::admitWhileArriving).decorate(ApiServer::serveQuietly));
     EntityService entities = new EntityService(host, admission);
     builder.serviceUnder("/v1/entities", entities).service("/v1/entities", entities);
     new OperatorPages(host, admission, new Metrics(exchange, admission)).addTo(builder);
@@ -73,6 +82,29 @@ public final class ApiServer implements AutoCloseable {
         .requestTimeout(TRANSFER_TIMEOUT)
         .maxRequestLength(Limits.MAX_MESSAGE_BYTES)
         .disableServerHeader();
+  }
+
+  /** A call that its caller gave up is ordinary, and deserves no stack trace in the log. */
+  private static HttpResponse serveQuietly(
+      HttpService service, ServiceRequestContext context, HttpRequest request) throws Exception {
+    context.setShouldReportUnloggedExceptions(false);
+    context
+        .log()
+        .whenComplete()
+        .thenAccept(
+            log -> {
+              Throwable cause = log.responseCause();
+              if (cause != null && isBug(cause)) {
+                LOG.warn("A call of {} failed", context.path(), cause);
+              }
+            });
+    return service.serve(context, request);
+  }
+
+  private static boolean isBug(Throwable cause) {
+    Status.Code code = Status.fromThrowable(cause).getCode();
+    return (code == Status.Code.UNKNOWN || code == Status.Code.INTERNAL)
+        && !(cause instanceof ClosedStreamException || cause instanceof CancellationException);
   }
 
   public void start() {
