@@ -74,7 +74,7 @@ final class Directory implements AutoCloseable {
       return;
     }
     peers
-        .call(
+        .probe(
             member.getAddress(),
             CoordinatorGrpc.getDescribeMethod(),
             DescribeRequest.getDefaultInstance(),

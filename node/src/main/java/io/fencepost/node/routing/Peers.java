@@ -2,8 +2,13 @@ package io.fencepost.node.routing;
 
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.client.ClientFactory;
+import com.linecorp.armeria.client.ClientRequestContextCaptor;
+import com.linecorp.armeria.client.Clients;
 import com.linecorp.armeria.client.UnprocessedRequestException;
 import com.linecorp.armeria.client.grpc.GrpcClients;
+import com.linecorp.armeria.common.logging.RequestLog;
+import com.linecorp.armeria.common.logging.RequestLogAccess;
+import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.CoordinatorGrpc;
@@ -14,8 +19,10 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.ChannelOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,14 +36,13 @@ public final class Peers implements AutoCloseable {
   private static final int THREADS = 2;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration IDENTIFY_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration PING_INTERVAL = Duration.ofSeconds(2);
 
   private final Map<String, Channel> channels = new ConcurrentHashMap<>();
   private final ClientFactory connections =
       ClientFactory.builder()
           .workerGroup(EventLoopGroups.newEventLoopGroup(THREADS, "peers", true), true)
           .connectTimeout(CONNECT_TIMEOUT)
-          .pingInterval(PING_INTERVAL)
+          .channelOption(ChannelOption.SO_LINGER, 0)
           .build();
 
   /** Cancelling the future cancels the call. */
@@ -54,6 +60,28 @@ public final class Peers implements AutoCloseable {
           }
         });
     return answer;
+  }
+
+  /**
+   * Like {@link #call}, but if it times out, its connection is closed, and all calls on that fail.
+   * After a partition TCP may leave an old connection silent for minutes. Pings would not notice,
+   * since none is sent on a connection that is being written to.
+   */
+  <Q, A> CompletableFuture<A> probe(
+      String address, MethodDescriptor<Q, A> method, Q question, Duration timeout) {
+    try (ClientRequestContextCaptor captor = Clients.newContextCaptor()) {
+      CompletableFuture<A> answer = call(address, method, question, timeout);
+      RequestLogAccess log = captor.get().log();
+      return answer.whenComplete(
+          (unused, failure) -> {
+            if (failure != null
+                && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+              Optional.ofNullable(log.getIfAvailable(RequestLogProperty.SESSION))
+                  .map(RequestLog::channel)
+                  .ifPresent(connection -> connection.close());
+            }
+          });
+    }
   }
 
   /** Waits briefly for all these nodes, and returns what those that answered said. */
