@@ -21,16 +21,28 @@ final class OpenCalls implements Wire.Receiver {
   private record Call(InvokeCallback callback, boolean answerInline, long deadlineNanos) {}
 
   private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final Duration SILENCE = Duration.ofSeconds(6);
+
+  /**
+   * Six of the other end's beats. By then TCP waits 1.6 s between its tries, and soon far longer.
+   */
+  private static final Duration SILENCE = Duration.ofMillis(1_500);
+
+  private static final Duration UNANSWERED = Duration.ofSeconds(6);
 
   final Wire wire;
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final AtomicLong numbers = new AtomicLong();
+  private volatile boolean heard;
   private long answeredNanos = System.nanoTime();
   private long sweptNanos = System.nanoTime();
 
   OpenCalls(Wire wire) {
     this.wire = wire;
+  }
+
+  /** The kernel of a frozen process accepts connections too, so being connected proves little. */
+  boolean hasHeard() {
+    return heard;
   }
 
   /**
@@ -48,6 +60,10 @@ final class OpenCalls implements Wire.Receiver {
 
   @Override
   public void received(long number, Message answer) {
+    heard = true;
+    if (number == PeerServer.BEAT) {
+      return;
+    }
     answeredNanos = System.nanoTime();
     Call call = calls.remove(number);
     if (call != null && call.answerInline()) {
@@ -64,6 +80,9 @@ final class OpenCalls implements Wire.Receiver {
       return;
     }
     sweptNanos = nowNanos;
+    if (wire.silentNanos() > SILENCE.toNanos()) {
+      wire.close();
+    }
     calls.forEach(
         (number, call) -> {
           if (nowNanos - call.deadlineNanos() >= 0) {
@@ -72,13 +91,10 @@ final class OpenCalls implements Wire.Receiver {
         });
   }
 
-  /**
-   * Drops a connection on which nothing is answered. After a partition TCP may wait minutes before
-   * it tries again, and all that is sent to a frozen peer piles up in memory.
-   */
+  /** Drops a connection on which beats arrive, but nothing is answered. */
   private void timeOut(long number, long nowNanos) {
     fail(number, new InvokeTimeoutException("No answer in time"));
-    if (nowNanos - answeredNanos > SILENCE.toNanos()) {
+    if (nowNanos - answeredNanos > UNANSWERED.toNanos()) {
       wire.close();
     }
   }

@@ -20,6 +20,7 @@ import com.google.protobuf.Message;
 import io.fencepost.protocol.ReplicaCall;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +44,7 @@ class PeerClient implements RpcClient {
   private static final RequestVoteResponse NO_VOTE =
       RequestVoteResponse.newBuilder().setGranted(false).setTerm(0).build();
   private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
-  private static final int CONNECT_TIMEOUT_MS = 1_000;
+  private static final int CONNECT_TIMEOUT_MS = 500;
 
   private final Map<Route, OpenCalls> connected = new ConcurrentHashMap<>();
   private final Set<Route> served = ConcurrentHashMap.newKeySet();
@@ -81,8 +82,12 @@ class PeerClient implements RpcClient {
 
   @Override
   public boolean checkConnection(Endpoint peer) {
-    return connected.containsKey(new Route(peer, true))
-        && connected.containsKey(new Route(peer, false));
+    return works(new Route(peer, true)) && works(new Route(peer, false));
+  }
+
+  private boolean works(Route route) {
+    OpenCalls calls = connected.get(route);
+    return calls != null && calls.hasHeard();
   }
 
   @Override
@@ -102,6 +107,8 @@ class PeerClient implements RpcClient {
   private void connectAndServe(Route route) {
     Endpoint peer = route.peer();
     try (SocketChannel socket = SocketChannel.open()) {
+      // Or the kernel would go on sending what was given up, and deliver it long after a repair.
+      socket.setOption(StandardSocketOptions.SO_LINGER, 0);
       socket
           .socket()
           .connect(new InetSocketAddress(peer.getIp(), peer.getPort()), CONNECT_TIMEOUT_MS);

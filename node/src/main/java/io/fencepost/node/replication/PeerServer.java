@@ -18,22 +18,26 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The node's replication port, for all its shards. */
 final class PeerServer implements AutoCloseable {
+  /** The number, which no call has, of the frames that only show that a wire works. */
+  static final long BEAT = 0;
+
   private static final Logger LOG = LoggerFactory.getLogger(PeerServer.class);
   private static final int MOST_WIRES = 1_024;
   private static final int MOST_HANDLERS = 128;
-  private static final int KEEP_ALIVE_SECONDS = 10;
+  private static final long BEAT_MS = 250;
   private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
 
   private final Endpoint address;
@@ -46,6 +50,10 @@ final class PeerServer implements AutoCloseable {
   /** No queue: receiving a snapshot takes a thread for minutes, and a vote must not wait for it. */
   private final ExecutorService handlers = newPool("replication-call-", MOST_HANDLERS);
 
+  /** Not the wires' own threads: one that waits for the disk is no reason to drop its wire. */
+  private final ScheduledExecutorService beats =
+      Executors.newSingleThreadScheduledExecutor(new NamedThreadFactory("replication-beat-", true));
+
   PeerServer(
       Endpoint address, String listenHost, Function<ReplicaCall, Optional<ReplicaMark>> answer) {
     this.address = address;
@@ -54,6 +62,13 @@ final class PeerServer implements AutoCloseable {
     NodeManager.getInstance().addAddress(address);
     acceptor.setDaemon(true);
     acceptor.start();
+    beats.scheduleWithFixedDelay(
+        () -> wires.forEach(PeerServer::beat), BEAT_MS, BEAT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** It also ends, once TCP gives up, the wire of a peer that lost its power and closed nothing. */
+  private static void beat(Wire wire) {
+    wire.send(BEAT, ReplicaMark.getDefaultInstance());
   }
 
   private static ExecutorService newPool(String name, int mostThreads) {
@@ -106,10 +121,6 @@ final class PeerServer implements AutoCloseable {
 
   private void serve(SocketChannel socket) {
     try (socket) {
-      // A peer that lost its power closes nothing, and would keep this thread for ever.
-      socket.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-      socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
-      socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEP_ALIVE_SECONDS);
       serve(new Wire(socket));
     } catch (IOException e) {
       LOG.debug("A replication connection failed", e);
@@ -122,6 +133,7 @@ final class PeerServer implements AutoCloseable {
       if (!port.isOpen()) {
         wire.close();
       }
+      beat(wire);
       wire.serve(new PeerRequests(wire, handlers, answer));
     } finally {
       wires.remove(wire);
@@ -135,6 +147,7 @@ final class PeerServer implements AutoCloseable {
     // The port is free only once that thread has left it.
     Uninterruptibles.joinUninterruptibly(acceptor);
     wires.forEach(Wire::close);
+    beats.shutdown();
     wireThreads.shutdown();
     handlers.shutdown();
   }

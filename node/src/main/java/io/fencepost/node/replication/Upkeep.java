@@ -141,10 +141,18 @@ final class Upkeep {
         committedIndex + node.getLastLogIndex() + node.getLastAppliedLogIndex() + copiedBytes;
     if (progress.hasStalled(nowNanos, expectsMore, received)) {
       call(leader, Purpose.RESUME_SENDING);
-    } else if (group.shouldLead() && !leaving && progress.shouldTakeOver(nowNanos)) {
+    } else if (wantsToLead() && progress.shouldTakeOver(nowNanos)) {
       // Asking, rather than being chosen, proves that messages pass both ways.
       call(leader, Purpose.TAKE_OVER);
     }
+  }
+
+  /** A leader that cannot reach a peer leaves it behind, and the shard one fault from stopping. */
+  private boolean wantsToLead() {
+    return group.shouldLead()
+        && !leaving
+        && group.otherPeers().stream()
+            .allMatch(peer -> node.client().checkConnection(peer.getEndpoint()));
   }
 
   private void call(Heard leader, Purpose purpose) {

@@ -1,5 +1,7 @@
 package io.fencepost.node.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
@@ -42,6 +44,7 @@ final class Wire {
   private long queuedBytes;
   private final ByteBuffer usualInbox = ByteBuffer.allocate(BUFFER_BYTES);
   private ByteBuffer inbox = usualInbox;
+  private long silentNanos;
   private volatile boolean open = true;
 
   /** The caller closes the socket, once {@link #serve} has returned. */
@@ -78,7 +81,7 @@ final class Wire {
   void serve(Receiver receiver) throws IOException {
     try (selector) {
       while (open) {
-        if (selector.select(ready -> {}, LOOK_MS) > 0) {
+        if (look()) {
           if (key.isWritable()) {
             writeQueued();
           }
@@ -93,10 +96,23 @@ final class Wire {
     }
   }
 
+  /** For how long the wire's thread, which alone may ask, has waited in vain for a byte. */
+  long silentNanos() {
+    return silentNanos;
+  }
+
   /** Any thread may call it, and it does not wait. */
   void close() {
     open = false;
     selector.wakeup();
+  }
+
+  /** A look that overruns was held up by this process, which says nothing of the other end. */
+  private boolean look() throws IOException {
+    long startNanos = System.nanoTime();
+    int ready = selector.select(each -> {}, LOOK_MS);
+    silentNanos += Math.min(System.nanoTime() - startNanos, MILLISECONDS.toNanos(LOOK_MS));
+    return ready > 0;
   }
 
   private void enqueue(ByteBuffer frame) {
@@ -136,6 +152,7 @@ final class Wire {
       open = false;
       return;
     }
+    silentNanos = 0;
     inbox.limit(inbox.position() + bytes).position(0);
     int needed = Frames.HEADER_BYTES;
     while (open && inbox.remaining() >= Frames.HEADER_BYTES) {

@@ -1,0 +1,56 @@
+package io.fencepost.node.replication;
+
+import static io.fencepost.node.replication.Sites.await;
+import static io.fencepost.node.replication.Sites.forAWhile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.util.Endpoint;
+import io.fencepost.node.DeadeningProxy;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class PeerClientTest {
+  private final PeerClient client = new PeerClient();
+
+  @AfterEach
+  void close() {
+    client.shutdown();
+  }
+
+  /**
+   * A follower sends no entries, so no call tells it that the wire it will need to lead is dead.
+   */
+  @Test
+  void wiresThatAPartitionLeftDeadAreReplacedBeforeTheyAreNeeded() throws IOException {
+    try (ClaimedPorts ports = new ClaimedPorts();
+        PeerServer unused =
+            new PeerServer(
+                new Endpoint("127.0.0.1", ports.get(0)), "127.0.0.1", call -> Optional.empty());
+        DeadeningProxy proxy = new DeadeningProxy(ports.get(0))) {
+      Endpoint peer = new Endpoint("127.0.0.1", proxy.port());
+      await().until(() -> connect(peer));
+      int before = proxy.connections();
+      forAWhile(() -> connect(peer));
+      assertThat(proxy.connections()).as("idle wires are kept").isEqualTo(before);
+
+      proxy.deadenConnections();
+      await().until(() -> connect(peer) && proxy.connections() >= before + 2);
+    }
+  }
+
+  @Test
+  void aFrozenPeerWhoseKernelAcceptsConnectionsDoesNotCountAsReached() throws IOException {
+    try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      forAWhile(() -> !connect(new Endpoint("127.0.0.1", frozen.getLocalPort())));
+    }
+  }
+
+  private boolean connect(Endpoint peer) {
+    client.connect(peer);
+    return client.checkConnection(peer);
+  }
+}
