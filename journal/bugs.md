@@ -229,3 +229,11 @@ Each was checked by someone who did not write the change, but for the last, whic
 | `RebuildTest` and torture damage segments, not RocksDB's files (`4eee1d2`) | Yes. Those files were gone | Yes. Each case has its counterpart and the same assertions. The case of an old segment now also requires a newer one. Torture counted a fault even when there was no snapshot to damage; it now says so, and counts none |
 | `LeaseCheck` as tightened in the first row (`8fee74d`) | It replaced a check that was too weak | Yes. It catches a lease that is 1 ms too long, in 13 of 300 seeds. It does not see a leader that ticks late, but `StoriesTest` fails on 50 ms of that |
 | `BenchMachinesTest` keeps its ports claimed | Yes. It gave up its claim before it used them, and they were taken | Yes. Only the port numbers changed |
+
+## Two empty disks gave tokens out twice
+
+- **What:** two of three replicas came back empty, and the shard went on by itself from the third, without the
+  updates that this one had missed, and with no leap in its tokens.
+- **Found by:** reasoning. The test of two empty disks expected just this, with a third that happened to be level.
+- **Fix:** [the shard waits for an override](restart-guard.md#two-lost-disks). That test now expects the wait.
+- **Kept found by:** `LostDisksTest.twoLostDisksWaitForAnOverrideAndTokensThenLeap`, and three stories in `RestartTest`.

@@ -27,9 +27,11 @@ A node cannot tell an old disk from a good one. So at **every** start, for each 
    higher term, and only for a log at least as good as the best heard.
 4. While it has no leader and its own log is below that best, it asks all the others again every 3 s. If
    their best log is now lower, that one counts. The term never falls. ("Wrong guesses" says why.)
+5. If it found its disk empty or damaged, it says so in its answers until it has reached its floor. And it
+   takes no floor while a majority, itself included, say so. ("Two lost disks" says why.)
 
 Why this works: whatever B promised and forgot, it promised to a candidate or a leader. That node
-stored the term and held the entry first, and B asks it. Nothing is stored, and no clock is used.
+stored the term and held the entry first, and B asks it. Only rule 5 stores anything, and no clock is used.
 In the experiment, the rule took about 70 lines and attaching it to SOFAJRaft about 100, without a
 fork.
 
@@ -84,6 +86,36 @@ An independent review found that safe: the second round needs every voter's answ
 it bounds what was forgotten just as well, and a committed entry stays in the floor while any disk has it.
 It does turn one case, two disks lost in turn, from a shard that waits into one that goes on. And unlike
 an override it makes no tokens leap, since the replica that lowers its floor is not the one that will lead.
+Rule 5 has since narrowed that case to one where the first disk was old, and so could not tell.
+
+That two empty disks "recover with x". They did because the third happened to have it.
+
+## Two lost disks
+
+With rules 1 to 4 alone, two emptied replicas took the third one's log for their floor, and the shard went on by
+itself. If the third had been down for an hour, that hour was gone, and its tokens were given out again.
+
+The options were weighed by argument, and then in [the model](../models/README.md).
+
+| option | result |
+| --- | --- |
+| Go on, and make tokens leap | Loses acknowledged updates with nobody asked, when the disk may only be unmounted |
+| Wait if a majority of the logs are empty | **Fails in the model.** Half a copy is not empty, and passes for a whole one |
+| Every replica waits that hears of two lost disks | Needless. The one that kept its disk can still rebuild one that got its floor in time |
+| **A `REBUILDING` file from the empty start until the floor is reached. Only those that have it wait** | **Chosen** |
+
+A waiting replica asks again and again, so it goes on by itself if the other one catches up. A founder's empty disk is not lost.
+
+**Damage needed an exception.** A leader finds its snapshot rotten just when it sends it to an emptied follower, which makes
+two lost disks (`DamagedDiskTest`). But its vote and log are sound, and say exactly how far it had come. So it reads them
+before it moves them aside, and goes on if another replica has that much. It remembers this only until its next restart.
+
+**The override needed two more rules for tokens to leap.** The next leader is the replica that kept its disk, so that one must
+have been told: the override is refused while any replica is silent. And that replica might still lead from before the loss,
+if it was frozen, so the floor's term is raised by one, which forces a new reign.
+
+Still open: an old disk and a lost one together look like one lost disk. And a second override may reuse tokens, if the
+log that it goes on from had missed the first one's leap.
 
 ## Limits of the evidence
 

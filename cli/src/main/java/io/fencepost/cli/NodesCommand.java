@@ -18,11 +18,17 @@ final class NodesCommand {
           + " other replica before it votes. This lets it go on without those that do not answer."
           + " If its disk is old or empty, ACKNOWLEDGED UPDATES THAT ONLY THE SILENT NODES HOLD ARE"
           + " LOST FOR GOOD, and databases that already have them are reported as ahead. Start the"
-          + " silent nodes instead if you can. If you cannot, make sure that they are really stopped.";
+          + " silent nodes instead if you can. If you cannot, make sure that they are really stopped."
+          + " It also lets a shard that has lost most of its disks go on from what is left, if all"
+          + " its nodes answer. WHAT ONLY THE LOST DISKS HELD IS LOST FOR GOOD.";
 
   @Command(
       name = "override-guard",
-      description = {"Lets restarted nodes stop waiting for nodes that are gone.", "", RISK},
+      description = {
+        "Lets restarted nodes stop waiting for nodes or disks that are gone.",
+        "",
+        RISK
+      },
       footerHeading = "%nExample:%n",
       footer = "  fencepost nodes override-guard --yes")
   int overrideGuard(
@@ -35,33 +41,34 @@ final class NodesCommand {
               .filter(
                   it -> links.identify(it.getAddress()).filter(Identity::getFounded).isPresent())
               .toList();
+      List<Member> silent = members.stream().filter(it -> !answering.contains(it)).toList();
       System.err.printf(
-          "%s%n%nAnswering: %s. Silent: %s.%n",
-          RISK,
-          names(answering),
-          names(members.stream().filter(it -> !answering.contains(it)).toList()));
+          "%s%n%nAnswering: %s. Silent: %s.%n", RISK, names(answering), names(silent));
       if (!yes) {
         System.err.println("Nothing was changed. To accept the risk, run this again with --yes.");
         return ExitCode.SOFTWARE;
       }
       // Any of them may come to lead, so all must know to skip tokens before any goes on.
-      answering.forEach(member -> override(links, member, true));
+      OverrideGuardRequest prepare = OverrideGuardRequest.newBuilder().setPrepareOnly(true).build();
+      answering.forEach(member -> override(links, member, prepare));
+      OverrideGuardRequest goOn =
+          OverrideGuardRequest.newBuilder()
+              .addAllUnprepared(silent.stream().map(Member::getName).toList())
+              .build();
       for (Member member : answering) {
-        List<Integer> shards = override(links, member, false);
+        List<Integer> shards = override(links, member, goOn);
         System.out.println(
             member.getName()
-                + (shards.isEmpty() ? " was not waiting." : " goes on in shards " + shards + "."));
+                + (shards.isEmpty() ? " is unchanged." : " goes on in shards " + shards + "."));
       }
       return ExitCode.OK;
     }
   }
 
-  private static List<Integer> override(NodeLinks links, Member member, boolean prepareOnly) {
+  private static List<Integer> override(
+      NodeLinks links, Member member, OverrideGuardRequest request) {
     try {
-      return links
-          .admin(member.getAddress())
-          .overrideGuard(OverrideGuardRequest.newBuilder().setPrepareOnly(prepareOnly).build())
-          .getShardsList();
+      return links.admin(member.getAddress()).overrideGuard(request).getShardsList();
     } catch (StatusRuntimeException failed) {
       throw new IllegalStateException(
           "%s failed (%s). Run the command again."

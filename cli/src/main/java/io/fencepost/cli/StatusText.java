@@ -97,8 +97,11 @@ final class StatusText {
   private static String recovery(ClusterStatus.Replica replica, ClusterStatus status) {
     return switch (replica.role()) {
       case "waiting" ->
-          "shard %d waits for %s"
-              .formatted(replica.shard(), String.join(", ", replica.waitingFor()));
+          replica.lostDisks().isEmpty()
+              ? "shard %d waits for %s"
+                  .formatted(replica.shard(), String.join(", ", replica.waitingFor()))
+              : "shard %d lost its disks on %s"
+                  .formatted(replica.shard(), String.join(", ", replica.lostDisks()));
       case "catching_up" ->
           String.format(
               Locale.ROOT,

@@ -73,7 +73,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         offTheEventLoop(
             () ->
                 OverrideGuardResponse.newBuilder()
-                    .addAllShards(shards().overrideGuard(request.getPrepareOnly()))
+                    .addAllShards(shards().overrideGuard(request))
                     .build()));
   }
 

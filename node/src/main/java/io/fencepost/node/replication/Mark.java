@@ -10,12 +10,13 @@ record Mark(long term, long logTerm, long logIndex) {
     return new Mark(mark.getTerm(), mark.getLogTerm(), mark.getLogIndex());
   }
 
-  ReplicaMark toMessage(boolean founder) {
+  ReplicaMark toMessage(Disk disk) {
     return ReplicaMark.newBuilder()
         .setTerm(term)
         .setLogTerm(logTerm)
         .setLogIndex(logIndex)
-        .setFounder(founder)
+        .setFounder(disk == Disk.NEW)
+        .setLostDisk(disk == Disk.LOST)
         .build();
   }
 

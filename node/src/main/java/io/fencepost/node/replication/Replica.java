@@ -13,9 +13,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,14 +39,19 @@ final class Replica implements ReplicatedLog {
   private final Followers followers;
   private final Snapshotter snapshotter;
   private final Upkeep upkeep;
-  private volatile boolean founder;
 
   /**
    * Starts the replica. The listener may hear from it before this returns.
    *
+   * @param markBeforeLoss how far it had come in a damaged folder that this one replaces, if known
    * @throws DamagedDataException if its files cannot be trusted; none of them is left open
    */
-  Replica(Group group, ReplicaFolder folder, LogListener listener, SnapshotThrottle throttle)
+  Replica(
+      Group group,
+      ReplicaFolder folder,
+      LogListener listener,
+      SnapshotThrottle throttle,
+      @Nullable Mark markBeforeLoss)
       throws IOException {
     this.group = group;
     this.folder = folder;
@@ -61,13 +68,16 @@ final class Replica implements ReplicatedLog {
     client = node.client();
     followers = new Followers(group, node);
     snapshotter = new Snapshotter(node, followers, storage, machine);
-    upkeep = new Upkeep(group, node, guard, storage, machine);
+    upkeep = new Upkeep(group, node, guard, folder, storage, machine);
     client.standOnlyIf(upkeep::mayStand);
     SentSnapshots sent =
         new SentSnapshots(snapshot -> machine.runOrFail(() -> listener.checkSnapshot(snapshot)));
     client.whenSendingSnapshot(index -> sent.sending(folder.snapshot(index)));
-    founder = folder.isFounder();
-    guard.hear(group.self(), storage.syncedMark(), founder);
+    folder.judgeDisk(storage.syncedMark().logIndex() == 0);
+    if (markBeforeLoss != null) {
+      guard.recall(markBeforeLoss);
+    }
+    guard.hear(group.self(), storage.syncedMark(), folder.disk());
   }
 
   private void start(NodeOptions options) throws IOException {
@@ -179,18 +189,23 @@ final class Replica implements ReplicatedLog {
           if (node.isLeader(false)) {
             leadership.resume(storage.term());
           }
-          forgetFoundingOnceWritten();
+          keepDiskOnceFilled();
         });
   }
 
-  private void forgetFoundingOnceWritten() {
-    if (founder && storage.syncedMark().logIndex() > 0) {
+  private void keepDiskOnceFilled() {
+    boolean filled =
+        switch (folder.disk()) {
+          case NEW -> storage.syncedMark().logIndex() > 0;
+          case LOST -> guard.isReachedBy(storage.syncedMark());
+          case KEPT -> false;
+        };
+    if (filled) {
       try {
-        folder.forgetFounder();
+        folder.markKept();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      founder = false;
     }
   }
 
@@ -208,16 +223,16 @@ final class Replica implements ReplicatedLog {
       case RESUME_SENDING -> followers.restartSending(call.getSender());
       default -> {}
     }
-    boolean wasFounder = founder; // Read first: it is cleared only after the log has an entry.
-    return node.awaitSyncedMark().map(mark -> mark.toMessage(wasFounder));
+    Disk disk = folder.disk(); // Read first: it counts as kept only after the log has grown.
+    return node.awaitSyncedMark().map(mark -> mark.toMessage(disk));
   }
 
   int shard() {
     return group.shard();
   }
 
-  boolean overrideGuard() {
-    return guard.override();
+  boolean overrideGuard(List<String> unprepared) {
+    return guard.override(unprepared);
   }
 
   /** Stops seeking to lead. Says whether it began to hand leadership over. */

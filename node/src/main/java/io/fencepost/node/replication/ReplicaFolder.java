@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Where one replica keeps its files, and the two markers that say how to treat them. */
+/** Where one replica keeps its files, and the markers that say how to treat them. */
 final class ReplicaFolder {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFolder.class);
   private static final String FOUNDER = "FOUNDER";
+  private static final String REBUILDING = "REBUILDING";
   private static final String DAMAGED = "DAMAGED";
 
   private final Path root;
+  private volatile Disk disk = Disk.KEPT;
 
   ReplicaFolder(Path root) {
     this.root = root.toAbsolutePath();
@@ -60,10 +62,33 @@ final class ReplicaFolder {
     mark(FOUNDER);
   }
 
-  /** Once the log has an entry, an empty log can only mean that it was lost. */
-  void forgetFounder() throws IOException {
+  /** At a start, before the replica stores anything, since half a copy looks like a whole one. */
+  void judgeDisk(boolean logIsEmpty) throws IOException {
+    if (logIsEmpty && !isFounder()) {
+      mark(REBUILDING);
+    }
+    if (isMarkedRebuilding()) {
+      disk = Disk.LOST;
+    } else {
+      disk = isFounder() ? Disk.NEW : Disk.KEPT;
+    }
+  }
+
+  /** Any thread may ask. */
+  Disk disk() {
+    return disk;
+  }
+
+  /** From now on an empty log can only mean that it was lost. */
+  void markKept() throws IOException {
     Files.deleteIfExists(root.resolve(FOUNDER));
+    Files.deleteIfExists(root.resolve(REBUILDING));
     sync(root);
+    disk = Disk.KEPT;
+  }
+
+  boolean isMarkedRebuilding() {
+    return Files.exists(root.resolve(REBUILDING));
   }
 
   boolean isMarkedDamaged() {

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** One replica's vote, log and snapshots: checked, and then handed to JRaft. */
 final class ReplicaStorage extends DefaultJRaftServiceFactory {
@@ -29,6 +30,29 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
     log = new EntryStore(folder);
   }
 
+  /** How far a damaged replica had come, if its vote and its log are sound and can tell. */
+  static @Nullable Mark lastMarkIn(ReplicaFolder folder) throws IOException {
+    if (folder.isMarkedRebuilding()) {
+      return null;
+    }
+    try {
+      long term = new VoteFile(folder).getTerm();
+      EntryStore log = new EntryStore(folder);
+      Mark end = endOf(log);
+      log.close();
+      return end.logIndex() > 0 && end.logTerm() <= term ? end.merge(new Mark(term, 0, 0)) : null;
+    } catch (DamagedDataException unreadable) {
+      return null;
+    }
+  }
+
+  private static Mark endOf(EntryStore log) {
+    LogEntry last = log.getEntry(log.getLastLogIndex());
+    return last == null
+        ? Mark.ORIGIN
+        : new Mark(0, last.getId().getTerm(), last.getId().getIndex());
+  }
+
   /** Whether the three parts fit together. */
   boolean isWhole() {
     return log.getFirstLogIndex() <= snapshotIndex() + 1 && syncedMark().logTerm() <= term();
@@ -39,11 +63,8 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
   }
 
   Mark syncedMark() {
-    LogEntry last = log.getEntry(log.getLastLogIndex());
-    Mark logEnd =
-        last == null ? Mark.ORIGIN : new Mark(0, last.getId().getTerm(), last.getId().getIndex());
     // The term is read last, so that it is never below the log's.
-    return logEnd.merge(snapshotEnd).merge(new Mark(term(), 0, 0));
+    return endOf(log).merge(snapshotEnd).merge(new Mark(term(), 0, 0));
   }
 
   long snapshotIndex() {

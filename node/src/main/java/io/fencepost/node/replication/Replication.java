@@ -96,7 +96,7 @@ public final class Replication implements AutoCloseable {
           "It is empty, and has no other replica. Mount its disk, or put a copy of its data folder in its place.");
     }
     try {
-      return new Replica(group, folder, listener, throttle);
+      return new Replica(group, folder, listener, throttle, null);
     } catch (DamagedDataException damage) {
       if (alone) {
         throw new IOException(
@@ -105,13 +105,14 @@ public final class Replication implements AutoCloseable {
                 + "), and has no other replica. Only a copy of its data folder can replace it.",
             damage);
       }
+      Mark markBeforeLoss = ReplicaStorage.lastMarkIn(folder);
       Path aside = folder.moveAside();
       LOG.error(
           "Shard {} is damaged, and rebuilds from its peers. Its files are now in {}",
           group.shard(),
           aside,
           damage);
-      return new Replica(group, folder, listener, throttle);
+      return new Replica(group, folder, listener, throttle, markBeforeLoss);
     }
   }
 
@@ -123,13 +124,15 @@ public final class Replication implements AutoCloseable {
   /**
    * Lets the waiting replicas go on with the marks heard so far, which can lose updates, and
    * returns their shards. One that has heard of nothing but empty disks keeps waiting.
+   *
+   * @param unprepared the nodes that have not been told to skip tokens
    */
-  public List<Integer> overrideGuard() {
+  public List<Integer> overrideGuard(List<String> unprepared) {
     List<Integer> shards = new ArrayList<>();
     for (Replica replica : replicasByGroup.values()) {
-      if (replica.overrideGuard()) {
+      if (replica.overrideGuard(unprepared)) {
         LOG.warn(
-            "Shard {} goes on without hearing from all its replicas, as an operator asked",
+            "Shard {} goes on without what its silent or emptied replicas held, as an operator asked",
             replica.shard());
         shards.add(replica.shard());
       }

@@ -6,6 +6,7 @@ import io.fencepost.protocol.ReplicaCall.Purpose;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReplicaReport.Role;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,7 @@ final class Upkeep {
   private final Group group;
   private final GuardedNode node;
   private final RestartGuard guard;
+  private final ReplicaFolder folder;
   private final ReplicaStorage storage;
   private final ListenerMachine machine;
   private final Calls calls;
@@ -42,11 +44,13 @@ final class Upkeep {
       Group group,
       GuardedNode node,
       RestartGuard guard,
+      ReplicaFolder folder,
       ReplicaStorage storage,
       ListenerMachine machine) {
     this.group = group;
     this.node = node;
     this.guard = guard;
+    this.folder = folder;
     this.storage = storage;
     this.machine = machine;
     this.calls = new Calls(group, node);
@@ -95,14 +99,14 @@ final class Upkeep {
     if (guard.acceptsLogOf(own)) {
       return;
     }
-    RestartGuard review = new RestartGuard(group.others());
-    review.hear(group.self(), own, false);
+    RestartGuard review = guard.forReview();
+    review.hear(group.self(), own, folder.disk());
     for (String other : group.others()) {
       calls.send(
           other,
           Purpose.LEARN_MARK,
           mark -> {
-            review.hear(other, Mark.of(mark), false);
+            review.hear(other, Mark.of(mark), Disk.of(mark));
             if (guard.lowerTo(review.floor())) {
               LOG.warn(
                   "Shard {}: a replica has lost the end of its log, which no other has. The shard"
@@ -118,14 +122,26 @@ final class Upkeep {
     lastWaitingNanos = nowNanos;
     for (String other : guard.waitingFor()) {
       calls.send(
-          other, Purpose.LEARN_MARK, mark -> guard.hear(other, Mark.of(mark), mark.getFounder()));
+          other, Purpose.LEARN_MARK, mark -> guard.hear(other, Mark.of(mark), Disk.of(mark)));
     }
     if (nowNanos - remindedNanos > REMINDER.toNanos()) {
       remindedNanos = nowNanos;
+      sayWhyItWaits();
+    }
+  }
+
+  private void sayWhyItWaits() {
+    List<String> lostDisks = guard.lostDisks();
+    if (lostDisks.isEmpty()) {
       LOG.warn(
           "Shard {} waits for {}. It takes no part until all its replicas have answered, and one of them has its data.",
           group.shard(),
           guard.waitingFor());
+    } else {
+      LOG.warn(
+          "Shard {} waits, because {} have lost their disks. `fencepost status` says what to do.",
+          group.shard(),
+          lostDisks);
     }
   }
 
@@ -165,12 +181,15 @@ final class Upkeep {
         ReplicaReport.newBuilder()
             .setCommittedIndex(Math.max(committedIndex, machine.passedIndex()));
     if (guard.isWaiting()) {
-      return report.setRole(Role.WAITING).addAllWaitingFor(guard.waitingFor());
+      return report
+          .setRole(Role.WAITING)
+          .addAllWaitingFor(guard.waitingFor())
+          .addAllLostDisks(guard.lostDisks());
     }
     if (node.isLeader(false)) {
       return report.setRole(Role.LEADER).setSnapshotBytes(storage.snapshotBytes());
     }
-    if (progress.isKeepingUp()) {
+    if (progress.isKeepingUp() && folder.disk() != Disk.LOST) {
       return report.setRole(Role.FOLLOWER);
     }
     long targetIndex =

@@ -12,6 +12,7 @@ import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
+import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.Request;
@@ -137,9 +138,11 @@ public final class Shards implements AutoCloseable {
   }
 
   /** Returns the shards whose replicas no longer wait. */
-  public List<Integer> overrideGuard(boolean prepareOnly) {
+  public List<Integer> overrideGuard(OverrideGuardRequest request) {
     replicas.values().forEach(Replica::skipTokensInNextReign);
-    return prepareOnly ? List.of() : replication.overrideGuard();
+    return request.getPrepareOnly()
+        ? List.of()
+        : replication.overrideGuard(request.getUnpreparedList());
   }
 
   /** Hands over whatever it leads first. */

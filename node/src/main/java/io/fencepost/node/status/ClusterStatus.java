@@ -43,6 +43,7 @@ public record ClusterStatus(
   /**
    * Its role is leader, follower, waiting or catching_up.
    *
+   * @param lostDisks a majority of the shard's replicas, if it waits because they lost their disks
    * @param snapshotBytes a leader's only: what a replica that is rebuilt has to copy
    */
   public record Replica(
@@ -52,6 +53,7 @@ public record ClusterStatus(
       long committedIndex,
       long replayedIndex,
       List<String> waitingFor,
+      List<String> lostDisks,
       long targetIndex,
       long copiedBytes,
       long snapshotBytes) {}

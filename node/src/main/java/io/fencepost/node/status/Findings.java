@@ -3,6 +3,8 @@ package io.fencepost.node.status;
 import io.fencepost.protocol.ParkedChain;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** What an operator should know of a status, in sentences that say what to do. */
 final class Findings {
@@ -18,6 +20,7 @@ final class Findings {
       List<ClusterStatus.Database> databases) {
     nodes.forEach(this::checkNode);
     checkShards(shards);
+    checkLostDisks(nodes, shards);
     for (ClusterStatus.Database database : databases) {
       checkState(database);
       checkBudget(database);
@@ -39,6 +42,7 @@ final class Findings {
     }
     List<String> awaited =
         node.replicas().stream()
+            .filter(it -> it.lostDisks().isEmpty())
             .flatMap(it -> it.waitingFor().stream())
             .distinct()
             .sorted()
@@ -57,6 +61,26 @@ final class Findings {
       alarms.add(
           "No leader answered for shards %s. Their updates are not counted here, so the true lag may be higher."
               .formatted(leaderless));
+    }
+  }
+
+  /** While a shard has a leader, a replica is catching up, and that ends the wait. */
+  private void checkLostDisks(List<ClusterStatus.Node> nodes, List<ClusterStatus.Shard> shards) {
+    Set<String> lostDisks = new TreeSet<>();
+    Set<Integer> stopped = new TreeSet<>();
+    for (ClusterStatus.Node node : nodes) {
+      for (ClusterStatus.Replica replica : node.replicas()) {
+        if (!replica.lostDisks().isEmpty()
+            && shards.stream().anyMatch(it -> it.id() == replica.shard() && it.leader() == null)) {
+          lostDisks.addAll(replica.lostDisks());
+          stopped.add(replica.shard());
+        }
+      }
+    }
+    if (!stopped.isEmpty()) {
+      alarms.add(
+          "Shards %s wait, because %s have lost their disks, and acknowledged updates may have gone with them. Put one of those disks back if you can. If not, start every node and see `fencepost nodes override-guard --help`."
+              .formatted(stopped, String.join(" and ", lostDisks)));
     }
   }
 

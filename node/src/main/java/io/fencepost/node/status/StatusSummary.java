@@ -98,6 +98,7 @@ final class StatusSummary {
         report.getCommittedIndex(),
         report.getReplayedIndex(),
         report.getWaitingForList(),
+        report.getLostDisksList(),
         report.getTargetIndex(),
         report.getCopiedBytes(),
         report.getSnapshotBytes());

@@ -176,10 +176,12 @@ class RebuildTest {
   }
 
   @Test
-  void aFounderThatStopsBeforeItsFirstWriteStillFounds() throws IOException {
+  void foundersThatStopBeforeTheirFirstWriteStillFound() throws IOException {
     try (Sites sites = new Sites(folder, 3)) {
-      sites.get(0).found();
-      sites.get(0).stop();
+      for (Site site : sites.all) {
+        site.found();
+        site.stop();
+      }
       sites.all.forEach(Site::start);
       sites.write("first");
       sites.awaitEverywhere("first");

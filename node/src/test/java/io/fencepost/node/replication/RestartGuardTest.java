@@ -51,7 +51,7 @@ class RestartGuardTest {
   void emptyDisksAreAskedAgainUntilOneHasTheShard() {
     hear(Mark.ORIGIN, "b", "a", "c", "d", "e");
     assertThat(guard.waitingFor()).containsExactly("a", "c", "d", "e");
-    assertThat(guard.override()).isFalse();
+    assertThat(guard.override(List.of("e"))).isFalse();
     hear(new Mark(2, 2, 5), "a");
     hear(Mark.ORIGIN, "c", "d", "e");
     assertThat(guard.isWaiting()).isFalse();
@@ -60,22 +60,59 @@ class RestartGuardTest {
   @Test
   void oneFounderMakesEmptyDisksANewShard() {
     hear(Mark.ORIGIN, "b", "a", "c", "d");
-    guard.hear("e", Mark.ORIGIN, true);
+    guard.hear("e", Mark.ORIGIN, Disk.NEW);
     assertThat(guard.mayVoteFor(new Mark(1, 0, 0))).isTrue();
   }
 
   @Test
   void anOverrideKeepsTheMarksHeardSoFar() {
     hear(new Mark(3, 3, 8), "b", "a");
-    assertThat(guard.override()).isTrue();
+    assertThat(guard.override(List.of("e"))).isTrue();
     assertThat(guard.waitingFor()).isEmpty();
     assertThat(guard.mayVoteFor(new Mark(4, 3, 7))).isFalse();
     assertThat(guard.mayVoteFor(new Mark(4, 3, 8))).isTrue();
   }
 
+  @Test
+  void aMajorityOfLostDisksIsAskedAgainUntilOneHasCaughtUp() {
+    loseDisks("b", "a", "c");
+    hear(new Mark(2, 2, 5), "d", "e");
+    assertThat(guard.lostDisks()).containsExactly("a", "b", "c");
+    assertThat(guard.waitingFor()).containsExactly("a", "c", "d", "e");
+    loseDisks("c");
+    hear(new Mark(2, 2, 6), "a", "d", "e");
+    assertThat(guard.floor()).isEqualTo(new Mark(2, 2, 6));
+  }
+
+  @Test
+  void aMajorityOfLostDisksIsOverriddenOnlyIfAllSkipTokensAndThenEndsTheTerm() {
+    loseDisks("b", "a", "c");
+    hear(new Mark(2, 2, 5), "d", "e");
+    assertThat(guard.override(List.of("e"))).isFalse();
+    assertThat(guard.override(List.of("not a replica"))).isTrue();
+    assertThat(guard.mayFollow(2)).isFalse();
+  }
+
+  @Test
+  void aDamagedReplicaGoesOnOnlyIfAnotherHasAllThatItHad() {
+    guard.recall(new Mark(4, 2, 6));
+    loseDisks("b", "a", "c");
+    hear(new Mark(2, 2, 5), "d", "e");
+    assertThat(guard.isWaiting()).isTrue();
+    loseDisks("a", "c");
+    hear(new Mark(2, 2, 6), "d", "e");
+    assertThat(guard.floor()).isEqualTo(new Mark(4, 2, 6));
+  }
+
+  private void loseDisks(String... nodes) {
+    for (String node : nodes) {
+      guard.hear(node, Mark.ORIGIN, Disk.LOST);
+    }
+  }
+
   private void hear(Mark mark, String... nodes) {
     for (String node : nodes) {
-      guard.hear(node, mark, false);
+      guard.hear(node, mark, Disk.KEPT);
     }
   }
 }

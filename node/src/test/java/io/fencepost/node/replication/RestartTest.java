@@ -120,14 +120,61 @@ class RestartTest {
   }
 
   @Test
-  void twoEmptyDisksAreRebuiltFromTheThird() throws IOException {
+  void twoEmptyDisksWaitForAnOverrideAndAreThenRebuiltFromTheThird() throws IOException {
     sites.write("x");
     sites.awaitEverywhere("first", "x");
     sites.all.forEach(Site::stop);
     a.wipeDisk();
     b.wipeDisk();
     sites.all.forEach(Site::start);
+    expectAStallForTheDisksOfAAndB();
+    overrideEverywhere();
     sites.awaitEverywhere("first", "x");
+  }
+
+  @Test
+  void aSecondDiskLostInMidCatchUpWaitsAlthoughTheFirstHasSomeLog() throws IOException {
+    commitXOnAAndBAndStopAll();
+    a.wipeDisk();
+    b.cutTo(a, AppendEntriesRequest.class);
+    b.cutTo(c, AppendEntriesRequest.class);
+    sites.all.forEach(Site::start);
+    await().until(() -> a.report().getRole() == Role.CATCHING_UP);
+    a.stop();
+    // What half a catch-up leaves: the marker, beside a log that lacks x.
+    c.stop();
+    c.copyDiskTo(a);
+    b.stop();
+    b.wipeDisk();
+    sites.heal();
+    sites.all.forEach(Site::start);
+    expectAStallForTheDisksOfAAndB();
+    overrideEverywhere();
+    sites.write("second");
+    sites.awaitEverywhere("first", "second");
+  }
+
+  @Test
+  void aFloorThatWentWithASecondEmptyDiskIsLoweredOnlyByAnOverride() throws IOException {
+    commitXOnAAndBAndStopAll();
+    a.wipeDisk();
+    b.cutTo(a, AppendEntriesRequest.class);
+    b.cutTo(c, AppendEntriesRequest.class);
+    sites.all.forEach(Site::start);
+    await()
+        .until(() -> a.report().getRole() != Role.WAITING && c.report().getRole() != Role.WAITING);
+    b.stop();
+    b.wipeDisk();
+    sites.heal();
+    b.start();
+    await().until(() -> b.report().getLostDisksList().equals(List.of("a", "b")));
+    // Longer than a review of the floor and an election.
+    for (int i = 0; i < 2; i++) {
+      forAWhile(() -> sites.all.stream().noneMatch(Site::leads));
+    }
+    overrideEverywhere();
+    sites.write("second");
+    sites.awaitEverywhere("first", "second");
   }
 
   @Test
@@ -138,7 +185,7 @@ class RestartTest {
     }
     sites.all.forEach(Site::start);
     forAWhile(() -> sites.all.stream().allMatch(site -> site.report().getRole() == Role.WAITING));
-    assertThat(a.replication().overrideGuard()).isEmpty();
+    assertThat(a.replication().overrideGuard(List.of())).isEmpty();
   }
 
   @Test
@@ -147,13 +194,25 @@ class RestartTest {
     b.start();
     c.start();
     await().until(() -> waitsOnlyForA(b) && waitsOnlyForA(c));
-    assertThat(b.replication().overrideGuard()).containsExactly(7);
-    assertThat(c.replication().overrideGuard()).containsExactly(7);
-    assertThat(c.replication().overrideGuard()).isEmpty();
+    assertThat(b.replication().overrideGuard(List.of("a"))).containsExactly(7);
+    assertThat(c.replication().overrideGuard(List.of("a"))).containsExactly(7);
+    assertThat(c.replication().overrideGuard(List.of("a"))).isEmpty();
     sites.write("second");
 
     a.start();
     sites.awaitEverywhere("first", "second");
+  }
+
+  private void expectAStallForTheDisksOfAAndB() {
+    for (Site site : List.of(a, b)) {
+      await().until(() -> site.report().getLostDisksList().equals(List.of("a", "b")));
+    }
+    forAWhile(() -> sites.all.stream().noneMatch(Site::leads));
+  }
+
+  private void overrideEverywhere() {
+    await().until(() -> c.report().getRole() != Role.WAITING);
+    sites.all.forEach(site -> site.replication().overrideGuard(List.of()));
   }
 
   private void keepOldDiskOfB() throws IOException {

@@ -11,6 +11,7 @@ import io.fencepost.protocol.ReplicaReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,20 @@ final class Site {
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.toList()) {
         Files.copy(file, oldDisk().resolve(folder.relativize(file)));
+      }
+    }
+  }
+
+  /** Over the other's files, of which those with no counterpart here stay. */
+  void copyDiskTo(Site other) throws IOException {
+    MoreFiles.deleteDirectoryContents(
+        other.folder.resolve("log"), RecursiveDeleteOption.ALLOW_INSECURE);
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.copy(
+            file,
+            other.folder.resolve(folder.relativize(file)),
+            StandardCopyOption.REPLACE_EXISTING);
       }
     }
   }

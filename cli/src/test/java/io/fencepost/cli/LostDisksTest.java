@@ -1,0 +1,89 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.eventually;
+import static io.fencepost.cli.TestCluster.patients;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import io.fencepost.harness.audit.Writers;
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** One lost disk at a time heals by itself. Two at once wait for an operator. */
+class LostDisksTest {
+  /** Several elections long. */
+  private static final Duration A_WHILE = Duration.ofSeconds(5);
+
+  @RegisterExtension
+  final TestCluster cluster =
+      new TestCluster(spec -> spec.shards(1).setting("snapshot_bytes", 32 << 10));
+
+  @Test
+  void twoLostDisksWaitForAnOverrideAndTokensThenLeap() throws Exception {
+    LocalCluster nodes = cluster.processes();
+    HttpNode http = new HttpNode(nodes.process("node-1"));
+    http.increment("kept").ok();
+    nodes.awaitCaughtUp();
+    nodes.kill("node-3");
+    long forgottenToken = http.increment("forgotten").ok().path("version").asLong();
+    nodes.kill(nodes.nodes());
+    cluster.wipe("node-1");
+    cluster.wipe("node-2");
+    nodes.nodes().forEach(node -> nodes.launch(node.name()));
+
+    eventually().until(this::bothSayThatTheDisksAreLost);
+    assertThat(run("status").assertSucceeded().out())
+        .contains("node-1 and node-2 have lost their disks", "override-guard");
+    eventually().during(A_WHILE).until(() -> cluster.status().shards().get(0).leader() == null);
+
+    // It would come back to lead, and would not know to skip tokens.
+    nodes.kill("node-3");
+    assertThat(run("nodes", "override-guard", "--yes").out()).doesNotContain("goes on");
+    nodes.start("node-3");
+    eventually().until(() -> cluster.status().nodes().get(2).state().equals("catching_up"));
+    assertThat(run("nodes", "override-guard", "--yes").assertSucceeded().out())
+        .contains("node-1 goes on", "node-2 goes on");
+
+    nodes.awaitReady();
+    assertThat(http.get("kept").ok().path("version").asLong()).isPositive();
+    assertThat(http.increment("new").ok().path("version").asLong())
+        .isGreaterThan(forgottenToken + (1L << 40));
+  }
+
+  @Test
+  void disksLostInTurnNeedNoOperatorThoughAllNodesCrashInMidCatchUp() throws IOException {
+    LocalCluster nodes = cluster.processes();
+    try (Writers writers = cluster.writers(patients(200)).add(16, cluster.connect())) {
+      writers.awaitMore(1_000);
+      for (ClusterProcess node : nodes.nodes().subList(0, 2)) {
+        nodes.kill(nodes.nodes());
+        cluster.wipe(node.name());
+        nodes.nodes().forEach(each -> nodes.launch(each.name()));
+        // It stores a term when it first takes part, and has yet to copy a snapshot then.
+        eventually()
+            .pollInterval(Duration.ofMillis(2))
+            .until(() -> Files.exists(node.data().resolve("shards/shard-0/replica/vote")));
+        nodes.kill(nodes.nodes());
+        nodes.nodes().forEach(each -> nodes.launch(each.name()));
+        nodes.awaitReady();
+        nodes.awaitCaughtUp();
+        writers.awaitMore(100);
+      }
+    }
+    cluster.assertEveryUpdateArrivedOnceAndInOrder();
+  }
+
+  private boolean bothSayThatTheDisksAreLost() throws IOException, InterruptedException {
+    return run("status").out().lines().filter(it -> it.contains("lost its disks on")).count() == 2;
+  }
+
+  private CommandRun run(String... arguments) throws IOException, InterruptedException {
+    String dir = "--dir=" + cluster.processes().directory();
+    return CommandRun.of((Object[]) ObjectArrays.concat(arguments, dir));
+  }
+}
