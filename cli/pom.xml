@@ -11,6 +11,11 @@
   <description>The fencepost command, and the tests that run it on real processes.</description>
 
   <dependencies>
+    <!-- Named here, because the client brings it without gRPC. -->
+    <dependency>
+      <groupId>io.fencepost</groupId>
+      <artifactId>fencepost-protocol</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.fencepost</groupId>
       <artifactId>fencepost-client</artifactId>

@@ -11,6 +11,11 @@
   <description>Workloads, local clusters, faults, the history checker and the simulator.</description>
 
   <dependencies>
+    <!-- Named here, because the client brings it without gRPC. -->
+    <dependency>
+      <groupId>io.fencepost</groupId>
+      <artifactId>fencepost-protocol</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.fencepost</groupId>
       <artifactId>fencepost-client</artifactId>

@@ -146,7 +146,7 @@ What fault tests, the simulator and fuzzers found, and what keeps each one found
 - **Found by:** the test below, at its first run. We first blamed the million abandoned locks of the test
   beside it, which had only met the dead node; they leave a live heap of about 35 MB.
 - **Fix:** `Admission.asItArrives` hands the body on piece by piece.
-- **Kept found by:** `StreamLimitsTest.silentAndUnfinishedHttpRequestsForMoreThanTheHeapShutNobodyOutOnceGone`.
+- **Kept found by:** `GrpcStreamLimitsTest.silentAndUnfinishedHttpRequestsForMoreThanTheHeapShutNobodyOutOnceGone`.
 
 ## A leader's rotten table spread to the follower that it rebuilt
 

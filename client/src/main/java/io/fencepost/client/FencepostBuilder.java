@@ -1,6 +1,6 @@
 package io.fencepost.client;
 
-import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Arrays;
@@ -79,7 +79,7 @@ public final class FencepostBuilder {
   /** Returns at once, and connects in the background. */
   public Fencepost connect() {
     NettyLoop loop = new NettyLoop();
-    return connect(loop, (address, listener) -> new GrpcStream(loop, address, listener));
+    return connect(loop, (address, listener) -> new WireStream(loop, address, listener));
   }
 
   Fencepost connect(Loop loop, Transport transport) {

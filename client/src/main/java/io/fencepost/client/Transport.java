@@ -9,11 +9,11 @@ interface Transport {
   /** Makes one attempt to connect. The listener is called on the loop, never from within a call. */
   Stream open(String address, Listener listener);
 
-  /** One Exchange stream. */
+  /** One connection. It breaks if the node owes an answer and gives no sign of life. */
   interface Stream {
     void send(Request request);
 
-    /** Asks for the node's map. If it does not come in good time, the stream breaks. */
+    /** Asks for the node's map. */
     void describe();
 
     /** The listener hears nothing more. */

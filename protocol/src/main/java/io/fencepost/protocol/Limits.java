@@ -9,7 +9,7 @@ public final class Limits {
   /** Bounds the sum of a record's parts, and also the sum of the parts in one commit. */
   public static final int MAX_RECORD_BYTES = 8 << 20;
 
-  /** Room for a whole record and what goes around it, on every gRPC link. */
+  /** Room for a whole record and what goes around it, on every link. */
   public static final int MAX_MESSAGE_BYTES = 10 << 20;
 
   /** Tokens stay below this, so that JSON readers keep them exact. */

@@ -24,8 +24,8 @@ final class Admission {
   /** What a request on a stream costs beside its own bytes: its objects, and its place in line. */
   private static final int REQUEST_OVERHEAD_BYTES = 512;
 
-  /** The same for a request that is an HTTP exchange of its own. */
-  private static final int CALL_OVERHEAD_BYTES = 4096;
+  /** The same for a request that is an HTTP exchange of its own, and for a stream itself. */
+  static final int CALL_OVERHEAD_BYTES = 4096;
 
   /** The same for a piece of a body, which may be a single byte. */
   private static final int PIECE_OVERHEAD_BYTES = 64;

@@ -23,13 +23,13 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** gRPC and HTTP/JSON on one port. */
+/** Plain frames, gRPC and HTTP/JSON on one port. */
 public final class ApiServer implements AutoCloseable {
   /** How long a client may take to send a single request, and again to read its answer. */
   static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
   /** A connection that leaves a ping unanswered for as long again is closed. */
-  private static final Duration PING_INTERVAL = Duration.ofSeconds(10);
+  static final Duration PING_INTERVAL = Duration.ofSeconds(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
@@ -38,21 +38,22 @@ public final class ApiServer implements AutoCloseable {
   /** A peer forwards a whole convoy over one connection, and may cancel it all at once. */
   private static final int MAX_CALLS_PER_CONNECTION = 65_536;
 
-  private final ExchangeService exchange;
+  private final Exchanges exchanges;
   private final Server server;
 
   public ApiServer(Host host, InetSocketAddress address) {
     long budgetBytes = Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 8);
     Admission admission = new Admission(budgetBytes);
-    exchange = new ExchangeService(host, admission, budgetBytes);
+    exchanges = new Exchanges(host, admission, budgetBytes);
     ServerBuilder builder = transport(address).errorHandler(new ProblemHandler());
+    builder.childChannelPipelineCustomizer(pipeline -> pipeline.addFirst(new Sniffer(exchanges)));
     builder
         .route()
         .path("/" + CoordinatorGrpc.getExchangeMethod().getFullMethodName())
         .methods(HttpMethod.POST)
         .requestTimeoutMillis(0)
         .maxRequestLength(0)
-        .build(exchange);
+        .build((context, request) -> GrpcExchange.serve(exchanges, context, request));
     builder.service(
         GrpcService.builder()
             .addService(new CoordinatorService(host, admission).definition())
@@ -63,7 +64,7 @@ public final class ApiServer implements AutoCloseable {
         calls -> calls.decorate(admission::admitWhileArriving).decorate(ApiServer::serveQuietly));
     EntityService entities = new EntityService(host, admission);
     builder.serviceUnder("/v1/entities", entities).service("/v1/entities", entities);
-    new OperatorPages(host, admission, new Metrics(exchange, admission)).addTo(builder);
+    new OperatorPages(host, admission, new Metrics(exchanges, admission)).addTo(builder);
     server = builder.build();
   }
 
@@ -113,11 +114,15 @@ public final class ApiServer implements AutoCloseable {
 
   /** Tells every stream. It does not block. */
   public void announce(ShardLeader leader) {
-    exchange.announce(leader);
+    exchanges.announce(leader);
   }
 
   static String callerName(ServiceRequestContext context) {
-    return context.remoteAddress().getHostString() + ":" + context.remoteAddress().getPort();
+    return callerName(context.remoteAddress());
+  }
+
+  static String callerName(InetSocketAddress address) {
+    return address.getHostString() + ":" + address.getPort();
   }
 
   @Override

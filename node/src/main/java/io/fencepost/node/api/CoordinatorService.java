@@ -17,7 +17,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The Coordinator service's single calls. Its stream is {@link ExchangeService}. */
+/** The Coordinator service's single calls. Its stream is {@link GrpcExchange}. */
 final class CoordinatorService {
   private final Host host;
   private final Admission admission;
@@ -36,6 +36,13 @@ final class CoordinatorService {
 
   static Response notAMember(Request request) {
     return failure(request, Code.NOT_LEADER, Host.NOT_A_MEMBER);
+  }
+
+  static ClusterMap mapOf(Router router) {
+    return ClusterMap.newBuilder()
+        .setCharter(router.charter())
+        .addAllLeaders(router.shards().leaders())
+        .build();
   }
 
   private void call(Request request, StreamObserver<Response> observer) {
@@ -77,11 +84,7 @@ final class CoordinatorService {
       observer.onError(Status.UNAVAILABLE.withDescription(Host.NOT_A_MEMBER).asException());
       return;
     }
-    observer.onNext(
-        ClusterMap.newBuilder()
-            .setCharter(router.get().charter())
-            .addAllLeaders(router.get().shards().leaders())
-            .build());
+    observer.onNext(mapOf(router.get()));
     observer.onCompleted();
   }
 

@@ -22,11 +22,11 @@ import java.util.Optional;
  * requests pay nothing for metrics, and a shard's series end when this node stops leading it.
  */
 final class Metrics {
-  private final ExchangeService exchange;
+  private final Exchanges exchanges;
   private final Admission admission;
 
-  Metrics(ExchangeService exchange, Admission admission) {
-    this.exchange = exchange;
+  Metrics(Exchanges exchanges, Admission admission) {
+    this.exchanges = exchanges;
     this.admission = admission;
   }
 
@@ -38,9 +38,9 @@ final class Metrics {
       new ProcessorMetrics().bindTo(registry);
       new UptimeMetrics().bindTo(registry);
       Series node = new Series(registry, Tags.empty());
-      node.gauge("streams", exchange.streamCount());
-      node.counter("stream.requests", exchange.requestCount());
-      node.gauge("stream.buffered.bytes", exchange.heldBytes());
+      node.gauge("streams", exchanges.streamCount());
+      node.counter("stream.requests", exchanges.requestCount());
+      node.gauge("stream.buffered.bytes", exchanges.heldBytes());
       node.gauge("unanswered.bytes", admission.usedBytes());
       residentBytes().ifPresent(bytes -> node.gauge("resident.bytes", bytes));
       node.gauge("disk.free.bytes", report.getDiskFreeBytes());

@@ -1,6 +1,6 @@
 package io.fencepost.node.api;
 
-import io.fencepost.protocol.Response;
+import io.fencepost.protocol.wire.Frame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,17 +8,17 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The responses that wait for one stream's socket, and the count of all bytes that the stream
- * holds. Any thread adds. The writer is woken once, and then takes batches until none is left.
+ * The frames that wait for one stream's socket, and the count of all bytes that the stream holds.
+ * Any thread adds. The writer is woken once, and then takes batches until none is left.
  */
 final class Outbox {
   private static final int BATCH_BYTES = 64 << 10;
 
-  /** What a queued response costs beside its own bytes. */
+  /** What a queued frame costs beside its own bytes. */
   private static final int OVERHEAD_BYTES = 128;
 
   private final AtomicLong heldByAllStreams;
-  private final Queue<Response> queue = new ArrayDeque<>();
+  private final Queue<Frame> queue = new ArrayDeque<>();
   private boolean writerAwake;
   private boolean closed;
   private long takenBytes;
@@ -29,30 +29,30 @@ final class Outbox {
   }
 
   /** Returns whether the writer must be woken. */
-  synchronized boolean add(Response response) {
+  synchronized boolean add(Frame frame) {
     if (closed) {
       return false;
     }
-    queue.add(response);
-    hold(OVERHEAD_BYTES + Frames.sizeOf(response));
+    queue.add(frame);
+    hold(OVERHEAD_BYTES + frame.sizeBytes());
     boolean wake = !writerAwake;
     writerAwake = true;
     return wake;
   }
 
   /** The next batch, once the last is written. An empty one puts the writer to sleep. */
-  synchronized List<Response> take() {
+  synchronized List<Frame> take() {
     hold(-takenBytes);
     takenBytes = 0;
     writerAwake = !queue.isEmpty();
     if (!writerAwake) {
       return List.of();
     }
-    List<Response> batch = new ArrayList<>();
+    List<Frame> batch = new ArrayList<>();
     while (takenBytes < BATCH_BYTES && !queue.isEmpty()) {
-      Response response = queue.remove();
-      batch.add(response);
-      takenBytes += OVERHEAD_BYTES + Frames.sizeOf(response);
+      Frame frame = queue.remove();
+      batch.add(frame);
+      takenBytes += OVERHEAD_BYTES + frame.sizeBytes();
     }
     return batch;
   }

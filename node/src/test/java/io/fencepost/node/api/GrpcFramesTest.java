@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class FramesTest {
-  private final Frames frames = new Frames();
+class GrpcFramesTest {
+  private final GrpcFrames frames = new GrpcFrames();
   private final List<Request> read = new ArrayList<>();
 
   @Test

@@ -1,19 +1,11 @@
 package io.fencepost.node.api;
 
-import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpRequest;
-import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.HttpResponseWriter;
-import com.linecorp.armeria.common.HttpStatus;
-import com.linecorp.armeria.common.ResponseHeaders;
-import com.linecorp.armeria.server.HttpService;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fencepost.core.Caller;
 import io.fencepost.node.routing.Router;
+import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
-import io.grpc.Status;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
@@ -23,66 +15,57 @@ import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Serves {@code Coordinator.Exchange} straight on HTTP/2. Armeria's gRPC layer would flush each
- * response by itself, and cannot say how many bytes a client has left unread.
- */
-final class ExchangeService implements HttpService {
-  private static final Logger LOG = LoggerFactory.getLogger(ExchangeService.class);
-  private static final ResponseHeaders HEADERS =
-      ResponseHeaders.of(HttpStatus.OK, HttpHeaderNames.CONTENT_TYPE, "application/grpc");
-  private static final ResponseHeaders NO_ROOM =
-      HEADERS.toBuilder()
-          .addInt("grpc-status", Status.Code.RESOURCE_EXHAUSTED.value())
-          .add("grpc-message", Admission.BUSY.getDetail())
-          .endOfStream(true)
-          .build();
+/** All of a node's streams, whatever carries them, and the memory that they share. */
+final class Exchanges {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchanges.class);
 
   private final Host host;
   private final Admission admission;
   private final long bufferBudgetBytes;
-  private final Set<ExchangeStream> streams = ConcurrentHashMap.newKeySet();
+  private final Set<Exchange> streams = ConcurrentHashMap.newKeySet();
   private final AtomicLong heldBytes = new AtomicLong();
   private final LongAdder requests = new LongAdder();
 
   /** The budget is for unwritten responses and half-read requests, of all streams together. */
-  ExchangeService(Host host, Admission admission, long bufferBudgetBytes) {
+  Exchanges(Host host, Admission admission, long bufferBudgetBytes) {
     this.host = host;
     this.admission = admission;
     this.bufferBudgetBytes = bufferBudgetBytes;
   }
 
-  @Override
-  public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-    if (!admission.ticket(context, false).tryAdd(0)) {
-      return HttpResponse.of(NO_ROOM);
+  Outbox newOutbox() {
+    return new Outbox(heldBytes);
+  }
+
+  Unanswered newUnanswered() {
+    return new Unanswered(admission);
+  }
+
+  /** Takes a stream on, if there is room, and tells it the leaders. */
+  boolean tryAdd(Exchange stream) {
+    if (!admission.tryTake(Admission.CALL_OVERHEAD_BYTES, false)) {
+      return false;
     }
-    HttpResponseWriter out = HttpResponse.streaming();
-    out.write(HEADERS);
-    ExchangeStream stream =
-        new ExchangeStream(
-            this,
-            ApiServer.callerName(context),
-            context.eventLoop().withoutContext(),
-            out,
-            new Outbox(heldBytes),
-            new Unanswered(admission));
     streams.add(stream);
-    out.whenComplete()
-        .whenComplete(
-            (unused, broken) -> {
-              streams.remove(stream);
-              stream.drop();
-            });
     host.router()
         .ifPresent(router -> router.shards().leaders().forEach(it -> stream.answer(notice(it))));
-    request.subscribe(stream, context.eventLoop().withoutContext());
-    return out;
+    return true;
+  }
+
+  void remove(Exchange stream) {
+    if (streams.remove(stream)) {
+      admission.giveBack(Admission.CALL_OVERHEAD_BYTES);
+    }
   }
 
   void announce(ShardLeader leader) {
     Response notice = notice(leader);
     streams.forEach(stream -> stream.answer(notice));
+  }
+
+  /** Empty while the node belongs to no cluster. */
+  Optional<ClusterMap> map() {
+    return host.router().map(CoordinatorService::mapOf);
   }
 
   void submit(Request request, Caller caller) {
@@ -105,7 +88,7 @@ final class ExchangeService implements HttpService {
   private synchronized void dropLargest() {
     if (heldBytes.get() > bufferBudgetBytes) {
       streams.stream()
-          .max(Comparator.comparingLong(ExchangeStream::heldBytes))
+          .max(Comparator.comparingLong(Exchange::heldBytes))
           .ifPresent(
               stream -> {
                 LOG.warn(

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
-class FramesFuzzTest {
+class GrpcFramesFuzzTest {
   static Stream<byte[]> seeds() {
     Request lock =
         Request.newBuilder().setId(1).setEntity("a").setLock(Lock.getDefaultInstance()).build();
@@ -36,7 +36,7 @@ class FramesFuzzTest {
 
   /** The requests, each with the check's verdict, and then the error that ended the stream. */
   private static List<Object> read(byte[] wire, int pieceBytes) {
-    Frames frames = new Frames();
+    GrpcFrames frames = new GrpcFrames();
     List<Object> events = new ArrayList<>();
     try {
       for (int from = 0; from < wire.length; from += pieceBytes) {

@@ -1,0 +1,147 @@
+package io.fencepost.node.api;
+
+import io.fencepost.core.Caller;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.wire.Frame;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * One client's stream, whatever carries it. Its event loop reads requests and hands them to the
+ * shards. The shards' threads queue answers, and all that are queued when the loop gets to them
+ * leave in one write.
+ */
+final class Exchange implements Caller {
+  /** A client that leaves this much unread is not read from, and flow control holds it back. */
+  private static final long PAUSE_BYTES = 1 << 20;
+
+  /** What carries a stream. It is called on the stream's event loop. */
+  interface Carrier {
+    /** Runs {@code whenWritten} on the loop once the bytes have left, or never if they cannot. */
+    void write(byte[] frames, Runnable whenWritten);
+
+    /** Reading may go on, after {@link Exchange#afterReading} said that it may not. */
+    void resume();
+
+    /** All that was queued has been written. */
+    void drained();
+
+    void abort();
+  }
+
+  private final Exchanges exchanges;
+  private final String name;
+  private final Executor loop;
+  private final Carrier carrier;
+  private final Outbox outbox;
+  private final Runnable writer = this::write;
+  private volatile boolean gone;
+
+  // Only the event loop touches the rest.
+  private final Unanswered unanswered;
+  private int halfReadBytes;
+  private boolean paused;
+
+  Exchange(Exchanges exchanges, String name, Executor loop, Carrier carrier) {
+    this.exchanges = exchanges;
+    this.name = name;
+    this.loop = loop;
+    this.carrier = carrier;
+    outbox = exchanges.newOutbox();
+    unanswered = exchanges.newUnanswered();
+  }
+
+  @Override
+  public void answer(Response response) {
+    send(Frame.message(response));
+  }
+
+  @Override
+  public boolean isGone() {
+    return gone;
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  /** Any thread may call. */
+  void send(Frame frame) {
+    if (outbox.add(frame)) {
+      loop.execute(writer);
+    }
+    exchanges.enforceBudget();
+  }
+
+  long heldBytes() {
+    return outbox.heldBytes();
+  }
+
+  /** Takes and gives nothing more, but leaves the carrier open for a last word. */
+  void stop() {
+    gone = true;
+    outbox.close();
+  }
+
+  /** Lets go of all that the stream holds, without a word to the client. Any thread may call. */
+  void drop() {
+    stop();
+    exchanges.remove(this);
+    loop.execute(
+        () -> {
+          unanswered.clear();
+          carrier.abort();
+        });
+  }
+
+  void received(Request request) {
+    if (request.hasCancel()) {
+      if (unanswered.contains(request.getId())) {
+        exchanges.submit(request, this);
+      }
+    } else if (unanswered.tryAdd(request)) {
+      exchanges.submit(request, this);
+    } else {
+      answer(Response.newBuilder().setId(request.getId()).setFailure(Admission.BUSY).build());
+    }
+  }
+
+  /** Counts the bytes of an unfinished frame, and returns whether more may be read. */
+  boolean afterReading(int nowHalfReadBytes) {
+    if (nowHalfReadBytes != halfReadBytes) {
+      outbox.hold(nowHalfReadBytes - halfReadBytes);
+      halfReadBytes = nowHalfReadBytes;
+      exchanges.enforceBudget();
+    }
+    paused = isBackedUp();
+    return !paused;
+  }
+
+  boolean owesNothing() {
+    return unanswered.isEmpty() && outbox.isIdle();
+  }
+
+  private boolean isBackedUp() {
+    return outbox.heldBytes() - halfReadBytes > PAUSE_BYTES;
+  }
+
+  private void write() {
+    List<Frame> batch = outbox.take();
+    for (Frame frame : batch) {
+      if (frame.body() instanceof Response response && !response.hasLeaderChanged()) {
+        unanswered.remove(response.getId());
+      }
+    }
+    if (batch.isEmpty()) {
+      carrier.drained();
+    } else {
+      carrier.write(Frame.encode(batch), writer);
+    }
+    if (paused && !isBackedUp()) {
+      paused = false;
+      carrier.resume();
+    }
+  }
+}

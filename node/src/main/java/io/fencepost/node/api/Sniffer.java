@@ -1,0 +1,42 @@
+package io.fencepost.node.api;
+
+import io.fencepost.protocol.wire.Frame;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import java.net.InetSocketAddress;
+
+/**
+ * Looks at a connection's first byte, and takes the connection from Armeria if it speaks plain
+ * frames. Handlers in front of this one stay, so TLS belongs there.
+ */
+final class Sniffer extends ChannelInboundHandlerAdapter {
+  private final Exchanges exchanges;
+
+  Sniffer(Exchanges exchanges) {
+    this.exchanges = exchanges;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof ByteBuf bytes && bytes.isReadable()) {
+      if (bytes.getUnsignedByte(bytes.readerIndex()) == Frame.HELLO) {
+        takeOver(context);
+      }
+      context.pipeline().remove(this);
+    }
+    context.fireChannelRead(message);
+  }
+
+  private void takeOver(ChannelHandlerContext context) {
+    // For Armeria the connection ends here. Otherwise its timer would close it as idle.
+    context.fireChannelInactive();
+    ChannelPipeline pipeline = context.pipeline();
+    while (!equals(pipeline.last())) {
+      pipeline.removeLast();
+    }
+    String name = ApiServer.callerName((InetSocketAddress) context.channel().remoteAddress());
+    pipeline.addLast(new WireExchange(exchanges, name, context.channel()));
+  }
+}

@@ -1,0 +1,184 @@
+package io.fencepost.node.api;
+
+import io.fencepost.protocol.ClusterMap;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Hello;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.wire.Frame;
+import io.fencepost.protocol.wire.FrameException;
+import io.fencepost.protocol.wire.FrameReader;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries a stream in plain frames, on a connection of its own. See docs/wire.md. */
+final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
+    implements Exchange.Carrier, FrameReader.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(WireExchange.class);
+  private static final long SIGN_OF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private final Exchanges exchanges;
+  private final Channel channel;
+  private final Exchange exchange;
+  private final FrameReader frames = new FrameReader();
+  private final Future<?> keepAlive;
+  private boolean greeted;
+  private boolean heardSinceCheck;
+  private boolean pinged;
+  private boolean readSinceWrite;
+  private long firstReadSinceWriteNanos;
+
+  WireExchange(Exchanges exchanges, String name, Channel channel) {
+    super(ByteBuf.class);
+    this.exchanges = exchanges;
+    this.channel = channel;
+    exchange = new Exchange(exchanges, name, channel.eventLoop(), this);
+    long millis = ApiServer.PING_INTERVAL.toMillis();
+    keepAlive =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(this::checkSilence, millis, millis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    if (!exchanges.tryAdd(exchange)) {
+      end(Admission.BUSY);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    if (exchange.isGone()) {
+      return;
+    }
+    heardSinceCheck = true;
+    try {
+      frames.read(ByteBufUtil.getBytes(bytes), this);
+    } catch (FrameException refused) {
+      end(refused.failure());
+      return;
+    }
+    showLife();
+    if (!exchange.afterReading(frames.heldBytes())) {
+      channel.config().setAutoRead(false);
+    }
+  }
+
+  @Override
+  public void frame(int kind, FrameReader.Body body) throws FrameException {
+    if (!greeted) {
+      greet(body.as(Hello.getDefaultInstance()));
+      return;
+    }
+    switch (kind) {
+      case Frame.MESSAGE -> exchange.received(body.as(Request.getDefaultInstance()));
+      case Frame.MAP -> exchange.send(new Frame(Frame.MAP, map()));
+      case Frame.PING -> exchange.send(Frame.empty(Frame.PONG));
+      case Frame.PONG -> {}
+      default ->
+          throw new FrameException(
+              Code.INVALID, "A client sends no frame of kind " + kind + ". See docs/wire.md.");
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    keepAlive.cancel(false);
+    exchange.drop();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn("Closing the stream of {}", exchange.name(), cause);
+    }
+    exchange.drop();
+  }
+
+  @Override
+  public void write(byte[] bytes, Runnable whenWritten) {
+    readSinceWrite = false;
+    // A client that is not read from can show that it lives only by reading.
+    heardSinceCheck |= !channel.config().isAutoRead();
+    ChannelFuture write = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
+    write.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            whenWritten.run();
+          } else {
+            exchange.drop();
+          }
+        });
+  }
+
+  @Override
+  public void resume() {
+    channel.config().setAutoRead(true);
+  }
+
+  /** Only the client ends a stream that is in order. */
+  @Override
+  public void drained() {}
+
+  @Override
+  public void abort() {
+    channel.close();
+  }
+
+  private void greet(Hello hello) throws FrameException {
+    if (hello.getVersion() != Frame.VERSION) {
+      throw new FrameException(
+          Code.INVALID,
+          "This node speaks version %d of the wire, not %d. Use a client that matches it."
+              .formatted(Frame.VERSION, hello.getVersion()));
+    }
+    greeted = true;
+  }
+
+  private ClusterMap map() throws FrameException {
+    return exchanges.map().orElseThrow(() -> new FrameException(Code.NO_QUORUM, Host.NOT_A_MEMBER));
+  }
+
+  /** On a slow link a client's ping is stuck behind its requests, so they count as one. */
+  private void showLife() {
+    long now = System.nanoTime();
+    if (!readSinceWrite) {
+      readSinceWrite = true;
+      firstReadSinceWriteNanos = now;
+    } else if (now - firstReadSinceWriteNanos > SIGN_OF_LIFE_NANOS) {
+      readSinceWrite = false;
+      exchange.send(Frame.empty(Frame.PONG));
+    }
+  }
+
+  private void checkSilence() {
+    if (heardSinceCheck) {
+      heardSinceCheck = false;
+      pinged = false;
+    } else if (pinged) {
+      exchange.drop();
+    } else {
+      pinged = true;
+      exchange.send(Frame.empty(Frame.PING));
+    }
+  }
+
+  private void end(Failure reason) {
+    exchange.stop();
+    byte[] goodbye = Frame.encode(List.of(Frame.goodbye(reason)));
+    channel.writeAndFlush(Unpooled.wrappedBuffer(goodbye)).addListener(ChannelFutureListener.CLOSE);
+  }
+}

@@ -1,0 +1,95 @@
+package io.fencepost.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.fencepost.node.routing.Router;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Identity;
+import io.fencepost.protocol.Lock;
+import io.fencepost.protocol.NodeReport;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.wire.Frame;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class WireExchangeFuzzTest {
+  private static final long BUDGET_BYTES = 1L << 30;
+
+  private record Ending(long requests, boolean open) {}
+
+  static Stream<byte[]> seeds() {
+    Frame lock =
+        Frame.message(
+            Request.newBuilder()
+                .setId(1)
+                .setEntity("a")
+                .setLock(Lock.getDefaultInstance())
+                .build());
+    return Stream.of(
+        Frame.encode(List.of(Frame.hello(), lock, Frame.empty(Frame.PING), lock)),
+        Frame.encode(List.of(Frame.hello(), lock, Frame.empty(Frame.MAP), lock)),
+        Frame.encode(List.of(Frame.hello(), Frame.hello())),
+        new byte[] {(byte) Frame.HELLO, 0, 0x7f, 0, 0, 1});
+  }
+
+  @MethodSource("seeds")
+  @FuzzTest
+  void anyBytesMeanTheSameHoweverTheyAreCutAndLeaveNothingBehind(byte[] wire) {
+    Ending whole = serve(wire, wire.length);
+    for (int pieceBytes : new int[] {1, 7, 64}) {
+      assertThat(serve(wire, pieceBytes)).isEqualTo(whole);
+    }
+  }
+
+  private static Ending serve(byte[] wire, int pieceBytes) {
+    Admission admission = new Admission(BUDGET_BYTES);
+    Exchanges exchanges = new Exchanges(new UnfoundedNode(), admission, BUDGET_BYTES);
+    EmbeddedChannel channel = new EmbeddedChannel();
+    channel.pipeline().addLast(new WireExchange(exchanges, "fuzzer", channel));
+    for (int from = 0; from < wire.length && channel.isOpen(); from += pieceBytes) {
+      int length = Math.min(pieceBytes, wire.length - from);
+      channel.writeInbound(Unpooled.wrappedBuffer(wire, from, length));
+      assertThat(exchanges.heldBytes()).isLessThanOrEqualTo(2L * (from + length));
+    }
+    Ending ending = new Ending(exchanges.requestCount(), channel.isOpen());
+    assertThat(ending.open() || saidGoodbye(channel)).isTrue();
+    channel.finishAndReleaseAll();
+    assertThat(exchanges.streamCount() + exchanges.heldBytes() + admission.usedBytes()).isZero();
+    return ending;
+  }
+
+  private static boolean saidGoodbye(EmbeddedChannel channel) {
+    return channel.outboundMessages().stream()
+        .anyMatch(written -> ((ByteBuf) written).getByte(0) == Frame.GOODBYE);
+  }
+
+  /** Answers every request at once, with NOT_LEADER. */
+  private static final class UnfoundedNode implements Host {
+    @Override
+    public Optional<Router> router() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Identity identity() {
+      return Identity.getDefaultInstance();
+    }
+
+    @Override
+    public Identity found(Charter charter) {
+      throw new IllegalArgumentException("No stream founds a cluster");
+    }
+
+    @Override
+    public CompletableFuture<NodeReport> report() {
+      return CompletableFuture.completedFuture(NodeReport.getDefaultInstance());
+    }
+  }
+}
