@@ -11,6 +11,7 @@ that it is arithmetic or somebody else's.
 | [Asynchronous apply](asynchronous-apply.md) | A durable queue for each database, and writes that name their predecessor |
 | [The engine](engine.md) | SOFAJRaft, of four libraries. The favourite gave stale reads |
 | [The restart guard](restart-guard.md) | An old disk loses acknowledged writes in plain Raft, so every start distrusts the disk |
+| [The guard when members change](membership-safety.md) | Rules for moves and splits, checked in a model before they are built. It found a floor that nobody electable could reach |
 | [The replication adapter](replication-adapter.md) | Where SOFAJRaft was not enough, and a deadlock that kept a woken node deaf for 15 s |
 | [The log's files](log-files.md) | Zeroed, recycled segments halve a sync, and recovery tells a torn tail from damage |
 | [Thread hops](thread-hops.md) | Plain sockets: a confirmation takes a fifth of the time and a commit half. A restarted node is still slow to lead |

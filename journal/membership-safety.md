@@ -1,0 +1,156 @@
+# The restart guard and confirmations when members change
+
+**Not built yet.** This page is what moving and splitting shards must implement. Each name in `code` at the end of a rule
+is a line of [`models/rules.pml`](../models/rules.pml), and `models/check NAME` tells the story that goes wrong without it.
+
+## The problem
+
+[The guard](restart-guard.md) works because a restarted replica asks everyone to whom it may have promised something.
+With moves, its disk no longer says who that is: the disk may name old members, or nobody. Those it names may have deleted
+their data, or be gone for good. The placement group cannot be asked, since shards must restart without it. And a
+confirmation counts a majority, so it must know of what.
+
+## Words
+
+- A **configuration** is one of SOFAJRaft's configuration entries, or the one in a snapshot. It **names** its voters, of both
+  halves if it is joint, and its learners. A snapshot's configuration has the snapshot's index.
+- A replica's **settled index** is that of its latest snapshot, which is committed and survives a restart. It is 0 with none.
+- A replica is **idle** if it has a log, is no voter in its own latest configuration, and does not lead.
+
+The assumption stays the same: no disk comes back old while another of the shard's is old or lost.
+
+## 1. Moving a replica from A to D
+
+One move or split of a shard at a time. Each step can be repeated after a crash.
+
+1. `addLearners(D)`, and wait until that is committed. Never give `changePeers` a node that is not a learner yet: it could
+   then stand, and get a vote, while the voters who are asked have never heard of it. `learner_first`
+2. Wait until D's own answer (section 2) names D, and no longer says `lost_disk`.
+3. If A leads, transfer leadership. Then `changePeers` to the new voters, with no learner.
+4. Every replica asks for a snapshot when it replays a configuration whose members differ from its snapshot's. The move is
+   finished once all the new voters' settled indexes have reached the final configuration. **Only then may A be switched off
+   for good** without making restarts wait for it. If A is dead already, that is the usual price until then.
+
+A move is abandoned by `removeLearners(D)` and step 4. A node's name is never given to another node.
+
+**A leader that is not in the new half of its configuration begins no reign**, so it proposes and confirms nothing. It can only
+have been elected in mid-move, and SOFAJRaft then finishes the change and makes it step down. It does lead for a moment after its
+removal is committed, when nobody asks it any more. `leaving_leader_serves_nothing`
+
+## 2. Answers
+
+Every node answers `LEARN_MARK` for any group, from any node of the cluster, member or not.
+
+| field | a replica, even while it waits | a tombstone | nothing: never added, or emptied |
+| --- | --- | --- | --- |
+| term, log term, log index | as today: synced, and covering memory | `settled_term`, twice, and `settled_index` | 0 |
+| `lost_disk` | as today | true | true |
+| `settled_index`, `settled_term` | its snapshot's last entry | as stored | 0 |
+| `members`: name, address, `named_at`, `voter_at` | from the snapshot's configuration and **every one after it in the log**, committed or not | as stored | none |
+| `idle` | see above | false | false |
+
+`named_at` is the highest index of those configurations that names the node, and `voter_at` the highest that names it as a
+voter. A founded replica with no snapshot counts its founding members as a configuration at index 1. Read the
+configurations after the mark, and the snapshot together with them, so that they cover all of the mark's log.
+`answers_name_members`, `name_uncommitted_members`, `only_committed_settles`
+
+## 3. Whom a restarted replica asks
+
+It starts with its own answer, and keeps, over all answers since this start: the highest `settled_index`, **S**, and each node's highest
+`named_at` and `voter_at`. **It must hear every node whose `named_at` is at least S**, learners too. That set changes as answers
+arrive. A node that falls out of it is not waited for. `ask_learners`, `settled_ends_asking`
+
+While it waits it asks again, those who have answered too, because a later snapshot may release it from a silent node. If nobody
+is named yet, or someone is silent, it also asks the other nodes that it knows of, from any source. Those are only hints: an extra
+answer counts like any other, and can do no harm.
+
+When all of the set have answered:
+
+| | |
+| --- | --- |
+| the set is empty | Keep asking |
+| it is not in the set | It was removed (section 5), or never added |
+| its disk is lost, and so are those of two or more nodes whose `voter_at` is at least S, counting itself if it is one | Keep asking, as today. Learners do not count |
+| otherwise | The floor is the highest term and best log of all answers, and binds it as today |
+
+*Why that is enough.* Configurations up to S are committed, and a voter that they removed can never again be elected, and serves
+nothing. After S, a node can stand only once an earlier configuration that names it as a learner is committed. That one is on two of the
+voters before it, so on one that is asked and has not forgotten. By induction, everyone who could have had a promise is found.
+
+A node with no replica starts one, empty and with `REBUILDING`, when a hint says that it should have one: placement, a question, or a
+leader's message. It runs this same guard first, so a joining learner is no special case. Its SOFAJRaft configuration starts **empty**,
+never from the charter or from placement. If it turns out not to be named, it drops the empty replica and keeps any tombstone.
+
+## 4. Two rules that keep elections possible
+
+**A review leaves out the logs of idle nodes.** The best log may be held only by a learner, or by a voter whose last entry removes
+it. Neither can stand, so a floor taken from it can block every election. A review (rule 4 of the guard) ignores the log, though not the term or
+the names, of a node that says `idle` **and also said so in this replica's previous complete round**. The first floor ignores nothing. With only
+one round, a leader could commit and step down between two answers. `review_skips_idle_logs`, `idle_before_the_round`
+
+**Pre-votes go to strangers too.** SOFAJRaft's `handlePreVoteRequest` refuses a candidate that is no voter in the replica's own
+configuration, which an empty or lagging replica may not have. `GuardedNode` must answer those itself: grant if the guard allows, no leader was
+heard lately, and neither the candidate's term nor its log is behind its own. Real votes have no such check. `pre_vote_for_strangers`
+
+## 5. Deleting a removed replica
+
+A replica without a leader asks as in section 3 every few seconds, which is how it learns of its removal. It may delete its data once some answer
+has a `settled_index` S, and **neither that answer nor its own names it at or after S**. A configuration that is merely in a log is not enough, nor is the word
+of placement. `delete_only_when_settled`
+
+In this order: stop the replica; check its own log once more; sync a **tombstone** that holds that answer's `settled_index`, `settled_term` and `members`; delete the
+rest. A start that finds both finishes the deletion. The tombstone is kept until a new replica of the group has its floor here. It sends an old disk on
+to the present members. Without it, an old disk and a replica that slept through the move would go on as a second shard. Its mark is that
+settled entry, so that whoever is released from asking the old members also takes their removal into its floor. `tombstone`, `tombstone_has_a_mark`
+
+## 6. Confirmations
+
+- Only a replica that has its floor says yes, and as today only if its stored term is the leader's, and not below the floor. A tombstone, or a node
+  with nothing, never does. It need not find the leader in its own configuration. `absent_confirms_nothing`
+- A round needs a majority of **each** set of voters in force when it begins. Learners do not count. `confirm_with_old_voters_too`,
+  `confirm_with_new_voters_too`, `confirm_with_voters_only`
+- The sets are those of the leader's *latest* configuration, not its latest replayed one. To know that without SOFAJRaft's lock, keep them in a volatile
+  field. Set it to both halves when the reign begins. Add the new voters **before** calling `changePeers`. Drop the old ones when
+  `onConfigurationCommitted` reports the new. If `changePeers` fails, end the reign. Counting a set for too long is always safe.
+
+A deposed leader with an old configuration needs no rule of its own. Whoever replaced that configuration, or was elected under it, first
+had a majority of it store a later term. Those nodes refuse, or have forgotten and are held by their floors, or are tombstones.
+
+## 7. Splits
+
+The split record lists the child's voters. They are the parent's, which must have no learner and no joint configuration. Only those nodes found the
+child on replay, as a snapshot at index 1, and durably before the parent's snapshot passes the record.
+
+| on replaying the record | |
+| --- | --- |
+| the node has a replica or tombstone of the child | Do nothing to it. `never_found_over_a_replica` |
+| the record's index is **above** the log index of the first floor that the parent took at this start | Found the child, **with no guard**: it has the origin for its floor. `first_founding_needs_no_guard` |
+| otherwise, or if the parent's guard was overridden | Found it, and run the guard, as on any old disk. It has `REBUILDING` if the parent had at this start. `guard_when_founding_again` |
+
+If this node had replayed the record before this start, the record was committed, and so is within the parent's floor. A record above the floor is
+therefore met for the first time, and a split needs no word from a node that is down. Replay that runs before the parent has a floor falls under the last row. A node
+that skips the record, by taking a later snapshot of the parent, starts an empty replica of the child as in section 3. A token skip that the parent still owes is owed by the child too.
+
+## Options
+
+| option | what goes wrong |
+| --- | --- |
+| Ask the members on its own disk | They may all be stale together with it. Breaks in the model |
+| Ask the members of the best log heard | That configuration may be uncommitted, and the voter that it removes may still be elected. Breaks in the model |
+| Ask everyone who was ever named | A dead machine blocks restarts for ever. Breaks in the model |
+| Ask placement who the members are | Shards could not restart without it |
+| Use the commit index in place of the snapshot's | Safe, but a restart forgets it, and a whole cluster would then wait for a dead machine |
+| Keep the leaving voter named, as a learner | By reading SOFAJRaft: a learner runs no election timer, even as a voter of the old half, and it may have the only log that can win |
+| Always guard a child | A split while one node is down would stop that range. Breaks in the model |
+
+**Wrong guesses.** That the floor can be the best log of anyone asked. The first run of the model with a move stopped with nobody able to be elected,
+and section 4 came from that.
+
+That a tombstone need only point onwards. The model had a leader commit its own removal with an acknowledgement that was then forgotten, and delete
+itself between two of the forgetful replica's questions. No answer held that entry, and it was overwritten.
+
+## Limits
+
+[The model](../models/README.md) is small, and says what it leaves out. Three things rest on argument alone: abandoning a move, two lost disks during
+a move, and inheriting `REBUILDING` and the token skip at a split. A lost tombstone is a lost disk that nothing rebuilds. It matters only if another
+disk then goes back to before that move, and the third replica of that time never learned of it either.

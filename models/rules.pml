@@ -1,0 +1,46 @@
+/* The rules. Each is true unless the environment variable WITHOUT holds its number.
+ * ./check reads this table: without the rule, that scene must break an assertion. */
+
+byte without;
+
+inline readWithout() {
+  c_code { now.without = getenv("WITHOUT") ? atoi(getenv("WITHOUT")) : 0; }
+}
+
+/* Those from 50 up are there so that the shard recovers. The others keep it safe. */
+#define CHECKS_RECOVERY (without == 0 || without >= 50)
+
+#define distrust_every_start          (without != 1)   /* fixed */
+#define ask_all                       (without != 2)   /* fixed */
+#define answer_covers_memory          (without != 3)   /* fixed */
+#define vote_above_floor_term         (without != 4)   /* fixed */
+#define vote_for_floor_log            (without != 5)   /* fixed */
+#define follow_from_floor_term        (without != 6)   /* fixed */
+#define confirm_from_floor_term       (without != 7)   /* fixed */
+#define lost_majority_waits           (without != 8)   /* fixed */
+#define lost_until_floor              (without != 9)   /* fixed */
+#define recalled_log_must_exist       (without != 10)  /* fixed */
+#define review_floor                  (without != 50)  /* fixed */
+
+#define answers_name_members          (without != 20)  /* move */
+#define ask_learners                  (without != 21)  /* move */
+#define learner_first                 (without != 22)  /* move */
+#define name_uncommitted_members      (without != 23)  /* move */
+#define tombstone                     (without != 24)  /* move */
+#define confirm_with_old_voters_too   (without != 25)  /* move */
+#define confirm_with_new_voters_too   (without != 26)  /* move */
+#define confirm_with_voters_only      (without != 27)  /* move */
+#define absent_confirms_nothing       (without != 28)  /* move */
+#define delete_only_when_settled      (without != 54)  /* move */
+#define settled_ends_asking           (without != 51)  /* move */
+#define review_skips_idle_logs        (without != 52)  /* move */
+#define pre_vote_for_strangers        (without != 53)  /* move */
+
+#define only_committed_settles        (without != 30)  /* leaving */
+#define leaving_leader_serves_nothing (without != 31)  /* leaving */
+#define idle_before_the_round         (without != 32)  /* leaving */
+#define tombstone_has_a_mark          (without != 34)  /* leaving */
+
+#define guard_when_founding_again     (without != 40)  /* split */
+#define never_found_over_a_replica    (without != 41)  /* split */
+#define first_founding_needs_no_guard (without != 55)  /* split */

@@ -1,0 +1,242 @@
+/* One shard: what may happen to it, and what must hold. ./check sets the bounds.
+ *   TERMS, WRITES, RESTARTS   how many of each; the first term has begun already
+ *   STEPS                     0 for fixed members, 3 for a move, 6 for a move there and back
+ *   LEAVING                   begin with the joint configuration committed, and review floors answer by answer
+ *   VICTIMS                   the set of nodes that may restart */
+
+#include "rules.pml"
+#include "state.pml"
+#include "raft.pml"
+#include "guard.pml"
+
+byte restarts;
+byte stale;                     /* The nodes on an old disk that have not caught up. They cannot tell. */
+bool overlapped;                /* A disk was lost before the last was rebuilt. */
+bool over;
+
+hidden byte k, m, yeses, able, confirmedIsLatest, canRecover;
+
+#define STAYS(n, step)  (HAS(NEW(step), n) || !leaving_leader_serves_nothing)
+#define SERVES(n)       (role[n] == LEADER && HAS(committed, FIRST_OF(term[n])) && STAYS(n, STEP(n)))
+
+#define CONFIRMS(set, n) \
+  (!confirm_with_old_voters_too -> MAJORITY(set, NEW(STEP(n))) : \
+  (!confirm_with_new_voters_too -> MAJORITY(set, OLD(entry[FIRST_OF(term[n])].step)) : \
+  (!confirm_with_voters_only -> MAJORITY(set, MEMBERS(STEP(n))) : QUORUM(set, STEP(n)))))
+
+/* No leader can be confirmed once a later one has been elected. */
+inline checkConfirmation(n) {
+  if
+  :: SERVES(n) && elected >= BIT(term[n] + 1) ->
+     yeses = 0;
+     for (m : 0 .. NODES - 1) { yeses = yeses | (term[m] <= term[n] && MAY_CONFIRM(m, term[n]) -> BIT(m) : 0) }
+     confirmedIsLatest = !CONFIRMS(yeses, n);
+     assert(confirmedIsLatest)
+  :: else
+  fi
+}
+
+/* Ends every step. A floor that the disk has passed for good is dropped, only to save states. */
+inline conclude() {
+  for (k : 0 .. NODES - 1) {
+    lost[k] = lost[k] && (lost_until_floor || last[k] == 0);
+    if
+    :: (floorTerm[k] | floorLog[k]) > 0 && HAS_CAUGHT_UP(k) ->
+       lost[k] = false; recalled[k] = 0; idleBefore[k] = 0; stale = stale & ~BIT(k);
+       floorLog[k] = (HAS(LOG(k) & committed, floorLog[k]) -> 0 : floorLog[k]);
+       floorTerm[k] = (term[k] > floorTerm[k] -> 0 : floorTerm[k]);
+       forgetRound(k)
+    :: else
+    fi;
+    checkConfirmation(k)
+  }
+  skip                          /* Spin wants no loop at the end of a d_step. */
+}
+
+inline crash(n) {
+  last[n] = (unsynced[n] && !HAS(committed, last[n]) -> last[n] - 1 : last[n]);
+  stepDown(n);
+  state[n] = WAITING; floorTerm[n] = 0; floorLog[n] = 0; recalled[n] = 0; idleBefore[n] = 0;
+  forgetRound(n)
+}
+
+inline erase(n) {
+  term[n] = 0; voted[n] = false; last[n] = 0; lost[n] = true
+}
+
+inline restart(n) {
+  restarts++;
+  printf("%d restarts with term %d and entry %d\n", n, term[n], last[n]);
+  findLastCommitted(LOG(n));
+  hear(n, n, snapshotEnd);
+  state[n] = (distrust_every_start || lost[n] -> WAITING : RUNNING);
+  conclude()
+}
+
+#define MAY_RESTART(n)    (restarts < RESTARTS && HAS(VICTIMS, n))
+#define IS_LOST(n, other) (other != n && lost[other] && state[other] != ABSENT)
+#define OTHER_IS_LOST(n)  (IS_LOST(n, 0) || IS_LOST(n, 1) || IS_LOST(n, 2) || IS_LOST(n, 3))
+#define OTHER_IS_STALE(n) ((stale & ~BIT(n)) != 0)
+
+#define JOINER_IS_READY(n) (STEP(JOINER(STEP(n))) == STEP(n) && !lost[JOINER(STEP(n))])
+
+/* One step at a time, each after the last is committed, and after the leader's own first entry. */
+inline changeMembers(n) {
+  findLastCommitted(LOG(n));
+  if
+  :: snapshotEnd >= FIRST_OF(term[n]) && entry[snapshotEnd].step == STEP(n) &&
+     (STEP(n) % 3 != 1 || JOINER_IS_READY(n) && STAYS(n, STEP(n) + 1)) ->
+     append(n, STEP(n) + (STEP(n) == 0 && !learner_first -> 2 : 1)); sync(n)
+  :: else
+  fi
+}
+
+/* Neither that entry names n, nor any at or after its index in n's own log. */
+inline deleteIfRemoved(n, proof) {
+  able = proof > 0 && !HAS(MEMBERS(entry[proof].step), n);
+  for (x : 1 .. last[n]) {
+    able = able && !(HAS(LOG(n), x) && entry[x].index >= entry[proof].index && HAS(MEMBERS(entry[x].step), n))
+  }
+  if
+  :: able ->
+     printf("%d deletes its replica\n", n);
+     crash(n); erase(n);
+     state[n] = ABSENT; stale = stale & ~BIT(n); buriedAt[n] = (tombstone -> proof : 0)
+  :: else
+  fi
+}
+
+/* SOFAJRaft refuses a pre-vote to a candidate that is no voter in the replica's own log. */
+#define PRE_VOTES(n, candidate) (pre_vote_for_strangers || last[n] > 0 && HAS(VOTERS(STEP(n)), candidate))
+
+/* Whatever has happened, if the members now answer, someone can be elected. A node whose removal is
+ * committed may be gone for good. Only disks that were lost together may need an operator. */
+inline checkRecovery() {
+  printf("the faults end\n");
+  findLastCommitted(committed);
+  able = (entry[snapshotEnd].step == STEPS -> MEMBERS(STEPS) : 15);
+  for (k : 0 .. NODES - 1) { stepDown(k) }
+  for (m : 1 .. 2) {
+    for (k : 0 .. NODES - 1) {
+      if
+      :: HAS(able, k) && (state[k] != RUNNING || last[k] < floorLog[k]) -> askAtOnce(k, able)
+      :: else
+      fi
+    }
+  }
+  canRecover = overlapped;
+  for (k : 0 .. NODES - 1) {
+    yeses = 0;
+    for (m : 0 .. NODES - 1) {
+      yeses = yeses | (PRE_VOTES(m, k) && last[k] >= last[m] && MAY_VOTE(m, TERMS + 1, last[k]) -> BIT(m) : 0)
+    }
+    canRecover = canRecover || HAS(able, k) && MAY_STAND(k) && QUORUM(yeses & able, STEP(k))
+  }
+  for (k : 0 .. NODES - 1) {
+    canRecover = canRecover && (overlapped || state[k] != WAITING || !HAS(able, k) || able == 15)
+  }
+  assert(canRecover)
+}
+
+#define IS_NAMED(n) (HAS(MEMBERS(STEP(0)) * (last[0] > 0) | MEMBERS(STEP(1)) | MEMBERS(STEP(2)), n))
+
+proctype node(byte me) {
+  byte choice;
+  do
+  :: d_step { !over && role[me] != LEADER && NEXT_TERM(me) <= TERMS && MAY_STAND(me) -> stand(me); conclude() }
+  :: d_step { !over && SERVES(me) && writes < WRITES && term[me] < TERMS -> writes++; append(me, STEP(me)); conclude() }
+  :: d_step { !over && unsynced[me] -> sync(me); conclude() }
+#ifdef LEAVING
+  :: d_step { !over && role[me] == LEADER && !IS_VOTER(me) -> stepDown(me); conclude() }
+  :: d_step { !over && state[me] == RUNNING && last[me] < floorLog[me] && round[me].heard == 0 ->
+       findLastCommitted(LOG(me)); hear(me, me, snapshotEnd); conclude() }
+#else
+  :: d_step { !over && state[me] == RUNNING && last[me] < floorLog[me] -> askAtOnce(me, 15); conclude() }
+#endif
+#if STEPS > 0
+  :: d_step { !over && state[me] == ABSENT && IS_NAMED(me) -> askAtOnce(me, 15); conclude() }
+  :: d_step { !over && role[me] == LEADER && STEP(me) < STEPS -> changeMembers(me); conclude() }
+#else
+  /* A restart on the same disk, and on a damaged one whose vote and log can be read. */
+  :: d_step { !over && MAY_RESTART(me) -> crash(me); restart(me) }
+  :: d_step { !over && MAY_RESTART(me) && stale == 0 && !lost[me] ->
+       overlapped = overlapped || OTHER_IS_LOST(me);
+       crash(me); recalled[me] = last[me]; floorTerm[me] = term[me]; erase(me); restart(me) }
+#endif
+  /* A disk may be emptied while another is being rebuilt, but come back old only while all others are well. */
+  :: d_step { !over && MAY_RESTART(me) && !OTHER_IS_STALE(me) && state[me] != ABSENT ->
+       overlapped = overlapped || OTHER_IS_LOST(me);
+       crash(me); erase(me); restart(me) }
+  :: atomic { !over && MAY_RESTART(me) && !OTHER_IS_STALE(me) && !OTHER_IS_LOST(me) && last[me] + buriedAt[me] > 0 ->
+       select (choice : 1 .. MAX(last[me], buriedAt[me]));
+       d_step {
+         if
+         :: entry[choice].index > 0 ->
+            crash(me);
+            last[me] = choice; term[me] = TERM_OF(choice); voted[me] = false; buriedAt[me] = 0; lost[me] = false;
+            stale = stale | BIT(me);
+            restart(me)
+         :: else
+         fi;
+         choice = 0
+       } }
+  od
+}
+
+#define WANTS_ANSWER(n, other) \
+  (HAS(round[n].heard, n) && (!HAS(round[n].heard, other) || HAS(round[n].lostDisks, other) && !lost[other]))
+#define HAS_NEWS(leader, n) \
+  (last[n] != last[leader] || !HAS(committed, last[n]) && !HAS(entry[last[n]].acks, n) || term[n] < term[leader])
+
+/* What a node does on a message from a peer. Any message may be lost, or put off for any time. */
+proctype link(byte me, peer) {
+  do
+  :: d_step { !over && CAN_VOTE(me, peer) -> vote(me, peer); conclude() }
+  :: d_step { !over && CAN_FOLLOW(me, peer) && HAS_NEWS(peer, me) -> follow(me, peer, last[peer]); conclude() }
+  :: d_step { !over && WANTS_ANSWER(me, peer) -> hear(me, peer, (last[peer] > 0)); takeFloorIfComplete(me); conclude() }
+#if STEPS > 0
+  :: d_step { !over && WANTS_ANSWER(me, peer) && STEP(peer) > 0 ->
+       findLastCommitted(LOG(peer)); hear(me, peer, snapshotEnd); takeFloorIfComplete(me); conclude() }
+  :: d_step { !over && state[me] != ABSENT && last[peer] > 0 && !HAS(MEMBERS(STEP(peer)), me) ->
+       findLastCommitted(LOG(peer));
+       snapshotEnd = (delete_only_when_settled -> snapshotEnd : last[peer]);
+       deleteIfRemoved(me, snapshotEnd); conclude() }
+#else
+  /* Half a catch-up. */
+  :: d_step { !over && last[me] == 0 && CAN_FOLLOW(me, peer) -> follow(me, peer, 1); conclude() }
+#endif
+  od
+}
+
+init {
+  byte one, another;
+  atomic {
+    readWithout();
+    d_step {
+      entry[1].log = BIT(1); entry[1].index = 1; committed = BIT(1); elected = BIT(1);
+      for (k : 0 .. 2) { term[k] = 1; voted[k] = true; last[k] = 1 }
+#ifdef LEAVING
+      entry[1].step = 2; term[3] = 1; last[3] = 1
+#else
+      role[1] = LEADER; state[3] = ABSENT; lost[3] = true
+#endif
+    }
+#ifdef LEAVING
+    if
+    :: printf("0 leads, and is being removed\n"); role[0] = LEADER
+    :: printf("3 alone has entry 2, the final configuration, whose author crashed before storing it\n");
+       entry[2].log = BIT(1) | BIT(2); entry[2].index = 2; entry[2].step = 3; last[3] = 2
+    fi;
+#endif
+    for (one : 0 .. NODES - 1) {
+      run node(one);
+      for (another : 0 .. NODES - 1) {
+        if
+        :: another != one -> run link(one, another)
+        :: else
+        fi
+      }
+    }
+  }
+  d_step { CHECKS_RECOVERY -> checkRecovery(); over = true }
+}

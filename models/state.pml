@@ -1,0 +1,55 @@
+/* What the nodes hold.
+ *
+ * A set of nodes is a bit mask. So is a log: each entry has a bit of its own, and bits rise with the
+ * term. Raft's order of logs is then the order of numbers, and a prefix is a subset. */
+
+#define BIT(n)          (1 << (n))
+#define HAS(set, n)     (((set) & BIT(n)) != 0)
+#define WITHIN(a, b)    (((a) & (b)) == (a))
+#define MAX(a, b)       ((a) > (b) -> (a) : (b))
+#define COUNT(set)      (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define MAJORITY(set, voters) (COUNT((set) & (voters)) >= 2)
+
+/* A move takes three steps: a learner joins, both sets of voters rule, only the new one does.
+ * The first move puts node 3 in the place of node 0, and the second puts node 0 back. */
+#define NODES           (STEPS > 0 -> 4 : 3)
+#define OLD(step)       ((step) / 3 % 2 == 0 -> 7 : 14)
+#define NEW(step)       OLD((step) + 1)
+#define VOTERS(step)    (OLD(step) | NEW(step))
+#define MEMBERS(step)   ((step) % 3 == 0 -> OLD(step) : 15)
+#define JOINER(step)    (OLD(step) == 7 -> 3 : 0)
+#define QUORUM(set, step) (MAJORITY(set, OLD(step)) && MAJORITY(set, NEW(step)))
+
+#define PER_TERM        (1 + STEPS + WRITES)
+#define ENTRIES         (1 + TERMS * PER_TERM)
+#define FIRST_OF(term)  (1 + ((term) - 1) * PER_TERM)
+#define TERM_OF(e)      ((e) == 0 -> 0 : ((e) - 1) / PER_TERM + 1)
+
+/* Entry 0 stands for the empty log. */
+typedef Entry { int log; byte index; byte step; byte acks }
+Entry entry[ENTRIES];
+
+mtype = { FOLLOWER, CANDIDATE, LEADER };
+mtype role[4] = FOLLOWER;
+byte term[4], last[4], votes[4];
+bool voted[4];
+bool unsynced[4];               /* A leader sends its last entry before it has stored it. */
+
+#define LOG(n)          entry[last[n]].log
+#define STEP(n)         entry[last[n]].step
+
+byte writes;
+byte elected;                   /* The terms that have had a leader. No node knows this, */
+int committed;                  /* nor this. */
+
+mtype = { RUNNING, WAITING, ABSENT };
+mtype state[4] = RUNNING;
+byte floorTerm[4], floorLog[4];
+bool lost[4];                   /* Found empty or damaged, and has not reached its floor since. */
+byte recalled[4];               /* How far its log had come on the damaged disk, if it knows. */
+byte buriedAt[4];               /* Its tombstone: the committed entry that showed its removal. */
+
+/* What the answers have said so far. The arrays hold the highest index at which a node was named. */
+typedef Round { byte heard, lostDisks, idle, term, log, settled; byte namedAt[4], voterAt[4] }
+Round round[4];
+byte idleBefore[4];             /* Those that could neither stand nor lead in its last whole round. */
