@@ -12,12 +12,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Saved;
 import io.fencepost.protocol.WriteId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +42,32 @@ class ReceiptsTest {
         .isEqualTo(token);
     assertThat(shard.ask(commit(token, part("records", "2"))).getFailure().getCode())
         .isEqualTo(Code.REQUEST_REUSED);
+  }
+
+  @Test
+  void everyCommitIsFoundAgainHoweverLateItCameAndNoOtherIs() {
+    List<Long> tokens = new ArrayList<>();
+    for (int n = 0; n < 1_500; n++) {
+      tokens.add(shard.ask(lock("patient/" + n)).getGranted().getToken());
+    }
+    List<Integer> order = new ArrayList<>(IntStream.range(0, 1_500).boxed().toList());
+    Collections.shuffle(order, new Random(1));
+    IntFunction<Response> commit =
+        n -> shard.ask(commit(tokens.get(n), part("records", "1")).setEntity("patient/" + n));
+    order.subList(0, 1_000).forEach(commit::apply);
+    shard.pass(ofSeconds(3));
+
+    for (int n : order.subList(0, 1_000)) {
+      assertThat(commit.apply(n).getSaved().getVersion()).isEqualTo(tokens.get(n));
+    }
+    for (int n : order.subList(1_000, 1_500)) {
+      assertThat(commit.apply(n).getFailure().getCode()).isEqualTo(Code.FENCED);
+    }
+    assertThat(shard.receipts()).isBetween(1, 50);
+    shard.pass(ofSeconds(5));
+    shard.ask(commit(shard.ask(lock(PATIENT)).getGranted().getToken(), part("records", "2")));
+    shard.pass(ofSeconds(20));
+    assertThat(shard.receipts()).as("the last commit's, at most").isLessThan(2);
   }
 
   @Test

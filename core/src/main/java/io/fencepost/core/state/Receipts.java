@@ -18,19 +18,21 @@ import org.jspecify.annotations.Nullable;
  * that old receipts go by three range deletions and nobody has to look for them.
  */
 public final class Receipts {
-  private static final byte BY_TOKEN = 1;
+  static final byte BY_TOKEN = 1;
   private static final byte BY_WRITE_ID = 2;
   private static final byte BY_KEY = 3;
   private static final int PREFIX_BYTES = 1 + Long.BYTES;
   private static final long MARK_EVERY_MILLIS = 5_000;
 
   private final Storage storage;
+  private final CommitReceipts commits;
   private final TreeMap<Long, Long> tokenAtMillis;
   private ReceiptHorizon horizon;
   private long highestToken;
 
   Receipts(Storage storage, ReceiptsImage image) {
     this.storage = storage;
+    commits = new CommitReceipts(storage, image.getUnfiledList());
     tokenAtMillis = new TreeMap<>(image.getTokenAtMsMap());
     horizon = image.getHorizon();
     highestToken = image.getHighestToken();
@@ -38,6 +40,10 @@ public final class Receipts {
 
   /** The receipt with the same identity as this one, whose other fields are ignored. */
   public @Nullable Receipt find(String entity, Receipt identity) {
+    if (identity.hasToken()) {
+      long token = identity.getToken();
+      return token < horizon.getToken() || token > highestToken ? null : commits.find(token);
+    }
     Receipt found = get(key(entity, identity, horizon.getKeyPeriod()));
     if (found == null && identity.hasIdempotencyKey() && horizon.getKeyPeriod() > 0) {
       return get(key(entity, identity, horizon.getKeyPeriod() - 1));
@@ -62,8 +68,7 @@ public final class Receipts {
   }
 
   void put(String entity, Receipt receipt, long timeMillis) {
-    byte[] outcome = receipt.toBuilder().clearIdentity().build().toByteArray();
-    storage.put(Table.RECEIPTS, key(entity, receipt, horizon.getKeyPeriod()), outcome);
+    store(entity, receipt);
     highestToken = Math.max(highestToken, receipt.getToken());
     if (tokenAtMillis.isEmpty() || timeMillis >= tokenAtMillis.lastKey() + MARK_EVERY_MILLIS) {
       tokenAtMillis.put(timeMillis, highestToken);
@@ -72,6 +77,7 @@ public final class Receipts {
 
   /** A period of keys begins only now, since receipts were filed under the last until now. */
   void advance(ReceiptHorizon next, long timeMillis) {
+    commits.file();
     dropBelow(BY_TOKEN, horizon.getToken(), next.getToken());
     dropBelow(BY_WRITE_ID, horizon.getBornMs(), next.getBornMs());
     dropBelow(BY_KEY, horizon.getKeyPeriod() - 1, next.getKeyPeriod() - 1);
@@ -84,8 +90,18 @@ public final class Receipts {
     return ReceiptsImage.newBuilder()
         .setHorizon(horizon)
         .setHighestToken(highestToken)
+        .addAllUnfiled(commits.unfiled())
         .putAllTokenAtMs(tokenAtMillis)
         .build();
+  }
+
+  private void store(String entity, Receipt receipt) {
+    if (receipt.hasToken()) {
+      commits.add(receipt);
+    } else {
+      byte[] outcome = receipt.toBuilder().clearIdentity().build().toByteArray();
+      storage.put(Table.RECEIPTS, key(entity, receipt, horizon.getKeyPeriod()), outcome);
+    }
   }
 
   private void dropBelow(byte kind, long before, long now) {
@@ -100,9 +116,6 @@ public final class Receipts {
   }
 
   private static byte[] key(String entity, Receipt identity, long keyPeriod) {
-    if (identity.hasToken()) {
-      return prefix(BY_TOKEN, identity.getToken(), 0).array();
-    }
     if (identity.hasWriteId()) {
       WriteId id = identity.getWriteId();
       return prefix(BY_WRITE_ID, id.getBornMs(), 2 * Long.BYTES)
@@ -119,7 +132,7 @@ public final class Receipts {
         .array();
   }
 
-  private static ByteBuffer prefix(byte kind, long age, int moreBytes) {
+  static ByteBuffer prefix(byte kind, long age, int moreBytes) {
     return ByteBuffer.allocate(PREFIX_BYTES + moreBytes).put(kind).putLong(age);
   }
 }

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  */
 public final class ShardState {
   /** Of log entries and images. */
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
 
   /** How long after a leader's last entry a replica may still take it for the leader. */
   private static final long LEADER_MISSED_WITHIN_MILLIS = 2_000;

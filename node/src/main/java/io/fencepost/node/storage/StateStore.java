@@ -40,6 +40,7 @@ public final class StateStore implements Storage, AutoCloseable {
   private Rocks rocks;
   private RecordFiles records;
   private long logIndex;
+  private boolean logIndexMarked;
   private boolean closed;
 
   public StateStore(Path folder) throws IOException {
@@ -52,7 +53,7 @@ public final class StateStore implements Storage, AutoCloseable {
   /** The writes that follow are those of this log entry. */
   public void beginEntry(long index) {
     logIndex = index;
-    rocks.markLogIndex(index);
+    logIndexMarked = false;
     records.checkHealth();
   }
 
@@ -135,18 +136,18 @@ public final class StateStore implements Storage, AutoCloseable {
     if (table == Table.RECORDS) {
       records.put(key, value);
     } else {
-      rocks.put(table, key, value);
+      marked().put(table, key, value);
     }
   }
 
   @Override
   public void delete(Table table, byte[] key) {
-    rocks.delete(table, key);
+    marked().delete(table, key);
   }
 
   @Override
   public void deleteRange(Table table, byte[] from, byte[] until) {
-    rocks.deleteRange(table, from, until);
+    marked().deleteRange(table, from, until);
   }
 
   @Override
@@ -166,6 +167,15 @@ public final class StateStore implements Storage, AutoCloseable {
     } finally {
       inUse.writeLock().unlock();
     }
+  }
+
+  /** Most entries write nothing to RocksDB, and need no mark there. */
+  private Rocks marked() {
+    if (!logIndexMarked) {
+      rocks.markLogIndex(logIndex);
+      logIndexMarked = true;
+    }
+    return rocks;
   }
 
   private void closeAndEmpty() throws IOException {
