@@ -200,7 +200,7 @@ public final class ShardState {
 
   private boolean update(Intent intent) {
     String entity = intent.getEntity();
-    RecordDraft record = new RecordDraft(records.read(entity));
+    RecordBytes record = records.readBytes(entity);
     if (record.version() != intent.getBaseVersion()
         || intent.getSteps(0).getToken() <= record.version()) {
       return false;
