@@ -22,12 +22,7 @@ public final class Records {
         : Stored.parse(StoredRecord.parser(), bytes);
   }
 
-  RecordBytes readBytes(String entity) {
-    byte[] bytes = storage.get(Table.RECORDS, entity.getBytes(UTF_8));
-    return new RecordBytes(bytes == null ? new byte[0] : bytes);
-  }
-
-  void write(String entity, byte[] record) {
-    storage.put(Table.RECORDS, entity.getBytes(UTF_8), record);
+  void write(String entity, StoredRecord record) {
+    storage.put(Table.RECORDS, entity.getBytes(UTF_8), record.toByteArray());
   }
 }

@@ -200,7 +200,7 @@ public final class ShardState {
 
   private boolean update(Intent intent) {
     String entity = intent.getEntity();
-    RecordBytes record = records.readBytes(entity);
+    RecordDraft record = new RecordDraft(records.read(entity));
     if (record.version() != intent.getBaseVersion()
         || intent.getSteps(0).getToken() <= record.version()) {
       return false;

@@ -6,14 +6,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.replication.DamagedDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,18 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordFiles implements AutoCloseable {
   private static final int MAX_UNWRITTEN_SEGMENTS = 3;
-  private static final int MAX_HOT_BYTES = 32 << 20;
-
-  /** Busy records grow large, and the small ones would only push them out. */
-  private static final int LEAST_HOT_BYTES = 4096;
 
   private interface DiskWork {
     void run() throws IOException;
   }
 
   private final Index index = new Index();
-  private final Map<ByteBuffer, byte[]> hot = new LinkedHashMap<>(16, 0.75f, true);
-  private long hotBytes;
   private final Segments segments;
   private final Cleaner cleaner;
 
@@ -83,12 +74,6 @@ public final class RecordFiles implements AutoCloseable {
   }
 
   public byte @Nullable [] get(byte[] key) {
-    synchronized (hot) {
-      byte[] unwritten = hot.get(ByteBuffer.wrap(key));
-      if (unwritten != null) {
-        return unwritten;
-      }
-    }
     Fingerprint fingerprint = Fingerprint.of(key, 0, key.length);
     long tried = Place.NOWHERE;
     for (long place = index.get(fingerprint); place != tried; place = index.get(fingerprint)) {
@@ -111,27 +96,6 @@ public final class RecordFiles implements AutoCloseable {
 
   /** Waits only if the disk has fallen behind. */
   public void put(byte[] key, byte[] value) {
-    synchronized (hot) {
-      boolean large = value.length >= LEAST_HOT_BYTES;
-      byte[] before =
-          large ? hot.put(ByteBuffer.wrap(key), value) : hot.remove(ByteBuffer.wrap(key));
-      hotBytes += (large ? value.length : 0) - (before == null ? 0 : before.length);
-      if (!large) {
-        append(key, value);
-      }
-      writeBackDownTo(MAX_HOT_BYTES);
-    }
-  }
-
-  private void writeBackDownTo(long bytes) {
-    for (var eldest = hot.entrySet().iterator(); hotBytes > bytes; eldest.remove()) {
-      Map.Entry<ByteBuffer, byte[]> record = eldest.next();
-      append(record.getKey().array(), record.getValue());
-      hotBytes -= record.getValue().length;
-    }
-  }
-
-  private void append(byte[] key, byte[] value) {
     int length = Rows.length(key.length, value.length);
     if (filling != null && filling.bytes() + length > Segment.FULL_BYTES) {
       sealFilling();
@@ -156,9 +120,6 @@ public final class RecordFiles implements AutoCloseable {
    * order, once their content is synced.
    */
   public CompletableFuture<List<String>> snapshot(Path folder) {
-    synchronized (hot) {
-      writeBackDownTo(0);
-    }
     sealFilling();
     // A segment is retired only after it has left this list, so its deletion comes after the links.
     synchronized (segments) {
