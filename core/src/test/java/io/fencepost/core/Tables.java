@@ -1,10 +1,14 @@
 package io.fencepost.core;
 
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.port.Storage;
+import io.fencepost.protocol.StoredRecord;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Storage in memory. */
@@ -23,6 +27,23 @@ final class Tables implements Storage {
   @Override
   public void put(Table table, byte[] key, byte[] value) {
     rows(table).put(key, value);
+  }
+
+  /** Folds now and then, and at the same moments on every replica. */
+  @Override
+  public boolean amend(
+      byte[] key, long baseVersion, long version, byte[] change, UnaryOperator<byte[]> fold) {
+    byte[] before = rows(Table.RECORDS).getOrDefault(key, new byte[0]);
+    try {
+      if (StoredRecord.parseFrom(before).getVersion() != baseVersion) {
+        return false;
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+    byte[] joined = Bytes.concat(before, change);
+    put(Table.RECORDS, key, version % 3 == 0 || joined.length > 4096 ? fold.apply(joined) : joined);
+    return true;
   }
 
   @Override

@@ -85,7 +85,11 @@ public final class PatchTurn {
       }
       recordBytes += after.size() - before.size();
       stepBytes += after.size();
-      step.addParts(StepPart.newBuilder().setDatabase(database).setValue(after));
+      step.addParts(
+          StepPart.newBuilder()
+              .setDatabase(database)
+              .setValue(after)
+              .setPrevious(record.token(database)));
       if (patch.getReturnParts()) {
         saved.addParts(part.toBuilder().setValue(after));
       }

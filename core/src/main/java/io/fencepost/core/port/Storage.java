@@ -1,5 +1,6 @@
 package io.fencepost.core.port;
 
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Storage {
   enum Table {
-    /** Only {@link #get} and {@link #put} apply to this one. */
+    /** Only {@link #get} and {@link #amend} apply to this one. */
     RECORDS,
     RECEIPTS,
     BACKLOG,
@@ -24,6 +25,14 @@ public interface Storage {
   byte @Nullable [] get(Table table, byte[] key);
 
   void put(Table table, byte[] key, byte[] value);
+
+  /**
+   * Adds a change to the end of a record's value, unless the record is not at the base version; one
+   * that was never written is at 0. The version must be higher. Whenever it likes, the storage may
+   * keep in place of the value the shorter one that {@code fold} makes of it.
+   */
+  boolean amend(
+      byte[] key, long baseVersion, long version, byte[] change, UnaryOperator<byte[]> fold);
 
   void delete(Table table, byte[] key);
 

@@ -18,6 +18,8 @@ import io.fencepost.protocol.Saved;
 import io.fencepost.protocol.Step;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.Update;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Takes a grant's commit into the log, and frees the lock only when it has come back out. */
 final class Commits {
@@ -74,6 +76,7 @@ final class Commits {
     }
     Intent.Builder intent =
         Intent.newBuilder().setEntity(call.entity()).setBaseVersion(grant.baseVersion);
+    Map<Integer, Long> written = new HashMap<>();
     for (Update update : commit.getUpdatesList()) {
       Step.Builder step = Step.newBuilder().setToken(grant.token + intent.getStepsCount());
       for (Part part : update.getPartsList()) {
@@ -87,9 +90,12 @@ final class Commits {
           refuseForGood(call, Budgets.full(queue));
           return;
         }
+        int database = queue.database().getId();
+        Long previous = written.put(database, step.getToken());
         step.addParts(
             StepPart.newBuilder()
-                .setDatabase(queue.database().getId())
+                .setDatabase(database)
+                .setPrevious(previous == null ? grant.baseTokens.of(database) : previous)
                 .setValue(Json.orDeletion(part.getValue())));
       }
       intent.addSteps(step);

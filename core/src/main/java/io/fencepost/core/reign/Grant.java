@@ -1,11 +1,13 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.Call;
+import io.fencepost.core.state.RecordDraft;
+import io.fencepost.protocol.StoredRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The right to one commit. It keeps no part of the record, so an abandoned one costs little. */
+/** The right to one commit. It keeps no value of the record, so an abandoned one costs little. */
 final class Grant {
   final EntityLock lock;
   final long token;
@@ -14,6 +16,7 @@ final class Grant {
   final long grantedNanos;
   final long baseVersion;
   final long baseBytes;
+  final PartTokens baseTokens;
 
   /** Further commits with this token that arrived while the first was in flight. */
   final List<Call> copies = new ArrayList<>();
@@ -30,15 +33,15 @@ final class Grant {
       int tokens,
       int leaseMillis,
       long grantedNanos,
-      long baseVersion,
-      long baseBytes) {
+      StoredRecord base) {
     this.lock = lock;
     this.token = token;
     this.tokens = tokens;
     this.leaseMillis = leaseMillis;
     this.grantedNanos = grantedNanos;
-    this.baseVersion = baseVersion;
-    this.baseBytes = baseBytes;
+    baseVersion = base.getVersion();
+    baseBytes = RecordDraft.bytesOf(base.getPartsList());
+    baseTokens = new PartTokens(base);
   }
 
   boolean isCommitting() {

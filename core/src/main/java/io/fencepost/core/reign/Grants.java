@@ -2,7 +2,6 @@ package io.fencepost.core.reign;
 
 import io.fencepost.core.Call;
 import io.fencepost.core.Failures;
-import io.fencepost.core.state.RecordDraft;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
@@ -117,14 +116,7 @@ final class Grants implements Turns {
     int wanted = asked.getLeaseMs() == 0 ? Limits.DEFAULT_LEASE_MILLIS : asked.getLeaseMs();
     int leaseMillis = Math.min(wanted, reign.settings().maxHoldMillis());
     Grant grant =
-        new Grant(
-            lock,
-            token,
-            tokens,
-            leaseMillis,
-            reign.ports().nanoClock().getAsLong(),
-            record.getVersion(),
-            RecordDraft.bytesOf(record.getPartsList()));
+        new Grant(lock, token, tokens, leaseMillis, reign.ports().nanoClock().getAsLong(), record);
     lock.grant = grant;
     startLease(grant, leaseMillis);
     reign.counts().setGrants(reign.counts().getGrants() + 1);

@@ -40,25 +40,40 @@ public final class RecordDraft {
     return index < 0 ? ByteString.EMPTY : parts.get(index).getValue();
   }
 
-  /** Returns the token of the part that this one replaces, or 0. */
-  public long put(long token, StepPart part) {
+  /** 0 if the database has no part. */
+  public long token(int database) {
+    int index = indexOf(database);
+    return index < 0 ? 0 : parts.get(index).getToken();
+  }
+
+  public void put(long token, StepPart part) {
     version = token;
-    StoredPart next =
+    put(
         StoredPart.newBuilder()
             .setDatabase(part.getDatabase())
             .setToken(token)
             .setValue(part.getValue())
-            .build();
-    int index = indexOf(part.getDatabase());
-    if (index < 0) {
-      parts.add(next);
-      return 0;
-    }
-    return parts.set(index, next).getToken();
+            .build());
+  }
+
+  static StoredRecord withoutReplacedParts(StoredRecord joined) {
+    RecordDraft draft = new RecordDraft(StoredRecord.getDefaultInstance());
+    draft.version = joined.getVersion();
+    joined.getPartsList().forEach(draft::put);
+    return draft.parts.size() == joined.getPartsCount() ? joined : draft.build();
   }
 
   StoredRecord build() {
     return StoredRecord.newBuilder().setVersion(version).addAllParts(parts).build();
+  }
+
+  private void put(StoredPart part) {
+    int index = indexOf(part.getDatabase());
+    if (index < 0) {
+      parts.add(part);
+    } else {
+      parts.set(index, part);
+    }
   }
 
   private int indexOf(int database) {

@@ -2,11 +2,22 @@ package io.fencepost.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Storage.Table;
+import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.Step;
+import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.StoredRecord;
+import java.io.IOException;
 
-/** Every entity's latest record. Workers may read it. */
+/**
+ * Every entity's latest record. Workers may read it.
+ *
+ * <p>Replay stores only what an intent changed, as a record of its own. Protobuf reads records that
+ * are joined end to end as one, with the last version and all their parts in order.
+ */
 public final class Records {
   private final Storage storage;
 
@@ -16,13 +27,35 @@ public final class Records {
 
   /** An entity that was never written has version 0 and no parts. */
   public StoredRecord read(String entity) {
-    byte[] bytes = storage.get(Table.RECORDS, entity.getBytes(UTF_8));
-    return bytes == null
-        ? StoredRecord.getDefaultInstance()
-        : Stored.parse(StoredRecord.parser(), bytes);
+    byte[] joined = storage.get(Table.RECORDS, entity.getBytes(UTF_8));
+    return joined == null ? StoredRecord.getDefaultInstance() : latest(joined);
   }
 
-  void write(String entity, StoredRecord record) {
-    storage.put(Table.RECORDS, entity.getBytes(UTF_8), record.toByteArray());
+  /** False, and changes nothing, unless the intent follows the entity's current version. */
+  boolean amend(Intent intent) {
+    RecordDraft change = new RecordDraft(StoredRecord.getDefaultInstance());
+    for (Step step : intent.getStepsList()) {
+      for (StepPart part : step.getPartsList()) {
+        change.put(step.getToken(), part);
+      }
+    }
+    return intent.getSteps(0).getToken() > intent.getBaseVersion()
+        && storage.amend(
+            intent.getEntity().getBytes(UTF_8),
+            intent.getBaseVersion(),
+            change.version(),
+            change.build().toByteArray(),
+            joined -> latest(joined).toByteArray());
+  }
+
+  private static StoredRecord latest(byte[] joined) {
+    // Nobody changes these bytes, so the values need not be copied out of them.
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(joined).newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return RecordDraft.withoutReplacedParts(StoredRecord.parseFrom(input));
+    } catch (IOException e) {
+      throw new IllegalStateException("A stored record cannot be read", e);
+    }
   }
 }

@@ -199,21 +199,22 @@ public final class ShardState {
   }
 
   private boolean update(Intent intent) {
-    String entity = intent.getEntity();
-    RecordDraft record = new RecordDraft(records.read(entity));
-    if (record.version() != intent.getBaseVersion()
-        || intent.getSteps(0).getToken() <= record.version()) {
+    if (!records.amend(intent)) {
       return false;
     }
+    long queuedMillis = timeMillis + leaderlessMillis;
     for (Step step : intent.getStepsList()) {
       for (StepPart part : step.getPartsList()) {
-        long previous = record.put(step.getToken(), part);
         queues
             .withId(part.getDatabase())
-            .add(entity, step.getToken(), previous, timeMillis + leaderlessMillis, part.getValue());
+            .add(
+                intent.getEntity(),
+                step.getToken(),
+                part.getPrevious(),
+                queuedMillis,
+                part.getValue());
       }
     }
-    records.write(entity, record.build());
     return true;
   }
 

@@ -1,11 +1,15 @@
 package io.fencepost.harness.sim;
 
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.port.Storage;
+import io.fencepost.protocol.StoredRecord;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,23 @@ final class MemoryStorage implements Storage {
   @Override
   public void put(Table table, byte[] key, byte[] value) {
     fingerprint += hash(key, value) - hash(key, rows(table).put(key, value));
+  }
+
+  /** Folds now and then, and at the same moments on every replica. */
+  @Override
+  public boolean amend(
+      byte[] key, long baseVersion, long version, byte[] change, UnaryOperator<byte[]> fold) {
+    byte[] before = rows(Table.RECORDS).getOrDefault(key, new byte[0]);
+    try {
+      if (StoredRecord.parseFrom(before).getVersion() != baseVersion) {
+        return false;
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+    byte[] joined = Bytes.concat(before, change);
+    put(Table.RECORDS, key, version % 3 == 0 || joined.length > 4096 ? fold.apply(joined) : joined);
+    return true;
   }
 
   @Override

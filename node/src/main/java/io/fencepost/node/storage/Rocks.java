@@ -3,7 +3,8 @@ package io.fencepost.node.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
-import io.fencepost.core.port.Storage;
+import io.fencepost.core.port.Storage.Table;
+import io.fencepost.core.port.Storage.Visitor;
 import io.fencepost.node.replication.DamagedDataException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
 /** One open RocksDB with a shard's tables. It has no WAL of its own: the intent log is that. */
-final class Rocks implements Storage, AutoCloseable {
+final class Rocks implements AutoCloseable {
   private static final byte[] LOG_INDEX = {'i'};
 
   private final RocksDB db;
@@ -99,8 +100,7 @@ final class Rocks implements Storage, AutoCloseable {
     return false;
   }
 
-  @Override
-  public byte @Nullable [] get(Table table, byte[] key) {
+  byte @Nullable [] get(Table table, byte[] key) {
     try {
       return db.get(family(table), key);
     } catch (RocksDBException e) {
@@ -108,8 +108,7 @@ final class Rocks implements Storage, AutoCloseable {
     }
   }
 
-  @Override
-  public void put(Table table, byte[] key, byte[] value) {
+  void put(Table table, byte[] key, byte[] value) {
     try {
       db.put(family(table), unlogged, key, value);
     } catch (RocksDBException e) {
@@ -117,8 +116,7 @@ final class Rocks implements Storage, AutoCloseable {
     }
   }
 
-  @Override
-  public void delete(Table table, byte[] key) {
+  void delete(Table table, byte[] key) {
     try {
       db.delete(family(table), unlogged, key);
     } catch (RocksDBException e) {
@@ -126,8 +124,7 @@ final class Rocks implements Storage, AutoCloseable {
     }
   }
 
-  @Override
-  public void deleteRange(Table table, byte[] from, byte[] until) {
+  void deleteRange(Table table, byte[] from, byte[] until) {
     try {
       db.deleteRange(family(table), unlogged, from, until);
     } catch (RocksDBException e) {
@@ -135,8 +132,7 @@ final class Rocks implements Storage, AutoCloseable {
     }
   }
 
-  @Override
-  public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
+  boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
     try (Slice bound = new Slice(until);
         ReadOptions options = new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
         RocksIterator rows = db.newIterator(family(table), options)) {

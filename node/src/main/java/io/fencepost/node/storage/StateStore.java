@@ -19,6 +19,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -133,11 +134,13 @@ public final class StateStore implements Storage, AutoCloseable {
 
   @Override
   public void put(Table table, byte[] key, byte[] value) {
-    if (table == Table.RECORDS) {
-      records.put(key, value);
-    } else {
-      marked().put(table, key, value);
-    }
+    marked().put(table, key, value);
+  }
+
+  @Override
+  public boolean amend(
+      byte[] key, long baseVersion, long version, byte[] change, UnaryOperator<byte[]> fold) {
+    return records.amend(key, baseVersion, version, change, fold);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.fencepost.node.storage.records;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ final class Cleaner {
   /** What even the smallest file counts for, so that small ones are merged too. */
   private static final int LEAST_FILE_BYTES = Segment.FULL_BYTES / 8;
 
-  private record Move(Fingerprint key, long from, long to) {}
+  private record Move(Fingerprint key, int depth, long from, long to) {}
 
   private record Candidate(Segment segment, int liveBytes, int costBytes) {}
 
@@ -49,9 +50,7 @@ final class Cleaner {
       copy.writeOut();
     }
     for (Move move : moves) {
-      if (!index.move(move.key(), move.from(), move.to())) {
-        segments.superseded(move.to());
-      }
+      index.move(move.key(), move.depth(), move.from(), move.to());
     }
     segments.replace(sources, copy);
     retire.accept(sources);
@@ -91,8 +90,9 @@ final class Cleaner {
         (offset, length) -> {
           Fingerprint key = Rows.fingerprint(rows, offset);
           long place = Place.of(source.handle, offset, length);
-          if (index.get(key) == place) {
-            moves.add(new Move(key, place, copy.appendCopy(rows, offset, length)));
+          if (Longs.contains(index.get(key).places, place)) {
+            int depth = Rows.depth(rows, offset);
+            moves.add(new Move(key, depth, place, copy.appendCopy(rows, offset, length)));
           }
         });
   }

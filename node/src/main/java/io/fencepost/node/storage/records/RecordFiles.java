@@ -1,9 +1,14 @@
 package io.fencepost.node.storage.records;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.node.storage.records.Rows.Row;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
@@ -16,12 +21,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Every entity's latest record: rows appended to files, and an index in memory. Records are only
  * ever read by key, so keeping them sorted bought nothing, and cost most of a node's processor and
- * disk (journal/state-layout.md). Here a read is one system call at most, and a write is none.
+ * disk (journal/state-layout.md). An update appends only what it changed, and reads nothing; when a
+ * record's {@link Chain} of such rows is full, it is folded into one.
  *
  * <p>It needs no recovery: a replica starts from a snapshot, and the log does the rest. One thread
  * writes, and any may read. None of them may be interrupted, which would close a file for all.
@@ -33,7 +40,7 @@ public final class RecordFiles implements AutoCloseable {
     void run() throws IOException;
   }
 
-  private final Index index = new Index();
+  private final Index index;
   private final Segments segments;
   private final Cleaner cleaner;
 
@@ -49,6 +56,7 @@ public final class RecordFiles implements AutoCloseable {
   /** Starts empty. */
   public RecordFiles(Path folder) {
     segments = new Segments(folder);
+    index = new Index(segments::superseded);
     cleaner = new Cleaner(segments, index, this::retire);
   }
 
@@ -73,38 +81,33 @@ public final class RecordFiles implements AutoCloseable {
     }
   }
 
+  /** The record as it was last folded, and then each change since. */
   public byte @Nullable [] get(byte[] key) {
     Fingerprint fingerprint = Fingerprint.of(key, 0, key.length);
-    long tried = Place.NOWHERE;
-    for (long place = index.get(fingerprint); place != tried; place = index.get(fingerprint)) {
-      Segment segment = segments.at(place);
-      try {
-        byte[] row = segment == null ? null : segment.read(place);
-        if (row != null) {
-          return Rows.value(row, key);
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      tried = place;
-    }
-    if (tried != Place.NOWHERE) {
-      throw new IllegalStateException("A record's file was closed, but the record has not moved");
-    }
-    return null;
+    Chain chain = index.get(fingerprint);
+    return chain == Chain.EMPTY ? null : read(key, fingerprint, chain);
   }
 
-  /** Waits only if the disk has fallen behind. */
-  public void put(byte[] key, byte[] value) {
-    int length = Rows.length(key.length, value.length);
-    if (filling != null && filling.bytes() + length > Segment.FULL_BYTES) {
-      sealFilling();
+  /** As {@link io.fencepost.core.port.Storage#amend}. Waits only if the disk has fallen behind. */
+  public boolean amend(
+      byte[] key, long baseVersion, long version, byte[] change, UnaryOperator<byte[]> fold) {
+    checkArgument(version > baseVersion, "Version %s cannot follow %s", version, baseVersion);
+    Fingerprint fingerprint = Fingerprint.of(key, 0, key.length);
+    Chain chain = index.get(fingerprint);
+    if (chain.version != baseVersion) {
+      return false;
     }
-    if (filling == null) {
-      filling = segments.create();
-    }
-    long place = filling.append(key, value);
-    segments.superseded(index.put(Fingerprint.of(key, 0, key.length), place));
+    Row row =
+        chain.hasRoomFor(change.length)
+            ? new Row(key, chain.places.length, baseVersion, version, change)
+            : new Row(
+                key,
+                0,
+                0,
+                version,
+                fold.apply(Bytes.concat(read(key, fingerprint, chain), change)));
+    index.put(fingerprint, version, row.depth(), append(row));
+    return true;
   }
 
   /** Throws what writing or cleaning has met, if anything. */
@@ -150,7 +153,11 @@ public final class RecordFiles implements AutoCloseable {
           rows,
           (offset, length) -> {
             long place = Place.of(segment.handle, offset, length);
-            segments.superseded(index.put(Rows.fingerprint(rows, offset), place));
+            index.put(
+                Rows.fingerprint(rows, offset),
+                Rows.version(rows, offset),
+                Rows.depth(rows, offset),
+                place);
           });
       segments.seal(segment);
     }
@@ -164,6 +171,29 @@ public final class RecordFiles implements AutoCloseable {
       Uninterruptibles.awaitTerminationUninterruptibly(thread);
     }
     segments.all().forEach(segment -> attempt(segment::close));
+  }
+
+  /** Starts over whenever the cleaner has moved a row meanwhile. */
+  private byte[] read(byte[] key, Fingerprint fingerprint, Chain first) {
+    for (Chain chain = first; ; ) {
+      byte[] rows = segments.read(chain);
+      if (rows != null) {
+        return Rows.joinValues(rows, key, chain.version);
+      }
+      Chain tried = chain;
+      chain = index.get(fingerprint);
+      checkState(!chain.isAt(tried), "A record's file was closed, but the record has not moved");
+    }
+  }
+
+  private long append(Row row) {
+    if (filling != null && filling.bytes() + row.length() > Segment.FULL_BYTES) {
+      sealFilling();
+    }
+    if (filling == null) {
+      filling = segments.create();
+    }
+    return filling.append(row);
   }
 
   private void sealFilling() {

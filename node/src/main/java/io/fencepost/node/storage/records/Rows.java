@@ -9,15 +9,26 @@ import java.util.zip.CRC32C;
  * What a segment is made of.
  *
  * <pre>
- * | CRC-32C of the rest: 4 | key length: 2 | value length: 4 | key | value | zeros to 16 bytes |
+ * | CRC-32C of the rest: 4 | key length: 2 | value length: 4 | depth in its chain: 1 |
+ * | the version that it follows, or 0: 8 | version: 8 | key | value | zeros to 16 bytes |
  * </pre>
  */
 final class Rows {
   static final int ALIGNMENT = 16;
+  static final int HEADER_BYTES = 27;
 
   private static final int KEY_LENGTH_AT = 4;
   private static final int VALUE_LENGTH_AT = 6;
-  private static final int HEADER_BYTES = 10;
+  private static final int DEPTH_AT = 10;
+  private static final int FOLLOWS_AT = 11;
+  private static final int VERSION_AT = 19;
+
+  /** A row at depth 0 holds a whole record, and follows nothing. */
+  record Row(byte[] key, int depth, long follows, long version, byte[] value) {
+    int length() {
+      return Rows.length(key.length, value.length);
+    }
+  }
 
   interface Visitor {
     void visit(int offset, int length);
@@ -25,15 +36,12 @@ final class Rows {
 
   private Rows() {}
 
-  static int length(int keyBytes, int valueBytes) {
-    return HEADER_BYTES + keyBytes + valueBytes + ALIGNMENT - 1 & -ALIGNMENT;
-  }
-
   /** Into bytes that are still zero. */
-  static void write(byte[] rows, int offset, byte[] key, byte[] value) {
+  static void write(byte[] rows, int offset, Row row) {
     ByteBuffer buffer = ByteBuffer.wrap(rows).position(offset + KEY_LENGTH_AT);
-    buffer.putShort((short) key.length).putInt(value.length).put(key).put(value);
-    buffer.putInt(offset, checksum(rows, offset, length(key.length, value.length)));
+    buffer.putShort((short) row.key().length).putInt(row.value().length).put((byte) row.depth());
+    buffer.putLong(row.follows()).putLong(row.version()).put(row.key()).put(row.value());
+    buffer.putInt(offset, checksum(rows, offset, row.length()));
   }
 
   /** Checks every row, and visits them in order. */
@@ -50,26 +58,60 @@ final class Rows {
     return Fingerprint.of(rows, offset + HEADER_BYTES, keyBytes);
   }
 
-  /** Of a single row, which must be whole and must be that key's. */
-  static byte[] value(byte[] row, byte[] key) {
-    checkedLength(row, 0);
-    ByteBuffer header = ByteBuffer.wrap(row);
-    int valueAt = HEADER_BYTES + header.getShort(KEY_LENGTH_AT);
-    if (!Arrays.equals(row, HEADER_BYTES, valueAt, key, 0, key.length)) {
-      throw new DamagedDataException("a record is not where it was written");
+  static int depth(byte[] rows, int offset) {
+    return rows[offset + DEPTH_AT];
+  }
+
+  static long version(byte[] rows, int offset) {
+    return ByteBuffer.wrap(rows).getLong(offset + VERSION_AT);
+  }
+
+  /**
+   * The values of rows that must be whole, and must be that key's chain up to that version with
+   * nothing missing. Overwrites the rows.
+   */
+  static byte[] joinValues(byte[] rows, byte[] key, long version) {
+    ByteBuffer buffer = ByteBuffer.wrap(rows);
+    int joined = 0;
+    long reached = 0;
+    for (int offset = 0; offset < rows.length; ) {
+      int length = checkedLength(rows, offset);
+      int valueAt = offset + HEADER_BYTES + buffer.getShort(offset + KEY_LENGTH_AT);
+      if (buffer.getLong(offset + FOLLOWS_AT) != reached
+          || !Arrays.equals(rows, offset + HEADER_BYTES, valueAt, key, 0, key.length)) {
+        throw misplaced();
+      }
+      reached = version(rows, offset);
+      int valueBytes = buffer.getInt(offset + VALUE_LENGTH_AT);
+      System.arraycopy(rows, valueAt, rows, joined, valueBytes);
+      joined += valueBytes;
+      offset += length;
     }
-    return Arrays.copyOfRange(row, valueAt, valueAt + header.getInt(VALUE_LENGTH_AT));
+    if (reached != version) {
+      throw misplaced();
+    }
+    return Arrays.copyOf(rows, joined);
+  }
+
+  static DamagedDataException misplaced() {
+    return new DamagedDataException("a record is not where it was written");
+  }
+
+  private static int length(int keyBytes, int valueBytes) {
+    return HEADER_BYTES + keyBytes + valueBytes + ALIGNMENT - 1 & -ALIGNMENT;
   }
 
   private static int checkedLength(byte[] rows, int offset) {
     int room = rows.length - offset;
-    if (room >= ALIGNMENT) {
+    if (room >= HEADER_BYTES) {
       ByteBuffer buffer = ByteBuffer.wrap(rows);
       int keyBytes = buffer.getShort(offset + KEY_LENGTH_AT);
       int valueBytes = buffer.getInt(offset + VALUE_LENGTH_AT);
+      int depth = depth(rows, offset);
       int length = length(keyBytes, valueBytes);
       boolean fits = keyBytes >= 0 && valueBytes >= 0 && valueBytes < room && length <= room;
-      if (fits && buffer.getInt(offset) == checksum(rows, offset, length)) {
+      boolean ofAChain = depth >= 0 && depth < Chain.MAX_ROWS && version(rows, offset) > 0;
+      if (fits && ofAChain && buffer.getInt(offset) == checksum(rows, offset, length)) {
         return length;
       }
     }

@@ -7,12 +7,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.fencepost.node.replication.DamagedDataException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +49,9 @@ final class Segment {
     return channel != null;
   }
 
-  long append(byte[] key, byte[] value) {
-    int length = Rows.length(key.length, value.length);
-    Rows.write(roomFor(length), bytes, key, value);
-    return advance(length);
+  long append(Rows.Row row) {
+    Rows.write(roomFor(row.length()), bytes, row);
+    return advance(row.length());
   }
 
   long appendCopy(byte[] rows, int offset, int length) {
@@ -60,23 +59,26 @@ final class Segment {
     return advance(length);
   }
 
-  /** Null if the segment has been deleted, which means that the row has a new place. */
-  byte @Nullable [] read(long place) throws IOException {
+  /** False if the segment has been deleted, which means that the row has a new place. */
+  boolean read(long place, byte[] into, int at) {
     int offset = Place.offset(place);
     byte[] inMemory = memory;
     if (inMemory != null) {
-      return Arrays.copyOfRange(inMemory, offset, offset + Place.length(place));
+      System.arraycopy(inMemory, offset, into, at, Place.length(place));
+      return true;
     }
-    ByteBuffer row = ByteBuffer.allocate(Place.length(place));
+    ByteBuffer row = ByteBuffer.wrap(into, at, Place.length(place));
     try {
       while (row.hasRemaining()) {
-        if (requireNonNull(channel).read(row, offset + row.position()) < 0) {
+        if (requireNonNull(channel).read(row, offset + row.position() - at) < 0) {
           throw new DamagedDataException(file + " has been cut short");
         }
       }
-      return row.array();
+      return true;
     } catch (ClosedChannelException deleted) {
-      return null;
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

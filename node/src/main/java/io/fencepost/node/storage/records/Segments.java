@@ -8,8 +8,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of one shard's segments. Those that are sealed stand in an order such that, of a key's rows,
- * the last is the latest: so the index can be rebuilt by reading them through.
+ * All of one shard's segments. Those that are sealed stand in an order such that, of a key's rows
+ * at one depth, the last is the latest: so the index can be rebuilt by reading them through.
  */
 final class Segments {
   static final String SUFFIX = ".blob";
@@ -23,14 +23,26 @@ final class Segments {
     this.folder = folder;
   }
 
-  /** Null if it has been retired. */
-  @Nullable Segment at(long place) {
-    return byHandle.get(Place.handle(place));
+  /** The chain's rows, end to end. Null if one was in a segment that has been retired. */
+  byte @Nullable [] read(Chain chain) {
+    byte[] rows = new byte[chain.bytes()];
+    int filled = 0;
+    for (long place : chain.places) {
+      if (place == Place.NOWHERE) {
+        throw Rows.misplaced();
+      }
+      Segment segment = byHandle.get(Place.handle(place));
+      if (segment == null || !segment.read(place, rows, filled)) {
+        return null;
+      }
+      filled += Place.length(place);
+    }
+    return rows;
   }
 
-  /** The row at that place is no longer its key's latest. */
+  /** The row at that place is no longer in its key's chain. */
   void superseded(long place) {
-    Segment segment = place == Place.NOWHERE ? null : at(place);
+    Segment segment = byHandle.get(Place.handle(place));
     if (segment != null) {
       segment.liveBytes.addAndGet(-Place.length(place));
     }
@@ -54,8 +66,9 @@ final class Segments {
   }
 
   /**
-   * The copy takes the place of the last of its sources. Each of its rows was its key's latest when
-   * it was copied, so any newer one is in a segment that was sealed after all of them.
+   * The copy takes the place of the last of its sources. Each of its rows was in its key's chain
+   * when it was copied, so any newer one at its depth is in a segment that was sealed after all of
+   * them.
    */
   synchronized void replace(List<Segment> sources, Segment copy) {
     sealed.set(sources.stream().mapToInt(sealed::indexOf).max().orElseThrow(), copy);

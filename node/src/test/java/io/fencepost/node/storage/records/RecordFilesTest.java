@@ -1,7 +1,6 @@
 package io.fencepost.node.storage.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -20,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,7 +48,10 @@ class RecordFilesTest {
       try (RecordFiles loaded = load(snapshot)) {
         for (int key = 0; key < KEYS; key++) {
           int version = snapshot.versions()[key];
-          assertThat(loaded.get(key(key))).isEqualTo(version == 0 ? null : value(key, version));
+          assertThat(checkedVersion(key, loaded.get(key(key)))).isEqualTo(version);
+          assertThat(write(loaded, key, version + 2)).isFalse();
+          assertThat(write(loaded, key, version + 1)).isTrue();
+          assertThat(checkedVersion(key, loaded.get(key(key)))).isEqualTo(version + 1);
         }
       }
     }
@@ -67,7 +70,7 @@ class RecordFilesTest {
       writing.set(false);
       reader.join();
 
-      // About 20 MB are live, of 400 MB written.
+      // About 45 MB are live, of 400 MB written.
       await().atMost(Duration.ofMinutes(1)).until(() -> bytesIn(folder) < 100 << 20);
       records.checkHealth();
     }
@@ -78,9 +81,9 @@ class RecordFilesTest {
     byte[] large = new byte[Segment.FULL_BYTES + 5_000];
     new Random(3).nextBytes(large);
     try (RecordFiles records = new RecordFiles(folder("live"))) {
-      records.put(key(1), value(1, 1));
-      records.put(key(2), large);
-      records.put(key(3), value(3, 1));
+      write(records, 1, 1);
+      records.amend(key(2), 0, 1, large, joined -> joined);
+      write(records, 3, 1);
 
       try (RecordFiles loaded = load(snapshot(records, "snapshot"))) {
         assertThat(loaded.get(key(2))).isEqualTo(large);
@@ -92,7 +95,8 @@ class RecordFilesTest {
   @Test
   void everyFlippedBitIsNoticed() throws IOException {
     try (RecordFiles records = new RecordFiles(folder("live"))) {
-      records.put(key(1), new byte[] {1, 2, 3});
+      records.amend(key(1), 0, 1, new byte[] {1, 2, 3}, joined -> joined);
+      records.amend(key(1), 1, 2, new byte[] {4}, joined -> joined);
       Snapshot snapshot = snapshot(records, "snapshot");
       Path file = snapshot.folder().resolve(snapshot.names().join().get(0));
       byte[] good = Files.readAllBytes(file);
@@ -108,10 +112,48 @@ class RecordFilesTest {
     }
   }
 
+  @Test
+  void aChainThatHasLostARowIsCalledDamaged() throws IOException {
+    try (RecordFiles records = new RecordFiles(folder("live"))) {
+      for (int version = 1; version <= Chain.MAX_ROWS + 2; version++) {
+        write(records, 1, version);
+        snapshot(records, "one-file-for-version-" + version);
+      }
+      Snapshot whole = snapshot(records, "snapshot");
+      List<String> names = new ArrayList<>(whole.names().join());
+      names.remove(names.size() - 2);
+
+      try (RecordFiles loaded = new RecordFiles(folder("loaded"))) {
+        loaded.load(names.stream().map(whole.folder()::resolve).toList());
+        assertThatThrownBy(() -> loaded.get(key(1))).isInstanceOf(DamagedDataException.class);
+      }
+    }
+  }
+
+  /** A fold keeps only the last value. */
+  private static boolean write(RecordFiles records, int key, int version) {
+    byte[] value = value(key, version);
+    return records.amend(key(key), version - 1, version, value, joined -> value);
+  }
+
+  /** Of the last in a run of values, which must be exactly as written and have none missing. */
+  private static int checkedVersion(int key, byte @Nullable [] joined) {
+    if (joined == null) {
+      return 0;
+    }
+    int version = ByteBuffer.wrap(joined).getInt() - 1;
+    ByteBuffer expected = ByteBuffer.allocate(joined.length);
+    while (expected.hasRemaining()) {
+      expected.put(value(key, ++version));
+    }
+    assertThat(joined).isEqualTo(expected.array());
+    return version;
+  }
+
   /** Uneven, so that segments empty at different speeds. */
   private void writeSome(RecordFiles records, Random random) {
     int key = (int) (KEYS * Math.pow(random.nextDouble(), 3));
-    records.put(key(key), value(key, versions.get(key) + 1));
+    assertThat(write(records, key, versions.get(key) + 1)).isTrue();
     versions.incrementAndGet(key);
   }
 
@@ -120,8 +162,7 @@ class RecordFilesTest {
       int key = random.nextInt(KEYS);
       int written = versions.get(key);
       if (written > 0) {
-        byte[] value = requireNonNull(records.get(key(key)));
-        assertThat(ByteBuffer.wrap(value).getInt()).isGreaterThanOrEqualTo(written);
+        assertThat(checkedVersion(key, records.get(key(key)))).isGreaterThanOrEqualTo(written);
       }
     }
   }

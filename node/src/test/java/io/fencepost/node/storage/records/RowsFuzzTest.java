@@ -2,6 +2,7 @@ package io.fencepost.node.storage.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.common.primitives.Bytes;
@@ -15,7 +16,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class RowsFuzzTest {
   private static final byte[] KEY = "patient/1".getBytes(UTF_8);
-  private static final int KEY_AT = 10;
+  private static final int FOLLOWS_AT = 11;
+  private static final int KEY_AT = Rows.HEADER_BYTES;
 
   static Stream<byte[]> seeds() {
     byte[] row = rowOf(KEY, "{}".getBytes(UTF_8));
@@ -47,9 +49,14 @@ class RowsFuzzTest {
   private static void checkRow(byte[] row) {
     int keyBytes = ByteBuffer.wrap(row).getShort(Integer.BYTES);
     byte[] key = Arrays.copyOfRange(row, KEY_AT, KEY_AT + keyBytes);
-    byte[] value = Rows.value(row, key);
+    if (ByteBuffer.wrap(row).getLong(FOLLOWS_AT) != 0) {
+      assertThatThrownBy(() -> Rows.joinValues(row, key, Rows.version(row, 0)))
+          .isInstanceOf(DamagedDataException.class);
+      return;
+    }
+    byte[] value = Rows.joinValues(row.clone(), key, Rows.version(row, 0));
     assertThat(Rows.fingerprint(row, 0)).isEqualTo(Fingerprint.of(key, 0, key.length));
-    assertThat(Rows.length(key.length, value.length)).isEqualTo(row.length);
+    assertThat(rowOf(key, value)).hasSameSizeAs(row);
     assertThat(row).containsSequence(Bytes.concat(new byte[] {row[KEY_AT - 1]}, key, value));
   }
 
@@ -62,8 +69,9 @@ class RowsFuzzTest {
   }
 
   private static byte[] rowOf(byte[] key, byte[] value) {
-    byte[] row = new byte[Rows.length(key.length, value.length)];
-    Rows.write(row, 0, key, value);
-    return row;
+    Rows.Row row = new Rows.Row(key, 0, 0, 1, value);
+    byte[] bytes = new byte[row.length()];
+    Rows.write(bytes, 0, row);
+    return bytes;
   }
 }

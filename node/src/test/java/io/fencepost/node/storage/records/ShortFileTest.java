@@ -18,11 +18,12 @@ import org.junit.jupiter.api.io.TempDir;
 class ShortFileTest {
   @TempDir Path root;
   private RecordFiles records;
+  private long version;
 
   @BeforeEach
   void emptyTheFileOfOneRecord() throws IOException {
     records = new RecordFiles(folder("live"));
-    records.put("quiet".getBytes(UTF_8), new byte[10]);
+    records.amend("quiet".getBytes(UTF_8), 0, 1, new byte[10], joined -> joined);
     String name = records.snapshot(folder("first")).join().get(0);
     Files.write(root.resolve("live").resolve(name), new byte[0]);
   }
@@ -54,7 +55,8 @@ class ShortFileTest {
   }
 
   private void makeWorkForTheCleaner() {
-    records.put("busy".getBytes(UTF_8), new byte[Segment.FULL_BYTES / 2]);
+    byte[] value = new byte[Segment.FULL_BYTES / 2];
+    records.amend("busy".getBytes(UTF_8), version, ++version, value, joined -> value);
     records.checkHealth();
   }
 

@@ -1,0 +1,46 @@
+package io.fencepost.node.storage.records;
+
+import java.util.Arrays;
+
+/** A key's live rows at one moment: the whole record as it once was, and the changes since. */
+final class Chain {
+  /** More would write less, and cost a read more system calls and the index more memory. */
+  static final int MAX_ROWS = 4;
+
+  static final Chain EMPTY = new Chain(0, new long[0]);
+
+  /** Changes up to this size cost less to read than the record would to write. */
+  private static final int SMALL_BYTES = 4096;
+
+  final long version;
+
+  /** Oldest first. A row's index here is its depth. */
+  final long[] places;
+
+  Chain(long version, long[] places) {
+    this.version = version;
+    this.places = places;
+  }
+
+  int bytes() {
+    int bytes = 0;
+    for (long place : places) {
+      bytes += Place.length(place);
+    }
+    return bytes;
+  }
+
+  /** Changes may not outgrow the record, or large parts would be kept and read many times over. */
+  boolean hasRoomFor(int changeBytes) {
+    if (places.length == 0) {
+      return true;
+    }
+    int wholeBytes = Place.length(places[0]);
+    return places.length < MAX_ROWS
+        && bytes() - wholeBytes + changeBytes <= Math.max(SMALL_BYTES, wholeBytes);
+  }
+
+  boolean isAt(Chain other) {
+    return Arrays.equals(places, other.places);
+  }
+}
