@@ -54,7 +54,7 @@ class ReceiptsTest {
     Collections.shuffle(order, new Random(1));
     IntFunction<Response> commit =
         n -> shard.ask(commit(tokens.get(n), part("records", "1")).setEntity("patient/" + n));
-    order.subList(0, 1_000).forEach(commit::apply);
+    order.subList(0, 1_000).forEach(n -> assertThat(commit.apply(n).hasSaved()).isTrue());
     shard.pass(ofSeconds(3));
 
     for (int n : order.subList(0, 1_000)) {
