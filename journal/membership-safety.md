@@ -79,7 +79,7 @@ voters before it, so on one that is asked and has not forgotten. By induction, e
 
 A node with no replica starts one, empty and with `REBUILDING`, when a hint says that it should have one: placement, a question, or a
 leader's message. It runs this same guard first, so a joining learner is no special case. Its SOFAJRaft configuration starts **empty**,
-never from the charter or from placement. If it turns out not to be named, it drops the empty replica and keeps any tombstone.
+never from the charter or from placement. Until it has its floor it answers with its tombstone, if it has one. If it turns out not to be named, it drops the empty replica and keeps any tombstone.
 
 ## 4. Two rules that keep elections possible
 
