@@ -59,6 +59,10 @@ final class ListenerMachine extends StateMachineAdapter {
     return loading;
   }
 
+  boolean isReadyToLead() {
+    return listener.isReadyToLead();
+  }
+
   long passedIndex() {
     return passedIndex;
   }

@@ -46,4 +46,7 @@ public interface LogListener {
    * @throws DamagedDataException if one is not what was written
    */
   void checkSnapshot(Path folder);
+
+  /** While it says no, the replica does not ask for its shard back. It may still be elected. */
+  boolean isReadyToLead();
 }

@@ -167,6 +167,7 @@ final class Upkeep {
   private boolean wantsToLead() {
     return group.shouldLead()
         && !leaving
+        && machine.isReadyToLead()
         && group.otherPeers().stream()
             .allMatch(peer -> node.client().checkConnection(peer.getEndpoint()));
   }

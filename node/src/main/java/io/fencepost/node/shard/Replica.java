@@ -155,6 +155,11 @@ final class Replica implements LogListener {
   }
 
   @Override
+  public boolean isReadyToLead() {
+    return !node.isRehearsing();
+  }
+
+  @Override
   public void beganLeading(long term) {
     leading = true;
     thread.execute(() -> shard.beganLeading(term, tokenSkip.tokens()));

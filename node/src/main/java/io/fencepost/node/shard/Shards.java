@@ -97,6 +97,9 @@ public final class Shards implements AutoCloseable {
       }
       shards.replicas.values().forEach(replica -> replica.start(shards.replication, founding));
       charter.getDatabasesList().forEach(node::connect);
+      if (!founding) {
+        node.rehearse();
+      }
       return shards;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot use the data folder " + data + ": " + e, e);

@@ -34,6 +34,7 @@ final class Surroundings implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(daemons("scrubber"));
 
   private final Map<Database, Target> targets = new ConcurrentHashMap<>();
+  private volatile boolean rehearsing;
 
   Surroundings(
       String nodeName, Settings settings, long diskBudgetBytes, Consumer<ShardLeader> onServing) {
@@ -53,6 +54,23 @@ final class Surroundings implements AutoCloseable {
    */
   void connect(Database database) {
     target(database).apply(List.of());
+  }
+
+  /** In the background. A node whose rehearsal failed is only slower to begin with. */
+  void rehearse() {
+    rehearsing = true;
+    disk.execute(
+        () -> {
+          try {
+            new Rehearsal().run();
+          } finally {
+            rehearsing = false;
+          }
+        });
+  }
+
+  boolean isRehearsing() {
+    return rehearsing;
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -64,6 +65,31 @@ class ReplicationTest {
       a.start();
       await().until(a::leads);
       assertThat(a.values()).contains("second");
+    }
+  }
+
+  @Test
+  void leadershipReturnsOnlyToAReplicaThatIsReadyAndReachesAllTheOthers() throws IOException {
+    try (Sites sites = new Sites(folder, 3)) {
+      sites.found();
+      Site a = sites.get(0);
+      a.state().readyToLead = false;
+      sites.cutOff(a);
+      await().until(() -> !a.leads() && (sites.get(1).leads() || sites.get(2).leads()));
+      sites.write("second");
+      sites.heal();
+      sites.awaitEverywhere("first", "second");
+      Duration longEnough = Progress.STEADY.plusSeconds(2);
+      await().during(longEnough).failFast(a::leads).until(() -> true);
+
+      Site follower = sites.get(sites.get(1).leads() ? 2 : 1);
+      follower.stop();
+      forAWhile(() -> !a.leads());
+      a.state().readyToLead = true;
+      await().during(longEnough).failFast(a::leads).until(() -> true);
+
+      follower.start();
+      await().until(a::leads);
     }
   }
 

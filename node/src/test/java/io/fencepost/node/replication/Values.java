@@ -26,9 +26,16 @@ final class Values implements LogListener {
   /** 0 while it does not lead. */
   volatile long term;
 
+  volatile boolean readyToLead = true;
+
   @Override
   public void committed(long index, ByteBuffer entry) {
     values.add(UTF_8.decode(entry).toString().lines().findFirst().orElse(""));
+  }
+
+  @Override
+  public boolean isReadyToLead() {
+    return readyToLead;
   }
 
   @Override
