@@ -237,3 +237,12 @@ Each was checked by someone who did not write the change, but for the last, whic
 - **Found by:** reasoning. The test of two empty disks expected just this, with a third that happened to be level.
 - **Fix:** [the shard waits for an override](restart-guard.md#two-lost-disks). That test now expects the wait.
 - **Kept found by:** `LostDisksTest.twoLostDisksWaitForAnOverrideAndTokensThenLeap`, and three stories in `RestartTest`.
+
+## Connections that outlived a partition
+
+- **What:** after a partition of 14 s, the hand-back left a shard without a leader for 5 s, and a node could take a peer for
+  unreachable long after the repair. Both used old connections on which TCP was still backing off.
+- **Found by:** the independent checks, on separate machines. Our relays lose no packets, so our own tests could not.
+- **Fix:** [a connection that falls silent is replaced](lost-leader.md), and a node asks for its shard back only over wires that work.
+- **Kept found by:** `PeerClientTest` and `DirectoryTest`, through a proxy whose old connections pass nothing, and
+  `ReplicationTest.leadershipReturnsOnlyToAReplicaThatIsReadyAndReachesAllTheOthers`.

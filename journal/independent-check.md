@@ -7,7 +7,7 @@ lists each promise and how it is checked. It was run on separate machines, with 
 **No update was lost, repeated, reordered or read stale, and no cut-off node granted, saved or read
 anything, in any of the three checks below.** The first found the age of a backlog understated after the
 whole cluster was down; that is fixed, unless every node restarts on a wrong clock. The later two found a
-hand-back that leaves a shard without a leader for 5 s, which is still open.
+hand-back that leaves a shard without a leader for 5 s; that has been [found and fixed](lost-leader.md) since.
 
 ## The runs
 

@@ -42,7 +42,7 @@ and `RestartTest` ends in a halt.
 | A connection closes while entries from it are queued | a deadlock of 15 s, in which the node hears no leader (see below) | `AppendProcessor` |
 | It connects while holding the node's lock (read) | an election waits for each peer that has vanished | connections are opened in the background and kept open |
 | Bolt logs a stack trace for each check of a closed connection | 835 in four short tests | `PeerClient` checks for itself |
-| A silent connection is kept (read) | after a partition, TCP's back-off decides when the peer is back | dropped after 6 s without an answer |
+| A silent connection is kept (read) | after a partition, TCP's back-off decides when the peer is back | dropped after [1.5 s without a beat](lost-leader.md) |
 | Bolt refuses to send with 512 KiB queued | one entry can be 12 MiB | 128 MiB; tested with 168 MiB of such entries |
 | A failed transfer of leadership clears the list of followers that were down (read) | such a follower is not served again | the leader looks for missing streams ten times a second |
 | `reset` destroys the log and writes an entry of term 0 (read) | a restart before the next entry meets a log it cannot use | two truncations |
@@ -74,7 +74,7 @@ thread needs the same lock for its next request, and so do Netty's threads for a
 Three nodes with three shards under load, and two spinning processes, all on the same two cores, kept their first leaders for the whole 60 s.
 
 **Who leads.** JRaft's priorities slow every election that the favourite cannot win, and never hand back. Instead the first replica gets a
-head start of 1.5 s after a start, and later *asks* the leader for the lead once it has kept up for 3 s. That it can ask shows that messages
+head start of 1.5 s after a start, and later *asks* the leader for the lead once it has kept up for 3 s, [has rehearsed, and reaches all the others](lost-leader.md). That it can ask shows that messages
 pass both ways. Each request doubles the wait for the next, up to 5 minutes, until it has led for 10 s.
 
 **The watchdog** is the follower's too: after 10 s of heartbeats that promise entries which do not come, it asks the leader to start its

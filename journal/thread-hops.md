@@ -65,4 +65,4 @@ with everything on 8 busy cores. Few runs, and the one before the change shared 
 The last row misses the target of 100 ms. The process has never led, so that code is neither loaded nor compiled. In one run it loaded
 some 1,600 classes in the 1.5 s after the hand-back, most of them gRPC's, for its first connection to a database, and partly on the shard's
 thread. That looked like the cause. Nodes now connect at their start, and the last two figures show that it was not enough.
-Not tried: loading the leader's classes ahead, a rehearsal on a scratch shard, and a class-data archive.
+A restarted node now [rehearses](lost-leader.md#a-cold-leader) first.
