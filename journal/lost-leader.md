@@ -32,7 +32,7 @@ With that came four small changes.
   not even out their shards.
 - The connection to a peer's API is closed when the question of who leads times out, after 1.5 s.
 - Both kinds are closed with a reset. Closed in the usual way, the kernel had delivered a deposed leader's entries 13 s after the repair.
-  That was harmless, and explains the lines `Received entries of which the lastLog` in the checks' logs.
+  That was harmless, and would explain the lines `Received entries of which the lastLog` in the checks' logs.
 
 One run of each, at 3,000 operations a second on six busy cores. Both verdicts were clean.
 
@@ -64,8 +64,12 @@ compete with the node's rejoining. Turning off Netty's flight recorder events ch
 | the same with a class-data archive | | 443, 676 |
 
 **The last two rows show no gain, and the target of 100 ms is not shown to be met.** They were taken at 600 to 2,000 updates a second, on six
-cores shared with builds, at load averages of 40 to 100. A start took up to 18 s there. Five more runs are left out: in two the next node
-was stopped before the last was back, and in three the load had collapsed. They need repeating on a quiet machine.
+cores shared with builds, at load averages of 40 to 100. A start took up to 18 s there. Left out are four runs whose load had collapsed,
+the run that wrote the archive (306 and 606), and two restarts that began before the last node was back. All need repeating on a quiet machine.
+
+In three of the collapsed runs, one of them rehearsed, no update or hardly any was saved for 12 s and more. In the two that we looked into, that
+began before the first fault, and reads went on. The one whose logs were kept shows no unplanned election and no dropped wire, and no sync took 0.3 s. We
+suspect that the starved load generator got to its grants only after their leases had ended, and began again each time. That is not proven.
 
 What is still cold is JRaft's side of leading, and the way from a stream to the shard. A class-data archive would cover those, but takes
 70 MB and a training run at each build, and was not kept without a figure in its favour.

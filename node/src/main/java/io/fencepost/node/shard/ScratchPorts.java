@@ -1,5 +1,6 @@
 package io.fencepost.node.shard;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.fencepost.core.port.Databases;
@@ -20,6 +21,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The world of a {@link Rehearsal}: in memory, on one thread, and nothing ever fails. */
@@ -107,6 +109,14 @@ final class ScratchPorts implements Log, Storage, Workers {
   @Override
   public void put(Table table, byte[] key, byte[] value) {
     rows(table).put(key, value);
+  }
+
+  /** Nothing here is ever at another version than the base. */
+  @Override
+  public boolean amend(
+      byte[] key, long baseVersion, long version, byte[] change, UnaryOperator<byte[]> fold) {
+    rows(Table.RECORDS).merge(key, change, (old, added) -> fold.apply(Bytes.concat(old, added)));
+    return true;
   }
 
   @Override
