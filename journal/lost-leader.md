@@ -43,9 +43,10 @@ One run of each, at 3,000 operations a second on six busy cores. Both verdicts w
 | all links cut for 8 s: from the repair until every shard has a leader | 1.9 s | 0.5 s |
 | and until every node's status reaches all | 6.1 s | 1.3 s |
 
-The guess that clients and databases suffer the same was wrong, going by the code: both already give up a connection after 5 s
-without an answer, however it came about. They were left alone, so a client can still lose 6 s on a connection that idled through a
-partition, and a database's lag 5 s.
+A later run, with other changes too, gave 86 ms, 1.8 s, 0.5 s and 1.4 s.
+
+The client watches for silence itself (`SilenceWatch`). A connection to a database is given up after 5 s without an answer. That was left
+alone, so after a repair a database's lag can grow for that long.
 
 ## A cold leader
 
@@ -68,7 +69,7 @@ cores shared with builds, at load averages of 40 to 100. A start took up to 18 s
 the run that wrote the archive (306 and 606), and two restarts that began before the last node was back. All need repeating on a quiet machine.
 
 In three of the collapsed runs, one of them rehearsed, no update or hardly any was saved for 12 s and more. In the two that we looked into, that
-began before the first fault, and reads went on. The one whose logs were kept shows no unplanned election and no dropped wire, and no sync took 0.3 s. We
+began before the first fault, and reads went on. The one whose logs we read shows no unplanned election and no dropped wire, and no sync took 0.3 s. We
 suspect that the starved load generator got to its grants only after their leases had ended, and began again each time. That is not proven.
 
 What is still cold is JRaft's side of leading, and the way from a stream to the shard. A class-data archive would cover those, but takes

@@ -32,7 +32,7 @@ class PeerClientTest {
                 new Endpoint("127.0.0.1", ports.get(0)), "127.0.0.1", call -> Optional.empty());
         DeadeningProxy proxy = new DeadeningProxy(ports.get(0))) {
       Endpoint peer = new Endpoint("127.0.0.1", proxy.port());
-      await().until(() -> connect(peer));
+      await().until(() -> connect(peer) && proxy.connections() >= 2);
       int before = proxy.connections();
       forAWhile(() -> connect(peer));
       assertThat(proxy.connections()).as("idle wires are kept").isEqualTo(before);
