@@ -49,7 +49,15 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    tuneNetty();
     System.exit(commandLine().execute(arguments));
+  }
+
+  /** Netty reads these once, when it is loaded. journal/wire.md has what they save. */
+  private static void tuneNetty() {
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    // A loop's next timer is then set when it changes, and not each time that the loop sleeps.
+    System.getProperties().putIfAbsent("io.netty.channel.epoll.epollWaitThreshold", "0");
   }
 
   static CommandLine commandLine() {

@@ -94,6 +94,8 @@ final class ClusterSetup {
 
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + spec.nodeHeapMegabytes() + "m");
+    // A node would size this for a machine of its own.
+    options.add("-Dfencepost.api.threads=2");
     if (spec.nodeOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(NODE_COLLECTOR);
     }

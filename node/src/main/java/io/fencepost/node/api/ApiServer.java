@@ -69,8 +69,9 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static ServerBuilder transport(InetSocketAddress address) {
-    // Few busy loops gather more responses into each write than many idle ones.
-    int loops = Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+    // Few busy loops cost less than many idle ones, which must be woken for each request.
+    int byCores = Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+    int loops = Integer.getInteger("fencepost.api.threads", byCores);
     return Server.builder()
         .http(address)
         .workerGroup(EventLoopGroups.newEventLoopGroup(loops, "api", true), true)
