@@ -39,8 +39,13 @@ final class Index {
     tableOf(key).move(key, depth, from, to);
   }
 
+  /** Keys with different numbers never wait for each other. */
+  static int tableNumber(Fingerprint key) {
+    return (int) (key.high() >>> Long.SIZE - TABLE_BITS);
+  }
+
   private Table tableOf(Fingerprint key) {
-    return tables[(int) (key.high() >>> Long.SIZE - TABLE_BITS)];
+    return tables[tableNumber(key)];
   }
 
   /** Open addressing. A slot is the fingerprint's halves, the version (never 0), and the places. */

@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.fencepost.node.replication.DamagedDataException;
 import io.fencepost.node.storage.records.Rows.Row;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -139,28 +138,7 @@ public final class RecordFiles implements AutoCloseable {
 
   /** Takes up a snapshot's files, in their order, before anything else is written. */
   public void load(List<Path> files) throws IOException {
-    for (Path file : files) {
-      Segment segment = segments.create();
-      try {
-        Files.createLink(segment.file, file);
-      } catch (NoSuchFileException e) {
-        throw new DamagedDataException("the snapshot lacks " + file, e);
-      }
-      segment.openFile();
-      segment.liveBytes.set(segment.bytes());
-      byte[] rows = Files.readAllBytes(segment.file);
-      Rows.forEach(
-          rows,
-          (offset, length) -> {
-            long place = Place.of(segment.handle, offset, length);
-            index.put(
-                Rows.fingerprint(rows, offset),
-                Rows.version(rows, offset),
-                Rows.depth(rows, offset),
-                place);
-          });
-      segments.seal(segment);
-    }
+    new Loader(segments, index).load(files);
   }
 
   @Override

@@ -113,6 +113,27 @@ class RecordFilesTest {
   }
 
   @Test
+  void damageInAnyFileFailsALoadAsDamage() throws IOException {
+    try (RecordFiles records = new RecordFiles(folder("live"))) {
+      for (int key = 0; key < 12; key++) {
+        write(records, key, 1);
+        snapshot(records, "one-file-for-key-" + key);
+      }
+      Snapshot whole = snapshot(records, "snapshot");
+      List<Path> files = whole.names().join().stream().map(whole.folder()::resolve).toList();
+
+      for (Path file : files) {
+        byte[] good = Files.readAllBytes(file);
+        Files.write(file, new byte[good.length]);
+        try (RecordFiles loaded = new RecordFiles(folder("without-" + file.getFileName()))) {
+          assertThatThrownBy(() -> loaded.load(files)).isInstanceOf(DamagedDataException.class);
+        }
+        Files.write(file, good);
+      }
+    }
+  }
+
+  @Test
   void aChainThatHasLostARowIsCalledDamaged() throws IOException {
     try (RecordFiles records = new RecordFiles(folder("live"))) {
       for (int version = 1; version <= Chain.MAX_ROWS + 2; version++) {

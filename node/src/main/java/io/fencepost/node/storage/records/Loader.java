@@ -1,0 +1,78 @@
+package io.fencepost.node.storage.records;
+
+import com.google.common.collect.Lists;
+import io.fencepost.node.replication.DamagedDataException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Checks a snapshot's files and rebuilds the index from them, on several cores: a start waits. */
+final class Loader {
+  /** How many files are read at once, and into how many shares their keys are divided. */
+  private static final int LANES = 8;
+
+  private record Found(Fingerprint key, long version, int depth, long place) {}
+
+  private final Segments segments;
+  private final Index index;
+
+  Loader(Segments segments, Index index) {
+    this.segments = segments;
+    this.index = index;
+  }
+
+  void load(List<Path> files) throws IOException {
+    for (Path file : files) {
+      adopt(file);
+    }
+    for (List<Segment> some : Lists.partition(segments.sealed(), LANES)) {
+      List<List<List<Found>>> read = some.parallelStream().map(Loader::rowsByLane).toList();
+      // A key's rows all take one lane, and so reach the index in the order of the files.
+      IntStream.range(0, LANES)
+          .parallel()
+          .forEach(lane -> read.forEach(file -> file.get(lane).forEach(this::enter)));
+    }
+  }
+
+  private void adopt(Path file) throws IOException {
+    Segment segment = segments.create();
+    try {
+      Files.createLink(segment.file, file);
+    } catch (NoSuchFileException e) {
+      throw new DamagedDataException("the snapshot lacks " + file, e);
+    }
+    segment.openFile();
+    segment.liveBytes.set(segment.bytes());
+    segments.seal(segment);
+  }
+
+  private void enter(Found row) {
+    index.put(row.key(), row.version(), row.depth(), row.place());
+  }
+
+  private static List<List<Found>> rowsByLane(Segment segment) {
+    byte[] rows;
+    try {
+      rows = Files.readAllBytes(segment.file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<List<Found>> lanes =
+        IntStream.range(0, LANES).<List<Found>>mapToObj(lane -> new ArrayList<>()).toList();
+    Rows.forEach(
+        rows,
+        (offset, length) -> {
+          Fingerprint key = Rows.fingerprint(rows, offset);
+          long place = Place.of(segment.handle, offset, length);
+          lanes
+              .get(Index.tableNumber(key) % LANES)
+              .add(new Found(key, Rows.version(rows, offset), Rows.depth(rows, offset), place));
+        });
+    return lanes;
+  }
+}
