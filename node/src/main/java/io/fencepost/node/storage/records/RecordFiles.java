@@ -171,7 +171,12 @@ public final class RecordFiles implements AutoCloseable {
     if (filling == null) {
       filling = segments.create();
     }
-    return filling.append(row);
+    Segment segment = filling;
+    long place = segment.append(row);
+    if (Segment.completesStep(place)) {
+      writing.execute(() -> attempt(segment::writeSteps));
+    }
+    return place;
   }
 
   private void sealFilling() {
