@@ -85,18 +85,15 @@ final class Cleaner {
   private void copyLiveRows(Segment source, Segment copy, List<Move> moves) throws IOException {
     byte[] rows = Files.readAllBytes(source.file);
     source.checkLength();
-    List<Long> places = new ArrayList<>();
-    Rows.forEach(rows, (offset, length) -> places.add(Place.of(source.handle, offset, length)));
-    for (long place : places) {
-      int offset = Place.offset(place);
-      Fingerprint key = Rows.fingerprint(rows, offset);
-      if (Longs.contains(index.get(key).places, place)) {
-        long copied = copy.appendCopy(rows, offset, Place.length(place));
-        moves.add(new Move(key, Rows.depth(rows, offset), place, copied));
-        if (Segment.completesStep(copied)) {
-          copy.writeSteps();
-        }
-      }
-    }
+    Rows.forEach(
+        rows,
+        (offset, length) -> {
+          Fingerprint key = Rows.fingerprint(rows, offset);
+          long place = Place.of(source.handle, offset, length);
+          if (Longs.contains(index.get(key).places, place)) {
+            int depth = Rows.depth(rows, offset);
+            moves.add(new Move(key, depth, place, copy.appendCopy(rows, offset, length)));
+          }
+        });
   }
 }

@@ -171,12 +171,7 @@ public final class RecordFiles implements AutoCloseable {
     if (filling == null) {
       filling = segments.create();
     }
-    Segment segment = filling;
-    long place = segment.append(row);
-    if (Segment.completesStep(place)) {
-      writing.execute(() -> attempt(segment::writeSteps));
-    }
-    return place;
+    return filling.append(row);
   }
 
   private void sealFilling() {

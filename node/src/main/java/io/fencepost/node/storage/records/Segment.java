@@ -17,19 +17,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run of rows: filled in memory by one thread, and written once to a file that never changes when
- * it is whole. Any thread may read a row whose place it has from the {@link Index}.
+ * A run of rows: filled in memory by one thread, then written once to a file that never changes.
+ * Any thread may read a row whose place it has from the {@link Index}.
  */
 final class Segment {
   static final int FULL_BYTES = 8 << 20;
 
-  /**
-   * The intent log shares the disk, and its syncs wait for whatever was written before them. So
-   * rows go out as they come, in small steps, and in larger ones only when the writer is behind.
-   */
-  private static final int STEP_BYTES = 256 << 10;
-
-  private static final int MAX_SYNC_BYTES = 4 * STEP_BYTES;
+  /** The intent log shares the disk, and its syncs must not queue behind a whole segment. */
+  private static final int SYNC_EVERY_BYTES = 1 << 20;
 
   final int handle;
   final Path file;
@@ -40,8 +35,6 @@ final class Segment {
   private volatile byte @Nullable [] memory;
   private volatile @Nullable FileChannel channel;
   private volatile int bytes;
-  private @Nullable FileChannel growing;
-  private int writtenBytes;
 
   Segment(int handle, Path file) {
     this.handle = handle;
@@ -89,19 +82,13 @@ final class Segment {
     }
   }
 
-  /** Whether the row at that place is the one that completed a step. */
-  static boolean completesStep(long place) {
-    return Place.offset(place) % STEP_BYTES + Place.length(place) >= STEP_BYTES;
-  }
-
-  /** Writes the steps that are complete. The same thread must call {@link #writeOut} at the end. */
-  void writeSteps() throws IOException {
-    writeUpTo(bytes / STEP_BYTES * STEP_BYTES);
-  }
-
   void writeOut() throws IOException {
-    writeUpTo(bytes);
-    requireNonNull(growing).close();
+    byte[] rows = requireNonNull(memory);
+    try (FileChannel out = FileChannel.open(file, CREATE_NEW, WRITE)) {
+      for (int done = 0; done < bytes; out.force(false)) {
+        done += out.write(ByteBuffer.wrap(rows, done, Math.min(SYNC_EVERY_BYTES, bytes - done)));
+      }
+    }
     openFile();
     memory = null;
   }
@@ -119,20 +106,9 @@ final class Segment {
   }
 
   void close() throws IOException {
-    FileChannel open = channel == null ? growing : channel;
+    FileChannel open = channel;
     if (open != null) {
       open.close();
-    }
-  }
-
-  private void writeUpTo(int end) throws IOException {
-    if (growing == null) {
-      growing = FileChannel.open(file, CREATE_NEW, WRITE);
-    }
-    while (writtenBytes < end) {
-      int length = Math.min(MAX_SYNC_BYTES, end - writtenBytes);
-      writtenBytes += growing.write(ByteBuffer.wrap(requireNonNull(memory), writtenBytes, length));
-      growing.force(false);
     }
   }
 
