@@ -31,6 +31,7 @@ that it is arithmetic or somebody else's.
 | [Receipts](receipts.md) | Keys that begin with their age, so that 24 million expire by three deletions and no clock |
 | [The baseline](baseline.md) | Commit `311a27f` held half the peak, and collapsed under the whole |
 | [The state's layout](state-layout.md) | Sorting records that are only read by key was most of the shard's work. Appended files instead |
+| [Only what changed](record-changes.md) | Replay wrote every record whole. Short chains of changes halve its processor time, and write under a third of the bytes |
 | [The collector](collector.md) | Shenandoah, a touched heap, and fewer threads to wake |
 | [The convoy](convoy.md) | 5,000 writers go eight times as fast as ten, but a hand-over beside the peak is still too slow |
 | [The backlog](backlog.md) | By entity, not a single line: fresh updates arrive in a tenth of a second instead of seconds, at a price |

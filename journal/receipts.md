@@ -34,6 +34,19 @@ identity.
 A grant that still stands cannot have a receipt, because one token allows one commit. So the usual commit
 looks nothing up.
 
+## Many to a row
+
+Putting each commit's receipt into RocksDB was 14% of the shard threads' time at the peak. Now 128 gather in memory, as part of
+the shard's image, and are then filed in token order as one row, or as several if their tokens lie more than 512 apart. A row's key
+is its highest token, so the same range deletion takes it, and a look-up scans at most 512 tokens' worth of keys. An entry that
+writes nothing to RocksDB no longer marks its index there either.
+
+In [the replay driver](record-changes.md) this saved only 0.5 µs of 10.3. Its tokens arrive in perfect order, with ten to an entry,
+which is RocksDB's best case. We did not measure it alone on a cluster. Patches still have a row each, since every patch looks for its own.
+
+A row can outlast the horizon for the sake of its newest receipt. At first a commit below the horizon was then answered from it,
+which was true, but made the answer depend on its neighbours. `ReceiptsTest` objected, and now the horizon alone decides.
+
 ## A wrong guess
 
 That a patch's receipt should always hold its answer. The answer holds the changed parts, so a convoy of

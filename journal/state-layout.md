@@ -49,6 +49,8 @@ This is some 750 lines of our own where a library stood, which we would rather n
 because they need no recovery: a replica always starts from a snapshot and the log. Receipts and backlogs, which
 do need order, stay in RocksDB.
 
+Since then, an update appends [only what it changed](record-changes.md). The costs below are from before that.
+
 ## What it costs
 
 - **Heap:** 32 to 64 bytes for each entity that a node holds, so 300 to 600 MB for nine million. RocksDB needed none.
