@@ -42,22 +42,32 @@ class WireExchangeFuzzTest {
   @MethodSource("seeds")
   @FuzzTest
   void anyBytesMeanTheSameHoweverTheyAreCutAndLeaveNothingBehind(byte[] wire) {
-    Ending whole = serve(wire, wire.length);
+    Ending whole = serve(wire, wire.length, true);
     for (int pieceBytes : new int[] {1, 7, 64}) {
-      assertThat(serve(wire, pieceBytes)).isEqualTo(whole);
+      assertThat(serve(wire, pieceBytes, false)).isEqualTo(whole);
+      // A Cancel is not passed on once its Lock is answered, so here there may be fewer requests.
+      Ending answered = serve(wire, pieceBytes, true);
+      assertThat(answered.open()).isEqualTo(whole.open());
+      assertThat(answered.requests()).isLessThanOrEqualTo(whole.requests());
     }
   }
 
-  private static Ending serve(byte[] wire, int pieceBytes) {
+  private static Ending serve(byte[] wire, int pieceBytes, boolean answerEachPiece) {
     Admission admission = new Admission(BUDGET_BYTES);
     Exchanges exchanges = new Exchanges(new UnfoundedNode(), admission, BUDGET_BYTES);
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.pipeline().addLast(new WireExchange(exchanges, "fuzzer", channel));
     for (int from = 0; from < wire.length && channel.isOpen(); from += pieceBytes) {
       int length = Math.min(pieceBytes, wire.length - from);
-      channel.writeInbound(Unpooled.wrappedBuffer(wire, from, length));
-      assertThat(exchanges.heldBytes()).isLessThanOrEqualTo(2L * (from + length));
+      ByteBuf piece = Unpooled.wrappedBuffer(wire, from, length);
+      if (answerEachPiece) {
+        channel.writeInbound(piece);
+        assertThat(exchanges.heldBytes()).isLessThanOrEqualTo(2L * (from + length));
+      } else {
+        channel.pipeline().fireChannelRead(piece);
+      }
     }
+    channel.runPendingTasks();
     Ending ending = new Ending(exchanges.requestCount(), channel.isOpen());
     assertThat(ending.open() || saidGoodbye(channel)).isTrue();
     channel.finishAndReleaseAll();
