@@ -58,7 +58,7 @@ public record Settings(
           /* minCatchUpRate= */ 20_000,
           /* maxCatchUpRate= */ 60_000,
           /* backlogBudgetBytes= */ 0,
-          /* snapshotBytes= */ 256 << 20);
+          /* snapshotBytes= */ 64 << 20);
 
   public Settings {
     atLeast(10, maxHoldMillis, "max_hold_millis");
