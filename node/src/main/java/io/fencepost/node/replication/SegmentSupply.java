@@ -25,7 +25,7 @@ import java.util.concurrent.locks.LockSupport;
  * <p>The log's writer calls it. The files are made, renamed and deleted in the background.
  */
 final class SegmentSupply {
-  private static final int LARGEST_BYTES = 32 << 20;
+  private static final int LARGEST_BYTES = 16 << 20;
 
   /** Zeros go out in small synced steps, so that the log's own syncs never queue behind many. */
   private static final int STEP_BYTES = 256 << 10;
@@ -61,14 +61,15 @@ final class SegmentSupply {
 
   /**
    * Takes back segments that the log has durably given up. By the next cut the log will have about
-   * doubled, so as many bytes are kept as it has now.
+   * doubled, and often by a segment or two more. Deleting a file stalls the disk, so twice that is
+   * kept.
    */
   void retire(Collection<Segment> segments, long logBytes) {
     next =
         next.thenApplyAsync(
             ready -> {
               retired.addAll(segments);
-              deleteBeyond(logBytes + LARGEST_BYTES);
+              deleteBeyond(2 * (logBytes + LARGEST_BYTES));
               return ready;
             },
             background);
@@ -104,7 +105,7 @@ final class SegmentSupply {
 
   private Segment recycleOrCreate(long sequence, long bytes) throws IOException {
     for (Segment old = retired.pollLast(); old != null; old = retired.pollLast()) {
-      if (Files.size(old.file) >= Math.max(bytes / 2, STEP_BYTES)) {
+      if (Files.size(old.file) >= Math.max(bytes / 8, STEP_BYTES)) {
         return old.renew(folder, sequence);
       }
       Files.delete(old.file);

@@ -13,6 +13,9 @@ final class Cleaner {
   /** More slack would mean less copying, and more disk. */
   private static final double MAX_BYTES_PER_LIVE_BYTE = 1.5;
 
+  /** Beyond this it makes no pauses for the sake of the intent log. */
+  private static final double URGENT_BYTES_PER_LIVE_BYTE = 1.75;
+
   private static final long SLACK_BYTES = 2L * Segment.FULL_BYTES;
 
   /** What even the smallest file counts for, so that small ones are merged too. */
@@ -24,20 +27,23 @@ final class Cleaner {
 
   private final Segments segments;
   private final Index index;
+  private final SegmentFiles files;
   private final Consumer<List<Segment>> retire;
 
   /**
    * @param retire is given segments that nothing points to any more
    */
-  Cleaner(Segments segments, Index index, Consumer<List<Segment>> retire) {
+  Cleaner(Segments segments, Index index, SegmentFiles files, Consumer<List<Segment>> retire) {
     this.segments = segments;
     this.index = index;
+    this.files = files;
     this.retire = retire;
   }
 
   /** Makes one new segment out of some old ones. Returns false if there was no need. */
   boolean cleanSome() throws IOException {
-    List<Segment> sources = choose();
+    List<Candidate> candidates = emptiestFirst();
+    List<Segment> sources = choose(candidates);
     if (sources.isEmpty()) {
       return false;
     }
@@ -47,7 +53,8 @@ final class Cleaner {
       copyLiveRows(source, copy, moves);
     }
     if (copy.bytes() > 0) {
-      copy.writeOut();
+      boolean urgent = exceed(candidates, URGENT_BYTES_PER_LIVE_BYTE);
+      copy.writeOut(files, () -> urgent);
     }
     for (Move move : moves) {
       index.move(move.key(), move.depth(), move.from(), move.to());
@@ -57,18 +64,23 @@ final class Cleaner {
     return true;
   }
 
-  private List<Segment> choose() {
-    List<Candidate> candidates =
-        segments.sealed().stream()
-            .filter(Segment::isOnDisk)
-            .map(
-                it -> new Candidate(it, it.liveBytes.get(), Math.max(it.bytes(), LEAST_FILE_BYTES)))
-            .sorted(Comparator.comparingDouble(it -> (double) it.liveBytes() / it.costBytes()))
-            .toList();
+  private List<Candidate> emptiestFirst() {
+    return segments.sealed().stream()
+        .filter(Segment::isOnDisk)
+        .map(it -> new Candidate(it, it.liveBytes.get(), Math.max(it.bytes(), LEAST_FILE_BYTES)))
+        .sorted(Comparator.comparingDouble(it -> (double) it.liveBytes() / it.costBytes()))
+        .toList();
+  }
+
+  private static boolean exceed(List<Candidate> candidates, double bytesPerLiveByte) {
     long liveBytes = candidates.stream().mapToLong(Candidate::liveBytes).sum();
     long costBytes = candidates.stream().mapToLong(Candidate::costBytes).sum();
+    return costBytes > liveBytes * bytesPerLiveByte + SLACK_BYTES;
+  }
+
+  private static List<Segment> choose(List<Candidate> candidates) {
     List<Segment> sources = new ArrayList<>();
-    if (costBytes > liveBytes * MAX_BYTES_PER_LIVE_BYTE + SLACK_BYTES) {
+    if (exceed(candidates, MAX_BYTES_PER_LIVE_BYTE)) {
       long copyBytes = 0;
       for (Candidate candidate : candidates) {
         copyBytes += candidate.liveBytes();

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.replication.DamagedDataException;
 import io.fencepost.node.storage.records.Rows.Row;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,9 +42,10 @@ public final class RecordFiles implements AutoCloseable {
 
   private final Index index;
   private final Segments segments;
+  private final SegmentFiles files = new SegmentFiles();
   private final Cleaner cleaner;
 
-  /** Writes, links and deletes in the order asked, so that a snapshot finds all of its files. */
+  /** Writes, links and retires in the order asked, so that a snapshot finds all of its files. */
   private final ExecutorService writing = thread("record-writer");
 
   private final ExecutorService cleaning = thread("record-cleaner");
@@ -56,7 +58,7 @@ public final class RecordFiles implements AutoCloseable {
   public RecordFiles(Path folder) {
     segments = new Segments(folder);
     index = new Index(segments::superseded);
-    cleaner = new Cleaner(segments, index, this::retire);
+    cleaner = new Cleaner(segments, index, files, this::retire);
   }
 
   /** Reads a snapshot's files against their checksums, on any thread. */
@@ -75,7 +77,7 @@ public final class RecordFiles implements AutoCloseable {
     for (Segment segment : segments.sealed()) {
       if (segment.isOnDisk() && !closing) {
         scrub(segment.file);
-        scrub(segment::checkLength);
+        scrub(segment.file, segment::checkLength);
       }
     }
   }
@@ -123,12 +125,13 @@ public final class RecordFiles implements AutoCloseable {
    */
   public CompletableFuture<List<String>> snapshot(Path folder) {
     sealFilling();
-    // A segment is retired only after it has left this list, so its deletion comes after the links.
+    // A segment is retired only after it has left this list, so its file goes only after the links.
     synchronized (segments) {
       List<Segment> sealed = segments.sealed();
       return CompletableFuture.supplyAsync(
           () -> {
             attempt(() -> link(sealed, folder));
+            attempt(files::trim);
             checkHealth();
             return sealed.stream().map(it -> it.file.getFileName().toString()).toList();
           },
@@ -137,8 +140,8 @@ public final class RecordFiles implements AutoCloseable {
   }
 
   /** Takes up a snapshot's files, in their order, before anything else is written. */
-  public void load(List<Path> files) throws IOException {
-    new Loader(segments, index).load(files);
+  public void load(List<Path> snapshotFiles) throws IOException {
+    new Loader(segments, index).load(snapshotFiles);
   }
 
   @Override
@@ -185,10 +188,14 @@ public final class RecordFiles implements AutoCloseable {
     segments.seal(full);
     writing.execute(
         () -> {
-          attempt(full::writeOut);
+          attempt(() -> full.writeOut(files, this::isWriterBehind));
           roomInMemory.release();
         });
     cleaning.execute(() -> attempt(this::clean));
+  }
+
+  private boolean isWriterBehind() {
+    return closing || roomInMemory.availablePermits() < MAX_UNWRITTEN_SEGMENTS - 1;
   }
 
   private void clean() throws IOException {
@@ -203,7 +210,7 @@ public final class RecordFiles implements AutoCloseable {
       writing.execute(
           () -> {
             attempt(segment::close);
-            attempt(() -> Files.delete(segment.file));
+            attempt(() -> files.retire(segment.file));
           });
     }
   }
@@ -226,12 +233,17 @@ public final class RecordFiles implements AutoCloseable {
   }
 
   private static void scrub(Path file) {
-    scrub(() -> Rows.forEach(Files.readAllBytes(file), (offset, length) -> {}));
+    scrub(file, () -> Rows.forEach(Files.readAllBytes(file), (offset, length) -> {}));
   }
 
-  private static void scrub(DiskWork check) {
+  private static void scrub(Path file, DiskWork check) {
     try {
       check.run();
+    } catch (DamagedDataException damage) {
+      // A file that has lost its name meanwhile may have been written anew.
+      if (Files.exists(file)) {
+        throw damage;
+      }
     } catch (NoSuchFileException gone) {
       // It was cleaned away, or its snapshot was.
     } catch (ClosedByInterruptException stopping) {

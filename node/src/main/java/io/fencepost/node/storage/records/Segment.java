@@ -1,8 +1,6 @@
 package io.fencepost.node.storage.records;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import io.fencepost.node.replication.DamagedDataException;
@@ -14,17 +12,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run of rows: filled in memory by one thread, then written once to a file that never changes.
- * Any thread may read a row whose place it has from the {@link Index}.
+ * A run of rows: filled in memory by one thread, then written once to a file that does not change
+ * while the segment or a snapshot has it. Any thread may read a row whose place it has from the
+ * {@link Index}.
  */
 final class Segment {
   static final int FULL_BYTES = 8 << 20;
-
-  /** The intent log shares the disk, and its syncs must not queue behind a whole segment. */
-  private static final int SYNC_EVERY_BYTES = 1 << 20;
 
   final int handle;
   final Path file;
@@ -59,7 +56,7 @@ final class Segment {
     return advance(length);
   }
 
-  /** False if the segment has been deleted, which means that the row has a new place. */
+  /** False if the segment has been retired, which means that the row has a new place. */
   boolean read(long place, byte[] into, int at) {
     int offset = Place.offset(place);
     byte[] inMemory = memory;
@@ -82,13 +79,8 @@ final class Segment {
     }
   }
 
-  void writeOut() throws IOException {
-    byte[] rows = requireNonNull(memory);
-    try (FileChannel out = FileChannel.open(file, CREATE_NEW, WRITE)) {
-      for (int done = 0; done < bytes; out.force(false)) {
-        done += out.write(ByteBuffer.wrap(rows, done, Math.min(SYNC_EVERY_BYTES, bytes - done)));
-      }
-    }
+  void writeOut(SegmentFiles files, BooleanSupplier urgent) throws IOException {
+    files.write(file, requireNonNull(memory), bytes, urgent);
     openFile();
     memory = null;
   }

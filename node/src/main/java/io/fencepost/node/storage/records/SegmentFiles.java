@@ -1,0 +1,91 @@
+package io.fencepost.node.storage.records;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Writes and retires segments' files so that the intent log, which shares the disk, hardly notices:
+ * in small steps with pauses, and over retired files, because freeing blocks and finding new ones
+ * both stall a disk (journal/quiet-disk.md). Any thread may use it.
+ */
+final class SegmentFiles {
+  private static final int STEP_BYTES = 256 << 10;
+  private static final long PAUSE_NANOS = 8_000_000;
+
+  /** Somewhat more than one snapshot sets free at the peak. */
+  private static final int MAX_FREE_SPARES = 24;
+
+  private record Spare(Path file, long bytes) {}
+
+  private final List<Spare> spares = new ArrayList<>();
+
+  /** Returns once the file is durable. It makes no pauses while {@code urgent}. */
+  void write(Path file, byte[] content, int bytes, BooleanSupplier urgent) throws IOException {
+    try (FileChannel out = open(file, bytes)) {
+      out.truncate(bytes);
+      for (int done = 0; done < bytes; out.force(false)) {
+        if (done > 0 && !urgent.getAsBoolean()) {
+          LockSupport.parkNanos(PAUSE_NANOS);
+        }
+        done += out.write(ByteBuffer.wrap(content, done, Math.min(STEP_BYTES, bytes - done)));
+      }
+    }
+  }
+
+  /** Its name goes at once, which tells a scrub that the content no longer counts. */
+  synchronized void retire(Path file) throws IOException {
+    Path spare = Files.move(file, file.resolveSibling(file.getFileName() + ".spare"));
+    spares.add(new Spare(spare, Files.size(spare)));
+  }
+
+  /** Deletes the spares that there is no use for, the smallest first. */
+  void trim() throws IOException {
+    for (Spare surplus : takeSurplus()) {
+      Files.delete(surplus.file());
+    }
+  }
+
+  private synchronized List<Spare> takeSurplus() throws IOException {
+    List<Spare> surplus =
+        free().stream()
+            .sorted(Comparator.comparingLong(Spare::bytes).reversed())
+            .skip(MAX_FREE_SPARES)
+            .toList();
+    spares.removeAll(surplus);
+    return surplus;
+  }
+
+  private synchronized FileChannel open(Path file, int bytes) throws IOException {
+    Spare nearest =
+        free().stream()
+            .min(Comparator.comparingLong(spare -> Math.abs(spare.bytes() - bytes)))
+            .orElse(null);
+    if (nearest == null) {
+      return FileChannel.open(file, CREATE_NEW, WRITE);
+    }
+    spares.remove(nearest);
+    return FileChannel.open(Files.move(nearest.file(), file), WRITE);
+  }
+
+  /** A spare with a second name is still part of a snapshot. */
+  private List<Spare> free() throws IOException {
+    List<Spare> free = new ArrayList<>();
+    for (Spare spare : spares) {
+      if (Files.getAttribute(spare.file(), "unix:nlink").equals(1)) {
+        free.add(spare);
+      }
+    }
+    return free;
+  }
+}
