@@ -37,7 +37,7 @@ is slightly behind to the disk instead of the page cache, and not every file sys
   can then never line up with later appends. The new segment records that length, so every older one is checked to the byte.
 - **Whole blocks are written,** the last one again with the next batch, as PostgreSQL does. Padding each batch to a block instead would
   make a log of 100-byte entries some thirty times larger than the bytes by which snapshots are timed (arithmetic).
-- **The next segment is made ahead** (`SegmentSupply`), as large as the log so far, from 256 KiB to 32 MiB, in synced steps of 256 KiB.
+- **The next segment is made ahead** (`SegmentSupply`), as large as the log so far, from 256 KiB to 16 MiB, in synced steps of 256 KiB.
   If the log needs it sooner, it takes it as it is. A batch that does not fit makes its file grow. Freed segments are kept for reuse, up
   to the size of the log.
 - **The last 32 entries stay in memory,** for JRaft's questions about terms.

@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.fencepost.harness.bench.Bench;
 import io.fencepost.harness.bench.LocalNodes;
 import io.fencepost.harness.bench.MachineProbe;
@@ -13,6 +14,7 @@ import io.fencepost.harness.peer.Peer;
 import io.fencepost.harness.rate.RateSearch;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -80,8 +82,11 @@ final class BenchCommand implements Callable<Integer> {
       description = "Uses ports from P to P+999. Default: free ones, or 7500 with other machines.")
   int port;
 
-  @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's heap. Default: 2g.")
-  String heap = "2g";
+  @Option(
+      names = "--heap",
+      paramLabel = "SIZE",
+      description = "Each node's heap. Default: 4g, or 2g on a machine with under 64 GiB.")
+  String heap = isLargeMachine() ? "4g" : "2g";
 
   @Option(
       names = "--node-option",
@@ -194,6 +199,11 @@ final class BenchCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  private static boolean isLargeMachine() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >= 64L << 30;
   }
 
   private int heapMegabytes() {

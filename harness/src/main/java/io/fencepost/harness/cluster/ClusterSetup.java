@@ -1,5 +1,8 @@
 package io.fencepost.harness.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -24,9 +27,6 @@ final class ClusterSetup {
           // A pause can stall on the memory-mapped statistics file while the disk is busy.
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError");
-  private static final List<String> NODE_COLLECTOR =
-      List.of(
-          "-XX:+UseShenandoahGC", "-XX:InitialRAMPercentage=100", "-XX:+UseTransparentHugePages");
   // Dozens of stores share one machine with the nodes. See journal/stand-in-store.md.
   private static final List<String> STORE_OPTIONS =
       List.of("-Xms96m", "-Xmn64m", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
@@ -94,13 +94,19 @@ final class ClusterSetup {
 
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + spec.nodeHeapMegabytes() + "m");
-    // A node would size this for a machine of its own.
-    options.add("-Dfencepost.api.threads=2");
     if (spec.nodeOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(NODE_COLLECTOR);
+      options.add("-XX:+UseShenandoahGC");
     }
+    options.addAll(steadyOptions());
     options.addAll(spec.nodeOptions());
     writeArguments(node.name(), options, List.of("node", "--config=" + folder.config(node.name())));
+  }
+
+  private static List<String> steadyOptions() throws IOException {
+    return Resources.readLines(Resources.getResource(ClusterSetup.class, "steady.args"), UTF_8)
+        .stream()
+        .filter(line -> line.startsWith("-"))
+        .toList();
   }
 
   private void writeStore(ClusterProcess store) throws IOException {
