@@ -39,7 +39,7 @@ is slightly behind to the disk instead of the page cache, and not every file sys
   make a log of 100-byte entries some thirty times larger than the bytes by which snapshots are timed (arithmetic).
 - **The next segment is made ahead** (`SegmentSupply`), as large as the log so far, from 256 KiB to 16 MiB, in synced steps of 256 KiB.
   If the log needs it sooner, it takes it as it is. A batch that does not fit makes its file grow. Freed segments are kept for reuse, up
-  to the size of the log.
+  to twice the size of the log, because [deleting one stalls the disk](quiet-disk.md).
 - **The last 32 entries stay in memory,** for JRaft's questions about terms.
 
 A start reads and checks every record. With 2 GiB in the page cache that took 0.9 and 0.7 s in two runs; from a cold disk it takes as long as reading the files.

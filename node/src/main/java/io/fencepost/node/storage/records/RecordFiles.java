@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordFiles implements AutoCloseable {
   private static final int MAX_UNWRITTEN_SEGMENTS = 3;
+  private static final long TRIM_MILLIS = 250;
 
   private interface DiskWork {
     void run() throws IOException;
@@ -46,7 +49,7 @@ public final class RecordFiles implements AutoCloseable {
   private final Cleaner cleaner;
 
   /** Writes, links and retires in the order asked, so that a snapshot finds all of its files. */
-  private final ExecutorService writing = thread("record-writer");
+  private final ScheduledExecutorService writing = thread("record-writer");
 
   private final ExecutorService cleaning = thread("record-cleaner");
   private final Semaphore roomInMemory = new Semaphore(MAX_UNWRITTEN_SEGMENTS);
@@ -59,6 +62,8 @@ public final class RecordFiles implements AutoCloseable {
     segments = new Segments(folder);
     index = new Index(segments::superseded);
     cleaner = new Cleaner(segments, index, files, this::retire);
+    writing.scheduleWithFixedDelay(
+        () -> attempt(files::trim), TRIM_MILLIS, TRIM_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Reads a snapshot's files against their checksums, on any thread. */
@@ -131,7 +136,6 @@ public final class RecordFiles implements AutoCloseable {
       return CompletableFuture.supplyAsync(
           () -> {
             attempt(() -> link(sealed, folder));
-            attempt(files::trim);
             checkHealth();
             return sealed.stream().map(it -> it.file.getFileName().toString()).toList();
           },
@@ -253,8 +257,8 @@ public final class RecordFiles implements AutoCloseable {
     }
   }
 
-  private static ExecutorService thread(String name) {
-    return Executors.newSingleThreadExecutor(
+  private static ScheduledExecutorService thread(String name) {
+    return Executors.newSingleThreadScheduledExecutor(
         new ThreadFactoryBuilder().setNameFormat(name).setDaemon(true).build());
   }
 }

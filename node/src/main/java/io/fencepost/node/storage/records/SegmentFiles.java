@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and retires segments' files so that the intent log, which shares the disk, hardly notices:
@@ -23,10 +24,19 @@ final class SegmentFiles {
   private static final int STEP_BYTES = 256 << 10;
   private static final long PAUSE_NANOS = 8_000_000;
 
-  /** Somewhat more than one snapshot sets free at the peak. */
-  private static final int MAX_FREE_SPARES = 24;
+  /** At the peak, what one snapshot sets free is used up by the next, some seven seconds later. */
+  private static final long KEPT_NANOS = 20_000_000_000L;
 
-  private record Spare(Path file, long bytes) {}
+  private static final class Spare {
+    final Path file;
+    final long bytes;
+    long lastHeldNanos = System.nanoTime();
+
+    Spare(Path file) throws IOException {
+      this.file = file;
+      bytes = Files.size(file);
+    }
+  }
 
   private final List<Spare> spares = new ArrayList<>();
 
@@ -45,45 +55,47 @@ final class SegmentFiles {
 
   /** Its name goes at once, which tells a scrub that the content no longer counts. */
   synchronized void retire(Path file) throws IOException {
-    Path spare = Files.move(file, file.resolveSibling(file.getFileName() + ".spare"));
-    spares.add(new Spare(spare, Files.size(spare)));
+    spares.add(new Spare(Files.move(file, file.resolveSibling(file.getFileName() + ".spare"))));
   }
 
-  /** Deletes the spares that there is no use for, the smallest first. */
+  /** Deletes one spare that there has been no use for, if there is any. */
   void trim() throws IOException {
-    for (Spare surplus : takeSurplus()) {
-      Files.delete(surplus.file());
+    Spare unused = takeUnused();
+    if (unused != null) {
+      Files.delete(unused.file);
     }
   }
 
-  private synchronized List<Spare> takeSurplus() throws IOException {
-    List<Spare> surplus =
-        free().stream()
-            .sorted(Comparator.comparingLong(Spare::bytes).reversed())
-            .skip(MAX_FREE_SPARES)
-            .toList();
-    spares.removeAll(surplus);
-    return surplus;
+  private synchronized @Nullable Spare takeUnused() throws IOException {
+    for (Spare spare : free()) {
+      if (System.nanoTime() - spare.lastHeldNanos > KEPT_NANOS) {
+        spares.remove(spare);
+        return spare;
+      }
+    }
+    return null;
   }
 
   private synchronized FileChannel open(Path file, int bytes) throws IOException {
     Spare nearest =
         free().stream()
-            .min(Comparator.comparingLong(spare -> Math.abs(spare.bytes() - bytes)))
+            .min(Comparator.comparingLong(spare -> Math.abs(spare.bytes - bytes)))
             .orElse(null);
     if (nearest == null) {
       return FileChannel.open(file, CREATE_NEW, WRITE);
     }
     spares.remove(nearest);
-    return FileChannel.open(Files.move(nearest.file(), file), WRITE);
+    return FileChannel.open(Files.move(nearest.file, file), WRITE);
   }
 
   /** A spare with a second name is still part of a snapshot. */
   private List<Spare> free() throws IOException {
     List<Spare> free = new ArrayList<>();
     for (Spare spare : spares) {
-      if (Files.getAttribute(spare.file(), "unix:nlink").equals(1)) {
+      if (Files.getAttribute(spare.file, "unix:nlink").equals(1)) {
         free.add(spare);
+      } else {
+        spare.lastHeldNanos = System.nanoTime();
       }
     }
     return free;
