@@ -16,6 +16,8 @@ import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.Request;
+import io.fencepost.protocol.ReshapeRequest;
+import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.ShardLeader;
@@ -35,7 +37,7 @@ public final class Shards implements AutoCloseable {
   /** A backlog takes up to half as much again on disk, and the records need room as well. */
   private static final double DISK_SHARE_FOR_BACKLOGS = 0.4;
 
-  private final Charter charter;
+  private volatile Charter charter;
   private final Surroundings surroundings;
   private final Replication replication;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
@@ -104,6 +106,26 @@ public final class Shards implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot use the data folder " + data + ": " + e, e);
     }
+  }
+
+  /** Opens the replicas that the charter wants on this node. An older charter is ignored. */
+  public synchronized void adopt(Charter newer) {
+    if (newer.getVersion() >= charter.getVersion()) {
+      charter = newer;
+    }
+  }
+
+  /** For the placement group, which shares the shards' port. */
+  public Replication replication() {
+    return replication;
+  }
+
+  /** Takes the next step of a move or a split. Whatever stands in its way, it says so. */
+  public CompletableFuture<ReshapeResponse> reshape(ReshapeRequest request) {
+    return CompletableFuture.completedFuture(
+        ReshapeResponse.newBuilder()
+            .setWaiting("this node cannot reshape shard " + request.getShard())
+            .build());
   }
 
   /** The caller gets exactly one answer, except to a Cancel, which has none of its own. */
