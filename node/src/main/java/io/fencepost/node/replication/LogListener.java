@@ -49,4 +49,11 @@ public interface LogListener {
 
   /** While it says no, the replica does not ask for its shard back. It may still be elected. */
   boolean isReadyToLead();
+
+  /**
+   * The group has no replica here any more: it has stopped, and its folder holds a tombstone at
+   * most, which must stay. The owner deletes its state, and may then open the group anew. It comes
+   * last, on a thread that may wait.
+   */
+  default void removed() {}
 }

@@ -5,9 +5,11 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.replication.Leadership.Spell;
+import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaCall;
 import io.fencepost.protocol.ReplicaMark;
 import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.ShardLeader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +156,16 @@ final class Replica implements ReplicatedLog {
   @Override
   public void snapshot() {
     snapshotter.request();
+  }
+
+  @Override
+  public CompletableFuture<ReshapeResponse> moveTowards(List<String> voters) {
+    return CompletableFuture.completedFuture(ReshapeResponse.getDefaultInstance());
+  }
+
+  @Override
+  public Optional<List<Member>> votersForSplit() {
+    return Optional.empty();
   }
 
   @Override

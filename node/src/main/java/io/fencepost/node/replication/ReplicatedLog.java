@@ -1,8 +1,12 @@
 package io.fencepost.node.replication;
 
+import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.ShardLeader;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One replica of one shard's log: all that the rest of the node knows of the engine. Any thread may
@@ -26,6 +30,20 @@ public interface ReplicatedLog {
 
   /** Starts a snapshot unless one is under way. The log is cut once it is done. */
   void snapshot();
+
+  /**
+   * Takes the next step towards those voters, if this replica leads and none is under way. Call it
+   * again and again, at whoever leads, until it is done. The present voters call a move off.
+   *
+   * @param voters at most one is new. If the leader is left out, the first that can takes over.
+   */
+  CompletableFuture<ReshapeResponse> moveTowards(List<String> voters);
+
+  /**
+   * The voters for a split record that is proposed next. Empty unless this replica leads, with no
+   * learner and no change under way. For some seconds afterwards no move begins.
+   */
+  Optional<List<Member>> votersForSplit();
 
   /** The leader, as far as this replica knows. Only ever a hint. */
   Optional<ShardLeader> leader();

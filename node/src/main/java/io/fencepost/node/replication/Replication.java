@@ -9,6 +9,7 @@ import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaCall;
 import io.fencepost.protocol.ReplicaMark;
 import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.Split;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +33,7 @@ public final class Replication implements AutoCloseable {
   private static final long TICK_MS = 100;
   private static final Duration HAND_OVER_WAIT = Duration.ofSeconds(2);
 
-  private final Charter charter;
+  private volatile Charter charter;
   private final String self;
   private final Map<String, Replica> replicasByGroup = new ConcurrentHashMap<>();
   private final SnapshotThrottle throttle = Engine.newSnapshotThrottle();
@@ -82,6 +84,46 @@ public final class Replication implements AutoCloseable {
       throw new UncheckedIOException(
           "Cannot open shard %d in %s: %s".formatted(layout.getId(), folder, e.getMessage()), e);
     }
+  }
+
+  /** Takes addresses, whom to ask and who should lead from the charter, unless it is older. */
+  public synchronized void adopt(Charter newer) {
+    if (newer.getVersion() >= charter.getVersion()) {
+      charter = newer;
+    }
+  }
+
+  /**
+   * Adds a listener that hears, again and again, of each group whose members count on a replica
+   * here that is not open. The group's owner must {@link #open} it, with a layout that may hold
+   * only the id: until then, they wait. Every listener hears of every group, on a thread that may
+   * wait.
+   */
+  public void whenWanted(IntConsumer listener) {}
+
+  /**
+   * Call it at a start for each group that has a folder. Says whether it holds a replica, to be
+   * opened. If not, any tombstone in it answers from now on, and the owner's state is void.
+   */
+  public boolean recover(int group, Path folder) {
+    return Files.exists(new ReplicaFolder(folder).log());
+  }
+
+  /** Whether this node has a replica or a tombstone of the group. */
+  public boolean knows(int group, Path folder) {
+    return Files.exists(new ReplicaFolder(folder).log());
+  }
+
+  /**
+   * Founds this node's replica of a split's child, and returns once that is durable. Call it while
+   * replaying the record, if that lists this node and it {@link #knows} nothing of the child.
+   *
+   * @param child has its state already. It is asked for one snapshot, which this call waits for,
+   *     and is not made to load that.
+   */
+  public ReplicatedLog foundChild(
+      ReplicatedLog parent, long recordIndex, Split split, Path folder, LogListener child) {
+    throw new UnsupportedOperationException("Shards cannot split yet.");
   }
 
   private Replica openOrRebuild(
