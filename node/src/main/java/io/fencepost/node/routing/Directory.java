@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,6 @@ final class Directory implements AutoCloseable {
   private static final long INTERVAL_MILLIS = 200;
   private static final Duration SILENCE = Duration.ofMillis(1500);
 
-  private final Charter charter;
   private final Member self;
   private final Supplier<List<ShardLeader>> localLeaders;
   private final Peers peers;
@@ -39,6 +39,8 @@ final class Directory implements AutoCloseable {
   /** What each node that answers says that it leads. Only {@link #thread} touches it. */
   private final Map<String, List<ShardLeader>> claims = new HashMap<>();
 
+  private volatile Charter charter;
+  private volatile Consumer<Charter> onNewerCharter = newer -> {};
   private volatile View view = new View(Set.of(), Map.of());
 
   /** One moment's knowledge. Every leader in it is also reachable. */
@@ -53,6 +55,24 @@ final class Directory implements AutoCloseable {
 
   void start() {
     charter.getMembersList().forEach(member -> thread.execute(() -> ask(member)));
+  }
+
+  Charter charter() {
+    return charter;
+  }
+
+  synchronized void adopt(Charter newer) {
+    if (newer.getVersion() > charter.getVersion()) {
+      List<Member> known = charter.getMembersList();
+      charter = newer;
+      newer.getMembersList().stream()
+          .filter(it -> !known.contains(it))
+          .forEach(member -> thread.execute(() -> ask(member)));
+    }
+  }
+
+  void whenNewerCharter(Consumer<Charter> listener) {
+    onNewerCharter = listener;
   }
 
   View view() {
@@ -84,9 +104,13 @@ final class Directory implements AutoCloseable {
 
   /** A node of another cluster at a member's address is as good as silent. */
   private @Nullable List<ShardLeader> leadersIn(@Nullable ClusterMap map) {
-    return map != null && map.getCharter().getClusterId().equals(charter.getClusterId())
-        ? map.getLeadersList()
-        : null;
+    if (map == null || !map.getCharter().getClusterId().equals(charter.getClusterId())) {
+      return null;
+    }
+    if (map.getCharter().getVersion() > charter.getVersion()) {
+      onNewerCharter.accept(map.getCharter());
+    }
+    return map.getLeadersList();
   }
 
   private void heard(Member member, @Nullable List<ShardLeader> leaders) {

@@ -14,32 +14,24 @@ import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLayout;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 
 /** A member's ways to the shards: its own directly, and all others through their leaders. */
 public final class Router implements AutoCloseable {
-  private final Charter charter;
   private final Member self;
   private final Shards shards;
   private final Peers peers;
   private final Directory directory;
-  private final Map<String, String> addresses;
   private final WriteIds writeIds = new WriteIds();
 
   private Router(Charter charter, Member self, Shards shards, Peers peers) {
-    this.charter = charter;
     this.self = self;
     this.shards = shards;
     this.peers = peers;
     this.directory = new Directory(charter, self, shards::leaders, peers);
-    this.addresses =
-        charter.getMembersList().stream()
-            .collect(Collectors.toMap(Member::getName, Member::getAddress));
   }
 
   public static Router start(Charter charter, Member self, Shards shards, Peers peers) {
@@ -49,7 +41,20 @@ public final class Router implements AutoCloseable {
   }
 
   public Charter charter() {
-    return charter;
+    return directory.charter();
+  }
+
+  /** Goes by this charter from now on, unless it has a newer one. Any thread may call. */
+  public void adopt(Charter charter) {
+    directory.adopt(charter);
+  }
+
+  /**
+   * The listener is told of a peer's charter that is newer than the adopted one, perhaps more than
+   * once, on the thread that watches the peers.
+   */
+  public void whenNewerCharter(Consumer<Charter> listener) {
+    directory.whenNewerCharter(listener);
   }
 
   public Shards shards() {
@@ -59,7 +64,7 @@ public final class Router implements AutoCloseable {
   /** The shards for which this node can reach no leader. */
   public List<Integer> leaderlessShards() {
     Directory.View view = directory.view();
-    return charter.getShardsList().stream()
+    return charter().getShardsList().stream()
         .map(ShardLayout::getId)
         .filter(shard -> !view.leaders().containsKey(shard))
         .toList();
@@ -73,7 +78,7 @@ public final class Router implements AutoCloseable {
    */
   public CompletableFuture<Response> relay(
       Request request, String callerName, ScheduledExecutorService loop) {
-    ShardLayout shard = KeyHash.shardOf(charter, request.getEntity());
+    ShardLayout shard = KeyHash.shardOf(charter(), request.getEntity());
     Relay.Sender sender =
         (node, copy, timeout) ->
             node.equals(self.getName())
@@ -110,7 +115,11 @@ public final class Router implements AutoCloseable {
   }
 
   private String addressOf(String node) {
-    return Objects.requireNonNull(addresses.get(node), node);
+    return charter().getMembersList().stream()
+        .filter(it -> it.getName().equals(node))
+        .findAny()
+        .orElseThrow()
+        .getAddress();
   }
 
   @Override
