@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.reign.Reign;
+import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.core.state.ShardState.Replayed;
 import io.fencepost.protocol.BeginReign;
@@ -16,6 +17,7 @@ import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.Split;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -33,6 +35,9 @@ public final class Shard {
   /** How far to raise the ceiling after something that may have forgotten tokens. */
   public static final long FORGOTTEN_TOKENS = 1L << 40;
 
+  /** A split reads the backlogs through, on every replica, and nothing is served meanwhile. */
+  private static final long MAX_BACKLOG_TO_SPLIT = 200_000;
+
   private static final long IDLE_NANOS = 1_000_000_000;
 
   private final HashRange range;
@@ -45,6 +50,7 @@ public final class Shard {
   /** Proposed but not yet replayed. */
   private @Nullable BeginReign claim;
 
+  private Consumer<Optional<Failure>> whenClaimEnds = failure -> {};
   private @Nullable Reign reign;
   private @Nullable Long leaderSeenNanos;
 
@@ -62,32 +68,43 @@ public final class Shard {
    * begins its reign, and so every record before that.
    */
   public void beganLeading(long term, long skipTokens) {
-    stoppedLeading();
-    BeginReign.Builder begin =
-        BeginReign.newBuilder()
-            .setTerm(term)
-            .setAttempt(++attempts)
-            .setSkipTokens(skipTokens)
-            .setReserveTokens(settings.tokenBlock())
-            .setRange(range)
-            .addAllDatabases(foundingDatabases);
-    if (leaderSeenNanos != null) {
-      begin.setSinceLastLeaderMs((ports.nanoClock().getAsLong() - leaderSeenNanos) / 1_000_000);
+    claim(BeginReign.newBuilder().setTerm(term).setSkipTokens(skipTokens));
+  }
+
+  /**
+   * Gives the upper part of the range away, and calls back with why it failed, if it did.
+   *
+   * <p>The reign ends before the split is even proposed. Other replicas may replay it first and
+   * serve the child, while a majority would still confirm this one as the parent's leader.
+   */
+  public void split(Split split, Consumer<Optional<Failure>> done) {
+    long backlog = state.queues().all().stream().mapToLong(ApplyQueue::backlogCount).sum();
+    if (reign == null) {
+      done.accept(Optional.of(Failures.NOT_LEADER));
+    } else if (split.getAt() == state.range().getUntil()) {
+      done.accept(Optional.empty());
+    } else if (!state.canSplitAt(split.getAt())) {
+      done.accept(
+          Optional.of(Failures.ofThisCopy(Code.INVALID, "The shard does not own that hash.")));
+    } else if (backlog > MAX_BACKLOG_TO_SPLIT) {
+      done.accept(
+          Optional.of(
+              Failures.busy(
+                  "The shard splits once its backlog of %d updates is below %d."
+                      .formatted(backlog, MAX_BACKLOG_TO_SPLIT))));
+    } else {
+      claim(BeginReign.newBuilder().setTerm(reign.term()).setSplit(split));
+      whenClaimEnds = done;
     }
-    claim = begin.build();
-    ports
-        .log()
-        .propose(
-            term,
-            LogEntry.newBuilder()
-                .setFormat(ShardState.FORMAT)
-                .setWallMs(ports.wallClock().getAsLong())
-                .setBeginReign(claim)
-                .build());
+  }
+
+  /** As far as this replica has replayed. */
+  public HashRange range() {
+    return state.reign() == 0 ? range : state.range();
   }
 
   public void stoppedLeading() {
-    claim = null;
+    endClaim(Optional.of(Failures.OUTCOME_UNKNOWN));
     endReign();
   }
 
@@ -102,12 +119,12 @@ public final class Shard {
   }
 
   public void replay(LogEntry entry) {
-    Replayed replayed = state.replay(entry);
+    Replayed replayed = state.replay(entry, ports.splits());
     if (replayed == Replayed.BEGAN_REIGN) {
       endReign();
       if (claim != null && claim.equals(entry.getBeginReign())) {
         reign = new Reign(entry.getBeginReign(), state, settings, ports);
-        claim = null;
+        endClaim(Optional.empty());
       }
     } else if (reign != null && entry.getReign() == state.reign()) {
       checkState(replayed != Replayed.REFUSED_INTENT, "Replay refused this leader's own intent");
@@ -160,6 +177,35 @@ public final class Shard {
   public void restore(ShardImage image) {
     stoppedLeading();
     state = new ShardState(ports.storage(), image);
+  }
+
+  private void claim(BeginReign.Builder begin) {
+    stoppedLeading();
+    begin
+        .setAttempt(++attempts)
+        .setReserveTokens(settings.tokenBlock())
+        .setRange(range)
+        .addAllDatabases(foundingDatabases);
+    if (leaderSeenNanos != null) {
+      begin.setSinceLastLeaderMs((ports.nanoClock().getAsLong() - leaderSeenNanos) / 1_000_000);
+    }
+    claim = begin.build();
+    ports
+        .log()
+        .propose(
+            claim.getTerm(),
+            LogEntry.newBuilder()
+                .setFormat(ShardState.FORMAT)
+                .setWallMs(ports.wallClock().getAsLong())
+                .setBeginReign(claim)
+                .build());
+  }
+
+  private void endClaim(Optional<Failure> failure) {
+    Consumer<Optional<Failure>> waiting = whenClaimEnds;
+    claim = null;
+    whenClaimEnds = nobody -> {};
+    waiting.accept(failure);
   }
 
   private void endReign() {

@@ -2,6 +2,7 @@ package io.fencepost.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.core.port.Splits;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.core.state.ShardState.Replayed;
 import io.fencepost.protocol.BeginReign;
@@ -14,11 +15,13 @@ import org.junit.jupiter.api.Test;
 class ReplayTest {
   private static final String PATIENT = "patient/42";
 
+  private static final Splits NO_SPLITS = (split, child) -> {};
+
   private final ShardState state = new ShardState(new Tables(), ShardImage.getDefaultInstance());
 
   ReplayTest() {
     beginReign();
-    state.replay(entry(1, 0, intent(0, 5, "first")));
+    state.replay(entry(1, 0, intent(0, 5, "first")), NO_SPLITS);
   }
 
   @Test
@@ -48,7 +51,7 @@ class ReplayTest {
   }
 
   private void assertChangesNothing(LogEntry entry, Replayed expected) {
-    assertThat(state.replay(entry)).isEqualTo(expected);
+    assertThat(state.replay(entry, NO_SPLITS)).isEqualTo(expected);
     assertThat(state.records().read(PATIENT).getVersion()).isEqualTo(5);
     assertThat(state.queues().withId(1).count()).isOne();
   }
@@ -56,7 +59,7 @@ class ReplayTest {
   private void beginReign() {
     BeginReign.Builder begin = BeginReign.newBuilder().setReserveTokens(100);
     begin.addDatabasesBuilder().setId(1).setName("records");
-    state.replay(LogEntry.newBuilder().setBeginReign(begin).build());
+    state.replay(LogEntry.newBuilder().setBeginReign(begin).build(), NO_SPLITS);
   }
 
   private static LogEntry entry(long reign, long sequence, Intent.Builder intent) {

@@ -21,4 +21,5 @@ public record Ports(
     Databases databases,
     Workers workers,
     Workers fetchers,
+    Splits splits,
     long diskBudgetBytes) {}

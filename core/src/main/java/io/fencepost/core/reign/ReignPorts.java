@@ -29,6 +29,7 @@ final class ReignPorts {
         guard(ports.databases()),
         guard(ports.workers()),
         guard(ports.fetchers()),
+        ports.splits(),
         ports.diskBudgetBytes());
   }
 

@@ -10,6 +10,7 @@ import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -135,6 +136,29 @@ public final class ApplyQueue {
     }
   }
 
+  /** Forgets the entities that another shard delivers from now on. It reads the whole backlog. */
+  void drop(Predicate<String> givenAway) {
+    for (QueueEntry entry : line.between(0, line.end())) {
+      if (givenAway.test(entry.entity())) {
+        line.remove(entry.position());
+      }
+    }
+    line.closeUp();
+    if (backlogCount() > 0) {
+      backlog.readAfter(
+          "",
+          entry -> {
+            if (givenAway.test(entry.entity())) {
+              trim(entry.entity(), entry.token(), entry.timeMillis(), entry.bytes());
+            }
+            return true;
+          });
+    }
+    if (parked > 0) {
+      parked -= backlog.unpark(givenAway);
+    }
+  }
+
   Supplier<QueueImage> image() {
     QueueImage.Builder image =
         QueueImage.newBuilder()
@@ -158,9 +182,13 @@ public final class ApplyQueue {
   }
 
   private void trim(BacklogEntryId entry) {
-    backlog.remove(entry.getEntity(), entry.getToken());
-    ages.remove(entry.getTimeMs());
-    backlogBytes -= entry.getBytes();
+    trim(entry.getEntity(), entry.getToken(), entry.getTimeMs(), entry.getBytes());
+  }
+
+  private void trim(String entity, long token, long timeMillis, int bytes) {
+    backlog.remove(entity, token);
+    ages.remove(timeMillis);
+    backlogBytes -= bytes;
   }
 
   private void park(ParkedChain chain) {

@@ -77,6 +77,17 @@ public final class Backlog {
     storage.put(Table.PARKED, key(chain.getEntity(), 0), chain.toByteArray());
   }
 
+  /** Returns how many there were. */
+  int unpark(Predicate<String> entities) {
+    List<String> chosen =
+        parkedChains(Integer.MAX_VALUE).stream()
+            .map(ParkedChain::getEntity)
+            .filter(entities)
+            .toList();
+    chosen.forEach(entity -> storage.delete(Table.PARKED, key(entity, 0)));
+    return chosen.size();
+  }
+
   void unparkAll() {
     storage.deleteRange(Table.PARKED, prefix(database), prefix(database + 1));
   }

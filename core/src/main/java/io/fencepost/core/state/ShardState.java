@@ -2,11 +2,13 @@ package io.fencepost.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Progress;
@@ -25,7 +27,7 @@ import java.util.function.Supplier;
  */
 public final class ShardState {
   /** Of log entries and images. */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** How long after a leader's last entry a replica may still take it for the leader. */
   private static final long LEADER_MISSED_WITHIN_MILLIS = 2_000;
@@ -66,6 +68,9 @@ public final class ShardState {
     tokenCeiling = image.getTokenCeiling();
     wallMillis = image.getWallMs();
     leaderlessMillis = image.getLeaderlessMs();
+    if (image.getInherited()) {
+      keepOnly(range);
+    }
   }
 
   public Records records() {
@@ -100,16 +105,24 @@ public final class ShardState {
     return leaderlessMillis;
   }
 
+  /** Whether a split there would leave something on either side. */
+  public boolean canSplitAt(long hash) {
+    return range.getFrom() < hash && hash < range.getUntil();
+  }
+
   /** No token above this has been given out. */
   public long tokenCeiling() {
     return tokenCeiling;
   }
 
-  public Replayed replay(LogEntry entry) {
+  public Replayed replay(LogEntry entry, Splits splits) {
     checkFormat(entry.getFormat());
     if (entry.hasBeginReign()) {
       leaderlessMillis += reign == 0 ? 0 : gapBefore(entry);
       wallMillis = entry.getWallMs();
+      if (entry.getBeginReign().hasSplit()) {
+        divide(entry.getBeginReign(), splits);
+      }
       begin(entry.getBeginReign());
       return Replayed.BEGAN_REIGN;
     }
@@ -162,6 +175,23 @@ public final class ShardState {
     long least = entry.getBeginReign().getSinceLastLeaderMs();
     long most = least + LEADER_MISSED_WITHIN_MILLIS;
     return least <= byWallClocks && byWallClocks <= most ? byWallClocks : most;
+  }
+
+  /** Both go on from the same token ceiling, receipts and log time, each in a reign of its own. */
+  private void divide(BeginReign begin, Splits splits) {
+    long at = begin.getSplit().getAt();
+    if (canSplitAt(at)) {
+      ShardImage.Builder child = image().get().toBuilder().setInherited(true);
+      splits.found(begin.getSplit(), child.setRange(range.toBuilder().setFrom(at)).build());
+      keepOnly(range.toBuilder().setUntil(at).build());
+    }
+  }
+
+  private void keepOnly(HashRange kept) {
+    range = kept;
+    for (ApplyQueue queue : queues.all()) {
+      queue.drop(entity -> !KeyHash.contains(kept, KeyHash.of(entity)));
+    }
   }
 
   private void begin(BeginReign begin) {

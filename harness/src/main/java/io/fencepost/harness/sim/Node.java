@@ -224,6 +224,7 @@ final class Node {
                 cluster.database(database.getName()).offer(this, writes, answered, failed),
             workers(200),
             workers(3 * World.MILLISECOND),
+            (split, child) -> {},
             DISK_BUDGET_BYTES);
     List<Database> databases = cluster.databases.stream().map(DatabaseModel::listing).toList();
     return new Shard(ALL_KEYS, databases, cluster.settings, ports);

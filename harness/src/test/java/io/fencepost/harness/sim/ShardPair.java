@@ -135,7 +135,16 @@ final class ShardPair implements Log, Workers, Caller {
 
   private Shard replicaOn(MemoryStorage storage) {
     Ports ports =
-        new Ports(() -> nowNanos, () -> 0, this, storage, this::offer, this, this, BUDGET_BYTES);
+        new Ports(
+            () -> nowNanos,
+            () -> 0,
+            this,
+            storage,
+            this::offer,
+            this,
+            this,
+            (split, child) -> {},
+            BUDGET_BYTES);
     return new Shard(ALL_KEYS, DATABASES, Settings.DEFAULTS, ports);
   }
 

@@ -32,6 +32,9 @@ final class RealPorts {
         databases(node, shardThread),
         workers(node.workers, store, shardThread, crash),
         workers(node.disk, store, shardThread, crash),
+        (split, child) -> {
+          throw new IllegalStateException("This node cannot split a shard");
+        },
         node.diskBudgetBytes);
   }
 

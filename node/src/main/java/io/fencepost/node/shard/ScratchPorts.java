@@ -56,6 +56,7 @@ final class ScratchPorts implements Log, Storage, Workers {
         databases(),
         this,
         this,
+        (split, child) -> {},
         Long.MAX_VALUE);
   }
 
