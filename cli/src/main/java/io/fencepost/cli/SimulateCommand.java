@@ -40,6 +40,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(names = "--grow", description = "Also split shards and move their replicas.")
+  boolean grow;
+
   @Option(names = "--trace", description = "Print everything that happens.")
   boolean trace;
 
@@ -51,7 +54,7 @@ final class SimulateCommand implements Callable<Integer> {
     }
     PrintWriter out = command.commandLine().getOut();
     long startNanos = System.nanoTime();
-    Campaign campaign = new Campaign(seed == null ? 1 : seed, count);
+    Campaign campaign = new Campaign(seed == null ? 1 : seed, count, grow);
     Optional<Campaign.Finding> finding =
         trace
             ? campaign.run(1, out::println, passed -> {})

@@ -7,8 +7,8 @@ import io.fencepost.protocol.Split;
 public interface Splits {
   /**
    * Replay calls it on every replica. The child is a new shard that is restored from the image, on
-   * a copy of the tables as they are during this call. From its return on, neither shard asks for a
-   * record of the other's range.
+   * a copy of the tables as they are during this call. From its return on, a record of the other's
+   * range may read as missing; only a worker of an ended reign still asks for one.
    */
   void found(Split split, ShardImage child);
 }

@@ -30,6 +30,10 @@ final class AnswerCheck {
     leases = new LeaseCheck(world, settings);
   }
 
+  void inherit(AnswerCheck parent) {
+    knownToken = parent.knownToken;
+  }
+
   Exchange arrived(Request request, Node node, Consumer<Response> onResponse) {
     world.saw(Sighting.REQUEST);
     Exchange exchange =

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** Runs a range of seeds side by side, and stops at the first that fails. */
 public final class Campaign {
   /** A seed that broke a rule, or made the core stop itself. */
-  public record Finding(long seed, Throwable cause) {
+  public record Finding(long seed, boolean growing, Throwable cause) {
     public String describe() {
       String what = isCrash() ? "CRASH: " + cause : cause.getMessage();
-      return "Seed %d failed. %s%nReplay it with: ./fencepost simulate --seed %d --trace"
-          .formatted(seed, what, seed);
+      return "Seed %d failed. %s%nReplay it with: ./fencepost simulate --seed %d%s --trace"
+          .formatted(seed, what, seed, growing ? " --grow" : "");
     }
 
     public boolean isCrash() {
@@ -27,10 +27,12 @@ public final class Campaign {
   private final Tally tally = new Tally();
   private final AtomicLong nextSeed;
   private final long endSeed;
+  private final boolean growing;
   private long passed;
   private @Nullable Finding finding;
 
-  public Campaign(long firstSeed, long seeds) {
+  public Campaign(long firstSeed, long seeds, boolean growing) {
+    this.growing = growing;
     nextSeed = new AtomicLong(firstSeed);
     endSeed = firstSeed + seeds;
   }
@@ -73,9 +75,9 @@ public final class Campaign {
         return;
       }
       try {
-        pass(Simulation.run(seed, trace));
+        pass(Simulation.run(seed, growing, trace));
       } catch (RuntimeException | Error thrown) {
-        fail(new Finding(seed, thrown));
+        fail(new Finding(seed, growing, thrown));
       }
     }
   }

@@ -185,7 +185,7 @@ final class Client {
         ? patch.setIdempotencyKey(number + "/" + patches)
         : patch.setWriteId(
             WriteId.newBuilder()
-                .setBornMs(cluster.truth.logMillis())
+                .setBornMs(cluster.ownerOf(entity).truth.logMillis())
                 .setClient(number)
                 .setSequence(patches));
   }

@@ -1,26 +1,23 @@
 package io.fencepost.harness.sim;
 
 import io.fencepost.core.Settings;
-import io.fencepost.protocol.LeaderReport;
-import io.fencepost.protocol.LogEntry;
-import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.KeyHash;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Consumer;
 
-/**
- * Three replicas of one shard, their log and their databases, and the checks that watch them. It
- * has no faults and no clients of its own.
- */
+/** All shards, and the databases that they share. It begins with one shard. */
 final class Cluster {
   final World world;
   final Settings settings;
-  final LogModel log;
   final List<DatabaseModel> databases = new ArrayList<>();
-  final List<Node> nodes = new ArrayList<>();
-  final Truth truth;
-  final AnswerCheck answers;
-  final ReplicaCheck replicas;
+
+  /**
+   * A child is here from when its split is committed, and has replicas once one has replayed it.
+   */
+  final List<Group> groups = new ArrayList<>();
+
+  Consumer<Group> whenFounded = child -> {};
 
   Cluster(World world, Settings settings, List<String> databaseNames, double... clockSpeeds) {
     this.world = world;
@@ -28,14 +25,9 @@ final class Cluster {
     for (String name : databaseNames) {
       databases.add(new DatabaseModel(world, databases.size() + 1, name));
     }
-    log = new LogModel(world, this::committed);
-    truth = new Truth(world, settings, databases);
-    answers = new AnswerCheck(world, settings, truth);
-    replicas = new ReplicaCheck(this);
-    for (double speed : clockSpeeds) {
-      nodes.add(new Node("node-" + (nodes.size() + 1), this, speed));
-    }
-    log.elect(nodes.get(0));
+    Group first = new Group(this, new Truth(world, settings, databases), List.of());
+    groups.add(first);
+    first.start(clockSpeeds);
   }
 
   DatabaseModel database(String name) {
@@ -47,19 +39,16 @@ final class Cluster {
     throw new IllegalArgumentException("No database is named " + name);
   }
 
-  /** The true leader's report, if it serves. */
-  Optional<LeaderReport> report() {
-    return Optional.ofNullable(log.leader()).flatMap(replicas::checkedReport);
+  /** Those that have owned the entity and have replicas. The last is the latest. */
+  List<Group> ownersOf(String entity) {
+    long hash = KeyHash.of(entity);
+    return groups.stream()
+        .filter(group -> !group.nodes.isEmpty() && KeyHash.contains(group.firstRange, hash))
+        .toList();
   }
 
-  /** The wish is lost if that node does not lead. */
-  void control(Node node, QueueControl.Builder control) {
-    world.tell(() -> "the operator asks " + node + ": " + Values.describe(control.build()));
-    node.later(1, () -> node.shard().control(control.build(), failure -> {}));
-  }
-
-  private void committed(LogEntry entry) {
-    truth.committed(entry, log.size());
-    nodes.forEach(Node::logGrew);
+  Group ownerOf(String entity) {
+    List<Group> owners = ownersOf(entity);
+    return owners.get(owners.size() - 1);
   }
 }

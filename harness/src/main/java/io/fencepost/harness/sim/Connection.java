@@ -14,15 +14,19 @@ import java.util.function.Consumer;
 /** A client's stream to one node. Whatever passes through it is checked at the node's end. */
 final class Connection implements Caller {
   private final String client;
-  private final Cluster cluster;
+  private final Group group;
   private final Node node;
   private final Map<Long, Exchange> open = new HashMap<>();
   private boolean closed;
 
-  Connection(String client, Cluster cluster, Node node) {
+  Connection(String client, Group group, Node node) {
     this.client = client;
-    this.cluster = cluster;
+    this.group = group;
     this.node = node;
+  }
+
+  Group group() {
+    return group;
   }
 
   Node node() {
@@ -35,18 +39,18 @@ final class Connection implements Caller {
   }
 
   void close() {
-    cluster.world.tell(() -> client + " hangs up on " + node);
+    group.world.tell(() -> client + " hangs up on " + node);
     closed = true;
   }
 
   @Override
   public void answer(Response response) {
-    cluster.world.tell(() -> node + " -> " + client + ": " + Values.describe(response));
+    group.world.tell(() -> node + " -> " + client + ": " + Values.describe(response));
     Exchange exchange = open.remove(response.getId());
     if (exchange == null) {
       throw Rule.ONE_ANSWER.broken("%s answered request %d twice", node, response.getId());
     }
-    cluster.answers.answered(exchange, response);
+    group.answers.answered(exchange, response);
     if (!closed) {
       exchange.onResponse().accept(response);
     }
@@ -63,16 +67,16 @@ final class Connection implements Caller {
   }
 
   private void arrive(Request request, Consumer<Response> onResponse) {
-    cluster.world.tell(() -> client + " -> " + node + ": " + Values.describe(request));
+    group.world.tell(() -> client + " -> " + node + ": " + Values.describe(request));
     Optional<Failure> problem = RequestCheck.problemWith(request);
     if (problem.isPresent()) {
       throw Rule.OUTCOMES.broken("a sound request was turned away: %s", problem.get().getDetail());
     }
-    if (node.isServing() && cluster.log.leader() != node) {
-      cluster.world.saw(Sighting.REQUEST_TO_DEPOSED_LEADER);
+    if (node.isServing() && group.log.leader() != node) {
+      group.world.saw(Sighting.REQUEST_TO_DEPOSED_LEADER);
     }
     if (!request.hasCancel()) {
-      open.put(request.getId(), cluster.answers.arrived(request, node, onResponse));
+      open.put(request.getId(), group.answers.arrived(request, node, onResponse));
     }
     node.shard().handle(Call.of(request, this));
   }

@@ -1,6 +1,8 @@
 package io.fencepost.harness.sim;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +22,9 @@ final class Deliveries {
     }
   }
 
+  /** Two shards may use the same token. */
+  private record Name(String entity, long token) {}
+
   private static final class Chain {
     final List<Long> tokens = new ArrayList<>();
     int applied;
@@ -32,7 +37,7 @@ final class Deliveries {
 
   private final String database;
   private final Map<String, Chain> chains = new LinkedHashMap<>();
-  private final Map<Long, Due> byToken = new HashMap<>();
+  private final Map<Name, Due> byName = new HashMap<>();
   private final List<Due> inLogOrder = new ArrayList<>();
   private int firstUnapplied;
 
@@ -52,7 +57,7 @@ final class Deliveries {
             .build();
     Due due = new Due(write, chain, chain.tokens.size(), logSize, logMillis);
     chain.tokens.add(token);
-    byToken.put(token, due);
+    byName.put(new Name(entity, token), due);
     inLogOrder.add(due);
   }
 
@@ -101,8 +106,9 @@ final class Deliveries {
         .toList();
   }
 
-  /** Among the log's first so many entries. */
-  Lag lagWithin(int logSize) {
+  /** Among what that replica has replayed and still owns. */
+  Lag lagWithin(Node node) {
+    HashRange range = node.shard().range();
     while (firstUnapplied < inLogOrder.size() && inLogOrder.get(firstUnapplied).isApplied()) {
       firstUnapplied++;
     }
@@ -110,7 +116,9 @@ final class Deliveries {
     long bytes = 0;
     long oldestMillis = Long.MAX_VALUE;
     for (Due due : inLogOrder.subList(firstUnapplied, inLogOrder.size())) {
-      if (due.logSize() <= logSize && !due.isApplied()) {
+      if (due.logSize() <= node.replayed()
+          && !due.isApplied()
+          && KeyHash.contains(range, KeyHash.of(due.write().getEntity()))) {
         entries++;
         bytes += due.write().getValue().size();
         oldestMillis = Math.min(oldestMillis, due.logMillis());
@@ -120,7 +128,7 @@ final class Deliveries {
   }
 
   private Due dueFor(Write write) {
-    Due due = byToken.get(write.getToken());
+    Due due = byName.get(new Name(write.getEntity(), write.getToken()));
     if (due == null) {
       throw Rule.DURABLE.broken(
           "%s was offered update %d, which is not committed", database, write.getToken());

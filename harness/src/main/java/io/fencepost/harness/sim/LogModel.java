@@ -28,7 +28,8 @@ final class LogModel {
   private long stalledUntilMicros;
   private long roundMicros = World.MILLISECOND;
 
-  LogModel(World world, Consumer<LogEntry> onCommit) {
+  LogModel(World world, List<LogEntry> inherited, Consumer<LogEntry> onCommit) {
+    committed.addAll(inherited);
     this.world = world;
     this.onCommit = onCommit;
   }
@@ -39,6 +40,10 @@ final class LogModel {
 
   LogEntry get(int index) {
     return committed.get(index);
+  }
+
+  List<LogEntry> entries() {
+    return committed;
   }
 
   long term() {

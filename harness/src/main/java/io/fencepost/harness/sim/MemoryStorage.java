@@ -3,12 +3,15 @@ package io.fencepost.harness.sim;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.port.Storage;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.StoredRecord;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,14 @@ final class MemoryStorage implements Storage {
     tables.clear();
     other.tables.forEach((table, rows) -> tables.put(table, new TreeMap<>(rows)));
     fingerprint = other.fingerprint;
+  }
+
+  void dropRecords(LongPredicate hashes) {
+    for (byte[] key : List.copyOf(rows(Table.RECORDS).keySet())) {
+      if (hashes.test(KeyHash.of(new String(key, StandardCharsets.UTF_8)))) {
+        delete(Table.RECORDS, key);
+      }
+    }
   }
 
   TreeMap<byte[], byte[]> rows(Table table) {
@@ -77,7 +88,8 @@ final class MemoryStorage implements Storage {
 
   @Override
   public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
-    for (Map.Entry<byte[], byte[]> row : rows(table).subMap(from, until).entrySet()) {
+    for (Map.Entry<byte[], byte[]> row :
+        new TreeMap<>(rows(table).subMap(from, until)).entrySet()) {
       if (!visitor.visit(row.getKey(), row.getValue())) {
         return false;
       }

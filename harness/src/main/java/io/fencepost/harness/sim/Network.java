@@ -46,7 +46,8 @@ final class Network {
     this.cluster = cluster;
     this.mishaps = mishaps;
     world = cluster.world;
-    connection = new Connection(client, cluster, cluster.nodes.get(0));
+    Group first = cluster.groups.get(0);
+    connection = new Connection(client, first, first.nodes.get(0));
   }
 
   void calm() {
@@ -56,6 +57,10 @@ final class Network {
   /** Returns what cancels the request. */
   Runnable ask(Request.Builder request, long patienceMicros, Consumer<Response> then) {
     Once once = new Once(response -> heard(response, then));
+    Group owner = anyOwner(request.getEntity());
+    if (owner != connection.group()) {
+      connection = connect(owner);
+    }
     Connection used = connection;
     Request sent = request.setId(++lastId).build();
     if (!world.chance(mishaps)) {
@@ -73,13 +78,12 @@ final class Network {
   void sendStray(Request.Builder request, long afterMicros) {
     Request stray = request.setId(++lastId).build();
     world.after(
-        afterMicros,
-        () -> new Connection(client, cluster, anyClaimant()).send(stray, 1, unheard -> {}));
+        afterMicros, () -> connect(anyOwner(stray.getEntity())).send(stray, 1, unheard -> {}));
   }
 
   void hangUp() {
     connection.close();
-    connection = new Connection(client, cluster, connection.node());
+    connection = new Connection(client, connection.group(), connection.node());
   }
 
   private void carryBack(Response response, Once once) {
@@ -91,17 +95,23 @@ final class Network {
   private void heard(Response response, Consumer<Response> then) {
     Code code = response.getFailure().getCode();
     if (code == Code.NOT_LEADER || code == Code.OUTCOME_UNKNOWN || world.chance(0.05)) {
-      Node next = anyClaimant();
-      if (next != connection.node()) {
-        connection = new Connection(client, cluster, next);
+      Connection next = connect(connection.group());
+      if (next.node() != connection.node()) {
+        connection = next;
       }
     }
     then.accept(response);
   }
 
+  /** Often one that has given the entity away. */
+  private Group anyOwner(String entity) {
+    List<Group> owners = cluster.ownersOf(entity);
+    return owners.size() > 1 && world.chance(0.3) ? world.pick(owners) : cluster.ownerOf(entity);
+  }
+
   /** A deposed leader is as good as the true one to a client. */
-  private Node anyClaimant() {
-    List<Node> serving = cluster.nodes.stream().filter(Node::isServing).toList();
-    return world.pick(serving.isEmpty() ? cluster.nodes : serving);
+  private Connection connect(Group group) {
+    List<Node> serving = group.nodes.stream().filter(Node::isServing).toList();
+    return new Connection(client, group, world.pick(serving.isEmpty() ? group.nodes : serving));
   }
 }

@@ -8,6 +8,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.Split;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,12 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class Node {
   private static final HashRange ALL_KEYS = HashRange.newBuilder().setUntil(1L << 32).build();
   private static final long DISK_BUDGET_BYTES = 1L << 40;
+  private static final int REIGNS_PER_GROUP = 10_000_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   record Snapshot(int replayed, ShardImage image, MemoryStorage tables) {}
 
   private final String name;
-  private final Cluster cluster;
+  private final Group group;
   private final World world;
   private final double clockSpeed;
   private final MemoryStorage storage = new MemoryStorage();
@@ -47,12 +49,13 @@ final class Node {
   private int reign;
   private long supportedMicros = -1;
 
-  Node(String name, Cluster cluster, double clockSpeed) {
+  Node(String name, Group group, double clockSpeed) {
     this.name = name;
-    this.cluster = cluster;
+    this.group = group;
     this.clockSpeed = clockSpeed;
-    world = cluster.world;
+    world = group.world;
     shard = newShard();
+    restoreOwn();
   }
 
   Shard shard() {
@@ -100,7 +103,7 @@ final class Node {
 
   /** Whether a majority has stood behind it at any time since then. */
   boolean wasSupportedSince(long micros) {
-    return cluster.log.hasMajority(this) || supportedMicros >= micros;
+    return group.log.hasMajority(this) || supportedMicros >= micros;
   }
 
   /** Runs the task on the shard's thread, unless the process crashes first. */
@@ -117,7 +120,7 @@ final class Node {
   }
 
   void tellLeads(long term, long afterMicros) {
-    int earlierEntries = cluster.log.size();
+    int earlierEntries = group.log.size();
     notice(
         afterMicros,
         () -> {
@@ -133,7 +136,7 @@ final class Node {
 
   /** It may never learn of the last few entries that it got committed. */
   void stopHearing() {
-    hearsUpTo = (int) world.between(replayed, cluster.log.size());
+    hearsUpTo = (int) world.between(replayed, group.log.size());
   }
 
   void hearAgain() {
@@ -144,13 +147,13 @@ final class Node {
   void logGrew() {
     if (!replayDue && up) {
       replayDue = true;
-      int known = cluster.log.size();
+      int known = group.log.size();
       later(
-          world.delay(cluster.log.leader() == this ? 100 : 50 * World.MILLISECOND),
+          world.delay(group.log.leader() == this ? 100 : 50 * World.MILLISECOND),
           () -> {
             replayDue = false;
-            replayUpTo(Math.min(hearsUpTo, isServing() ? known : cluster.log.size()));
-            if (replayed < Math.min(hearsUpTo, cluster.log.size())) {
+            replayUpTo(Math.min(hearsUpTo, isServing() ? known : group.log.size()));
+            if (replayed < Math.min(hearsUpTo, group.log.size())) {
               logGrew();
             }
           });
@@ -175,7 +178,7 @@ final class Node {
 
   /** A leader never gets one, and nobody gets one that is behind its own state. */
   void install(Snapshot other) {
-    if (other.replayed() > replayed && cluster.log.leader() != this) {
+    if (other.replayed() > replayed && group.log.leader() != this) {
       world.saw(Sighting.SNAPSHOT_INSTALLED);
       snapshot = other;
       restore(other);
@@ -188,7 +191,7 @@ final class Node {
     up = false;
     life++;
     inbox.clear();
-    cluster.log.crashed(this);
+    group.log.crashed(this);
   }
 
   void restart(boolean diskLost) {
@@ -201,9 +204,7 @@ final class Node {
     storage.replaceWith(new MemoryStorage());
     shard = newShard();
     snapshot = diskLost ? null : snapshot;
-    if (snapshot != null) {
-      restore(snapshot);
-    }
+    restoreOwn();
     hearAgain();
   }
 
@@ -218,16 +219,17 @@ final class Node {
         new Ports(
             this::clockNanos,
             () -> world.nowMicros() / World.MILLISECOND,
-            cluster.log.portOf(this),
+            group.log.portOf(this),
             storage,
             (database, writes, answered, failed) ->
-                cluster.database(database.getName()).offer(this, writes, answered, failed),
+                group.database(database.getName()).offer(this, writes, answered, failed),
             workers(200),
             workers(3 * World.MILLISECOND),
-            (split, child) -> {},
+            this::foundChild,
             DISK_BUDGET_BYTES);
-    List<Database> databases = cluster.databases.stream().map(DatabaseModel::listing).toList();
-    return new Shard(ALL_KEYS, databases, cluster.settings, ports);
+    List<Database> databases =
+        group.cluster.databases.stream().map(DatabaseModel::listing).toList();
+    return new Shard(ALL_KEYS, databases, group.settings, ports);
   }
 
   /** The work reads at one moment, and its result comes back at a later one. */
@@ -243,6 +245,24 @@ final class Node {
             });
       }
     };
+  }
+
+  private void restoreOwn() {
+    Snapshot first = snapshot != null ? snapshot : group.founding();
+    if (first != null) {
+      restore(first);
+    }
+  }
+
+  /** As on a real node, the records that were given away are gone. */
+  private void foundChild(Split split, ShardImage image) {
+    MemoryStorage tables = storage.copy();
+    tables.dropRecords(hash -> hash < split.getAt());
+    storage.dropRecords(hash -> hash >= split.getAt());
+    if (!tables.rows(Storage.Table.PARKED).isEmpty()) {
+      world.saw(Sighting.SPLIT_WITH_PARKED_CHAINS);
+    }
+    group.foundChild(new Snapshot(replayed, image, tables));
   }
 
   private void restore(Snapshot from) {
@@ -270,12 +290,12 @@ final class Node {
 
   private void replayUpTo(int size) {
     while (replayed < size) {
-      LogEntry entry = cluster.log.get(replayed++);
+      LogEntry entry = group.log.get(replayed++);
       shard.replay(entry);
       if (entry.hasBeginReign()) {
-        reign = replayed;
+        reign = group.id * REIGNS_PER_GROUP + replayed;
       }
-      cluster.replicas.check(this);
+      group.replicas.check(this);
     }
   }
 

@@ -7,7 +7,7 @@ import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueReport;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** After the storm: mends one thing at a time, and requires all that can then finish to finish. */
 final class Recovery {
@@ -29,46 +29,72 @@ final class Recovery {
     cluster.databases.forEach(database -> database.become(DatabaseModel.Health.UP));
     DatabaseModel last = world.pick(cluster.databases);
     last.become(world.pick(List.of(DatabaseModel.Health.DOWN, DatabaseModel.Health.HANGING)));
-    await(Rule.PROGRESS, "clients to finish", report -> clients.stream().noneMatch(Client::isBusy));
+    await(
+        Rule.PROGRESS,
+        "clients to finish",
+        (group, report) -> clients.stream().noneMatch(Client::isBusy));
     await(
         Rule.ISOLATION,
         "the others to drain while " + last.name() + " is down",
-        everyQueue(queue -> queue.getDatabase().equals(last.name()) || isDrainedOrParked(queue)));
+        everyQueue(
+            (group, queue) ->
+                queue.getDatabase().equals(last.name()) || isDrainedOrParked(group, queue)));
     if (world.chance(0.2)) {
-      await(Rule.BOUNDS, "all that waits to leave memory for the disk", report -> linesAreEmpty());
+      await(
+          Rule.BOUNDS,
+          "all that waits to leave memory for the disk",
+          (group, report) -> linesAreEmpty(group));
     }
     last.become(DatabaseModel.Health.UP);
     await(Rule.ISOLATION, "all but parked chains to drain", everyQueue(this::isDrainedOrParked));
     cluster.databases.forEach(DatabaseModel::repair);
     await(Rule.PROGRESS, "every queue to drain", everyQueue(this::isEmptyAfterRetries));
-    await(Rule.ONE_ANSWER, "every answer", report -> cluster.answers.anyUnanswered().isEmpty());
+    await(
+        Rule.ONE_ANSWER,
+        "every answer",
+        (group, report) -> group.answers.anyUnanswered().isEmpty());
     await(
         Rule.LOCKS,
         "the lock table to empty",
-        report -> report.getLockedEntities() == 0 && report.getWaiters() == 0);
-    await(Rule.PROGRESS, "replicas to catch up and trim their queues", report -> isAtRest());
-    cluster.nodes.forEach(cluster.replicas::checkImage);
+        (group, report) -> report.getLockedEntities() == 0 && report.getWaiters() == 0);
+    await(Rule.PROGRESS, "replicas to catch up and trim their queues", this::isAtRest);
+    cluster.groups.forEach(group -> group.nodes.forEach(group.replicas::checkImage));
   }
 
-  private void await(Rule rule, String what, Predicate<LeaderReport> reached) {
+  /** Until all shards have reached it at once. */
+  private void await(Rule rule, String what, BiPredicate<Group, LeaderReport> reached) {
     world.tell(() -> "waiting for " + what);
     long deadlineMicros = world.nowMicros() + PATIENCE_MICROS;
-    while (cluster.report().filter(reached).isEmpty()) {
+    for (List<Group> late = late(reached); !late.isEmpty(); late = late(reached)) {
       if (world.nowMicros() > deadlineMicros) {
-        String report = cluster.report().map(Values::describe).orElse("there is no leader");
+        String report = late.get(0).report().map(Values::describe).orElse("there is no leader");
         throw rule.broken("waited in vain for %s; %s", what, report);
       }
       world.runFor(LOOK_EVERY_MICROS);
     }
   }
 
-  private static Predicate<LeaderReport> everyQueue(Predicate<QueueReport> reached) {
-    return report -> report.getQueuesList().stream().allMatch(reached);
+  private List<Group> late(BiPredicate<Group, LeaderReport> reached) {
+    return cluster.groups.stream()
+        .filter(group -> group.report().filter(report -> reached.test(group, report)).isEmpty())
+        .toList();
   }
 
-  private boolean isDrainedOrParked(QueueReport queue) {
-    resume(queue);
-    List<String> lagging = cluster.database(queue.getDatabase()).expected.laggingEntities();
+  private static BiPredicate<Group, LeaderReport> everyQueue(
+      BiPredicate<Group, QueueReport> reached) {
+    return (group, report) ->
+        report.getQueuesList().stream().allMatch(queue -> reached.test(group, queue));
+  }
+
+  private static List<String> laggingEntities(Group group, QueueReport queue) {
+    return group.database(queue.getDatabase()).expected.laggingEntities().stream()
+        .filter(group::owns)
+        .toList();
+  }
+
+  private boolean isDrainedOrParked(Group group, QueueReport queue) {
+    resume(group, queue);
+    List<String> lagging = laggingEntities(group, queue);
     if (queue.getParked() > PARKED_LISTED) {
       return lagging.size() <= queue.getParked();
     }
@@ -78,42 +104,42 @@ final class Recovery {
         .containsAll(lagging);
   }
 
-  private boolean isEmptyAfterRetries(QueueReport queue) {
-    resume(queue);
+  private boolean isEmptyAfterRetries(Group group, QueueReport queue) {
+    resume(group, queue);
     if (queue.getParked() > 0) {
-      control(queue, QueueControl.newBuilder().setRetryParked(true));
+      control(group, queue, QueueControl.newBuilder().setRetryParked(true));
     }
     return queue.getParked() == 0
         && queue.getPending() == 0
         && queue.getPendingBytes() == 0
         && queue.getOldestMs() == 0
-        && cluster.database(queue.getDatabase()).expected.laggingEntities().isEmpty();
+        && laggingEntities(group, queue).isEmpty();
   }
 
-  private void resume(QueueReport queue) {
+  private void resume(Group group, QueueReport queue) {
     if (queue.getState() == QueueReport.State.PAUSED || queue.getCatchUpCap() > 0) {
-      control(queue, QueueControl.newBuilder().setPaused(false).setCatchUpCap(0));
+      control(group, queue, QueueControl.newBuilder().setPaused(false).setCatchUpCap(0));
     }
   }
 
-  private void control(QueueReport queue, QueueControl.Builder control) {
-    cluster.control(leader(), control.setDatabase(queue.getDatabase()));
+  private void control(Group group, QueueReport queue, QueueControl.Builder control) {
+    group.control(leader(group), control.setDatabase(queue.getDatabase()));
   }
 
-  private boolean linesAreEmpty() {
-    return leader().shard().image().get().getQueuesList().stream()
+  private boolean linesAreEmpty(Group group) {
+    return leader(group).shard().image().get().getQueuesList().stream()
         .allMatch(queue -> queue.getLineCount() == 0);
   }
 
   /** A write may have strayed in meanwhile, so the operator stays at hand. */
-  private boolean isAtRest() {
-    return cluster.report().filter(everyQueue(this::isEmptyAfterRetries)).isPresent()
-        && cluster.nodes.stream().allMatch(n -> n.isUp() && n.replayed() == cluster.log.size())
-        && linesAreEmpty()
-        && leader().storage().rows(Storage.Table.BACKLOG).isEmpty();
+  private boolean isAtRest(Group group, LeaderReport report) {
+    return everyQueue(this::isEmptyAfterRetries).test(group, report)
+        && group.nodes.stream().allMatch(n -> n.isUp() && n.replayed() == group.log.size())
+        && linesAreEmpty(group)
+        && leader(group).storage().rows(Storage.Table.BACKLOG).isEmpty();
   }
 
-  private Node leader() {
-    return Objects.requireNonNull(cluster.log.leader());
+  private Node leader(Group group) {
+    return Objects.requireNonNull(group.log.leader());
   }
 }

@@ -5,9 +5,7 @@ import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.ShardImage;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -16,12 +14,12 @@ final class ReplicaCheck {
   /** An image takes a while to make. A difference in it lasts, so it is found a little later. */
   private static final int IMAGE_EVERY_ENTRIES = 32;
 
-  private final Cluster cluster;
-  private final List<Long> tablesAfterEntry = new ArrayList<>();
+  private final Group group;
+  private final Map<Integer, Long> tablesAfterEntry = new HashMap<>();
   private final Map<Integer, ShardImage> images = new HashMap<>();
 
-  ReplicaCheck(Cluster cluster) {
-    this.cluster = cluster;
+  ReplicaCheck(Group group) {
+    this.group = group;
   }
 
   static long backlogCount(QueueImage queue) {
@@ -31,11 +29,8 @@ final class ReplicaCheck {
   /** The node has just replayed an entry. */
   void check(Node node) {
     long tables = node.storage().fingerprint();
-    if (node.replayed() > tablesAfterEntry.size()) {
-      tablesAfterEntry.add(tables);
-    }
     Rule.SAME_STATE.require(
-        tablesAfterEntry.get(node.replayed() - 1) == tables,
+        tablesAfterEntry.computeIfAbsent(node.replayed(), first -> tables) == tables,
         "%s's tables differ after entry %d",
         node,
         node.replayed());
@@ -62,8 +57,8 @@ final class ReplicaCheck {
         leading -> {
           leading.getQueuesList().forEach(queue -> checkLag(node, queue));
           Rule.BOUNDS.require(
-              leading.getWaiters() <= cluster.settings.maxWaiters()
-                  && leading.getLockedEntities() <= cluster.settings.maxLocks(),
+              leading.getWaiters() <= group.settings.maxWaiters()
+                  && leading.getLockedEntities() <= group.settings.maxLocks(),
               "%s has too many locks or waiters",
               node);
         });
@@ -74,19 +69,24 @@ final class ReplicaCheck {
     long backlogs = 0;
     for (QueueImage queue : image.getQueuesList()) {
       String database = queue.getDatabase().getName();
-      long owed = cluster.database(database).expected.lagWithin(node.replayed()).entries();
+      long owed = group.database(database).expected.lagWithin(node).entries();
       Rule.DURABLE.require(
           queue.getLineCount() + backlogCount(queue) >= owed,
           "the queue of %s was trimmed past an update that the database never applied",
           database);
       backlogs += backlogCount(queue);
     }
+    int parked = node.storage().rows(Storage.Table.PARKED).size();
+    Rule.PARKING.require(
+        parked == image.getQueuesList().stream().mapToLong(QueueImage::getParked).sum(),
+        "%d parked chains are miscounted",
+        parked);
     int rows = node.storage().rows(Storage.Table.BACKLOG).size();
     Rule.LAG.require(rows == backlogs, "%d backlog rows are counted as %d", rows, backlogs);
   }
 
   private void checkLag(Node node, QueueReport queue) {
-    Deliveries.Lag lag = cluster.database(queue.getDatabase()).expected.lagWithin(node.replayed());
+    Deliveries.Lag lag = group.database(queue.getDatabase()).expected.lagWithin(node);
     Rule.LAG.require(
         queue.getPending() >= lag.entries() && queue.getPendingBytes() >= lag.valueBytes(),
         "%s reports %d pending for %s, which lacks %d",
@@ -95,7 +95,7 @@ final class ReplicaCheck {
         queue.getDatabase(),
         lag.entries());
     if (lag.entries() > 0) {
-      long ageMillis = cluster.log.get(node.replayed() - 1).getTimeMs() - lag.oldestLogMillis();
+      long ageMillis = group.log.get(node.replayed() - 1).getTimeMs() - lag.oldestLogMillis();
       Rule.LAG.require(
           queue.getOldestMs() >= ageMillis,
           "%s reports %d ms of lag for %s, which is %d ms behind",

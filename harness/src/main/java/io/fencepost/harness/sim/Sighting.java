@@ -44,5 +44,12 @@ public enum Sighting {
   PARKED_REJECTED,
   PARKED_DATABASE_BEHIND,
   PARKED_DATABASE_AHEAD,
-  PARKED_RETRIED
+  PARKED_RETRIED,
+  SPLIT,
+  SPLIT_WITH_PARKED_CHAINS,
+  REPLICA_MOVED;
+
+  public boolean needsGrowth() {
+    return this == SPLIT || this == SPLIT_WITH_PARKED_CHAINS || this == REPLICA_MOVED;
+  }
 }

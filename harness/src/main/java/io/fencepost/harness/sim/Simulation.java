@@ -1,6 +1,8 @@
 package io.fencepost.harness.sim;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +15,10 @@ public final class Simulation {
    * Throws if a rule is broken, or if the core stops itself. The same seed always gives the same
    * run.
    *
+   * @param growing whether shards also split and their replicas move
    * @param trace takes the story, line by line
    */
-  public static Tally run(long seed, @Nullable Consumer<String> trace) {
+  public static Tally run(long seed, boolean growing, @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
     Scenario scenario = Scenario.draw(world);
     world.tell(scenario::toString);
@@ -27,13 +30,18 @@ public final class Simulation {
             clockSpeed(world),
             clockSpeed(world),
             clockSpeed(world));
-    Storm storm = new Storm(cluster, scenario);
+    List<Storm> storms = new ArrayList<>(List.of(new Storm(cluster.groups.get(0), scenario)));
+    cluster.whenFounded = child -> storms.add(new Storm(child, scenario));
+    Optional<Growth> growth =
+        growing ? Optional.of(new Growth(cluster, scenario)) : Optional.empty();
     List<Client> clients =
         IntStream.rangeClosed(1, scenario.clients())
             .mapToObj(number -> new Client(number, cluster, scenario))
             .toList();
     world.runFor(scenario.stormMicros());
-    storm.end();
+    growth.ifPresent(Growth::end);
+    storms.forEach(Storm::end);
+    cluster.whenFounded = child -> {};
     clients.forEach(Client::stop);
     new Recovery(cluster).run(clients);
     return world.tally;

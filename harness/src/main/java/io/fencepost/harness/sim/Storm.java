@@ -7,18 +7,18 @@ import java.util.List;
 
 /** Overlapping faults, at random, until it is told to end. */
 final class Storm {
-  private final Cluster cluster;
+  private final Group group;
   private final Scenario scenario;
   private final World world;
   private final LogModel log;
   private final List<Runnable> faults = new ArrayList<>();
   private boolean over;
 
-  Storm(Cluster cluster, Scenario scenario) {
-    this.cluster = cluster;
+  Storm(Group group, Scenario scenario) {
+    this.group = group;
     this.scenario = scenario;
-    world = cluster.world;
-    log = cluster.log;
+    world = group.world;
+    log = group.log;
     List<Runnable> all =
         List.of(
             this::cutOffLeader,
@@ -55,7 +55,7 @@ final class Storm {
         world.between(0, 2 * scenario.faultGapMicros()),
         () -> {
           if (!over) {
-            cluster.nodes.forEach(cluster.replicas::checkedReport);
+            group.nodes.forEach(group.replicas::checkedReport);
             world.pick(faults).run();
             strikeLater();
           }
@@ -78,7 +78,7 @@ final class Storm {
 
   /** The old leader finds out late, and may or may not replay its successor's entries first. */
   private void elect() {
-    List<Node> candidates = cluster.nodes.stream().filter(Node::isUp).toList();
+    List<Node> candidates = group.nodes.stream().filter(Node::isUp).toList();
     if (candidates.isEmpty()) {
       world.after(aWhile(), this::elect);
       return;
@@ -120,25 +120,25 @@ final class Storm {
     Node source = anyNode();
     if (source.isUp()) {
       Node.Snapshot snapshot = source.takeSnapshot();
-      Node other = world.pick(cluster.nodes);
+      Node other = world.pick(group.nodes);
       other.later(1, () -> other.install(snapshot));
     }
   }
 
   private void sickenDatabase() {
-    DatabaseModel database = world.pick(cluster.databases);
+    DatabaseModel database = world.pick(group.cluster.databases);
     database.become(world.pick(List.of(DatabaseModel.Health.values())));
     unlessOverAfter(2 * aWhile(), () -> database.become(DatabaseModel.Health.UP));
   }
 
   private void makePicky() {
-    DatabaseModel database = world.pick(cluster.databases);
+    DatabaseModel database = world.pick(group.cluster.databases);
     database.setPicky(true);
     repairLater(database);
   }
 
   private void tamper() {
-    DatabaseModel database = world.pick(cluster.databases);
+    DatabaseModel database = world.pick(group.cluster.databases);
     if (world.chance(0.5)) {
       database.goBackInTime();
     } else {
@@ -152,18 +152,18 @@ final class Storm {
         2 * aWhile(),
         () -> {
           database.repair();
-          cluster.control(anyNode(), controlOf(database).setRetryParked(true));
+          group.control(anyNode(), controlOf(database).setRetryParked(true));
         });
   }
 
   private void meddle() {
-    QueueControl.Builder control = controlOf(world.pick(cluster.databases));
+    QueueControl.Builder control = controlOf(world.pick(group.cluster.databases));
     switch (world.oneOf(0, 1, 2)) {
       case 0 -> control.setPaused(world.chance(0.5));
       case 1 -> control.setCatchUpCap(world.oneOf(0, 5, 100));
       default -> control.setRetryParked(true);
     }
-    cluster.control(anyNode(), control);
+    group.control(anyNode(), control);
   }
 
   private void unlessOverAfter(long micros, Runnable action) {
@@ -179,7 +179,7 @@ final class Storm {
   /** Most often the leader. */
   private Node anyNode() {
     Node leader = log.leader();
-    return leader != null && world.chance(0.6) ? leader : world.pick(cluster.nodes);
+    return leader != null && world.chance(0.6) ? leader : world.pick(group.nodes);
   }
 
   private long aWhile() {

@@ -11,6 +11,12 @@ final class TokenCheck {
   private final TreeMap<Long, Long> lastByFirst = new TreeMap<>();
   private final Map<Long, Granted> grants = new HashMap<>();
 
+  TokenCheck copy() {
+    TokenCheck copy = new TokenCheck();
+    copy.lastByFirst.putAll(lastByFirst);
+    return copy;
+  }
+
   void granted(Granted grant) {
     use(grant.getToken(), grant.getTokens());
     grants.put(grant.getToken(), grant);

@@ -2,10 +2,13 @@ package io.fencepost.harness.sim;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.Settings;
+import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Part;
@@ -28,12 +31,13 @@ import org.jspecify.annotations.Nullable;
  * it must be exactly what some caller asked for, on the record that the caller was shown.
  */
 final class Truth {
-  final TokenCheck tokens = new TokenCheck();
+  final TokenCheck tokens;
   private final World world;
   private final Settings settings;
   private final List<DatabaseModel> databases;
-  private final Map<String, EntityHistory> entities = new HashMap<>();
-  private final Map<WriteHistory.Identity, WriteHistory> writes = new HashMap<>();
+  private final Map<String, EntityHistory> entities;
+  private final Map<WriteHistory.Identity, WriteHistory> writes;
+  private HashRange range;
   private long reign;
   private long term;
   private long nextSequence;
@@ -44,6 +48,39 @@ final class Truth {
     this.world = world;
     this.settings = settings;
     this.databases = databases;
+    tokens = new TokenCheck();
+    entities = new HashMap<>();
+    writes = new HashMap<>();
+    range = HashRange.newBuilder().setUntil(KeyHash.SPACE).build();
+  }
+
+  /** Entities and writes have one history, whichever shard owns them. Tokens and time part ways. */
+  private Truth(Truth parent, long from) {
+    world = parent.world;
+    settings = parent.settings;
+    databases = parent.databases;
+    tokens = parent.tokens.copy();
+    entities = parent.entities;
+    writes = parent.writes;
+    range = parent.range.toBuilder().setFrom(from).build();
+    reign = parent.reign;
+    logMillis = parent.logMillis;
+  }
+
+  HashRange range() {
+    return range;
+  }
+
+  /** The child's truth, if the record splits the shard. */
+  @Nullable Truth divide(BeginReign begin) {
+    long at = begin.getSplit().getAt();
+    if (at <= range.getFrom() || at >= range.getUntil()) {
+      return null;
+    }
+    world.saw(Sighting.SPLIT);
+    Truth child = new Truth(this, at);
+    range = range.toBuilder().setUntil(at).build();
+    return child;
   }
 
   long logMillis() {
@@ -81,6 +118,10 @@ final class Truth {
   }
 
   private void take(Intent intent) {
+    Rule.ORDER.require(
+        KeyHash.contains(range, KeyHash.of(intent.getEntity())),
+        "%s is written in a shard that has given it away",
+        intent.getEntity());
     ArrayDeque<Step> steps = new ArrayDeque<>(intent.getStepsList());
     for (Receipt receipt : intent.getReceiptsList()) {
       WriteHistory write = decide(WriteHistory.Identity.of(intent.getEntity(), receipt), receipt);

@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A simulated cluster for stories. Every check watches them too. */
+/** A simulated shard for stories. Every check watches them too. */
 final class Hospital {
   /** A request on its way. */
   final class Pending {
@@ -41,13 +41,13 @@ final class Hospital {
   }
 
   private final World world = new World(1, null);
-  final Cluster cluster;
+  final Group group;
   private Node node;
   private long lastId;
 
   Hospital(Settings settings) {
-    cluster = new Cluster(world, settings, List.of("records", "pharmacy"), 1, 1, 1);
-    node = cluster.nodes.get(0);
+    group = new Cluster(world, settings, List.of("records", "pharmacy"), 1, 1, 1).groups.get(0);
+    node = group.nodes.get(0);
     pass(Duration.ofMillis(200));
   }
 
@@ -57,14 +57,14 @@ final class Hospital {
 
   /** Callers go to the new leader. The old one is cut off, and never learns that it is deposed. */
   void replaceLeader() {
-    cluster.log.cutOffLeader();
-    talkTo(cluster.nodes.indexOf(node) + 1);
-    cluster.log.elect(node);
+    group.log.cutOffLeader();
+    talkTo(group.nodes.indexOf(node) + 1);
+    group.log.elect(node);
     pass(Duration.ofMillis(200));
   }
 
   void talkTo(int nodeIndex) {
-    node = cluster.nodes.get(nodeIndex);
+    node = group.nodes.get(nodeIndex);
   }
 
   Pending lock(String entity) {
@@ -101,7 +101,7 @@ final class Hospital {
     Patch.Builder patch =
         Patch.newBuilder()
             .setWriteId(
-                WriteId.newBuilder().setBornMs(cluster.truth.logMillis()).setSequence(lastId));
+                WriteId.newBuilder().setBornMs(group.truth.logMillis()).setSequence(lastId));
     patch.addPartsBuilder().setDatabase(database).setValue(Values.increment(1));
     return send(entity, Request.newBuilder().setPatch(patch), response -> {});
   }
@@ -115,19 +115,19 @@ final class Hospital {
   }
 
   void retryParked(String database) {
-    cluster.control(node, QueueControl.newBuilder().setDatabase(database).setRetryParked(true));
+    group.control(node, QueueControl.newBuilder().setDatabase(database).setRetryParked(true));
   }
 
   /** What the leader reports, which is checked against the database itself. */
   QueueReport queue(String database) {
-    return cluster.report().orElseThrow().getQueuesList().stream()
+    return group.report().orElseThrow().getQueuesList().stream()
         .filter(queue -> queue.getDatabase().equals(database))
         .findFirst()
         .orElseThrow();
   }
 
   boolean isUpToDate(String database, String entity) {
-    return !cluster.database(database).expected.laggingEntities().contains(entity);
+    return !group.database(database).expected.laggingEntities().contains(entity);
   }
 
   static long countIn(EntityRecord record, String database) {
@@ -137,7 +137,7 @@ final class Hospital {
 
   private Pending send(String entity, Request.Builder request, Consumer<Response> then) {
     Pending pending = new Pending();
-    new Connection("caller", cluster, node)
+    new Connection("caller", group, node)
         .send(
             request.setEntity(entity).setId(++lastId).build(),
             200,

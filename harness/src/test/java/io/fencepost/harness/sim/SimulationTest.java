@@ -11,25 +11,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEEDS = 8_000;
+  private static final int GROWING_SEEDS = 3_000;
 
   @Test
   void noSeedBreaksARuleAndEveryRareThingHappens() throws InterruptedException {
-    Campaign campaign = new Campaign(1, SEEDS);
-    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    Tally tally = run(new Campaign(1, SEEDS, false));
 
-    Optional<Campaign.Finding> finding = campaign.run(threads, null, passed -> {});
+    assertThat(Sighting.values())
+        .allMatch(sighting -> sighting.needsGrowth() || tally.runs(sighting) > 0);
+  }
 
-    if (finding.isPresent()) {
-      throw new AssertionError(finding.get().describe(), finding.get().cause());
-    }
-    assertThat(Sighting.values()).allMatch(sighting -> campaign.tally().runs(sighting) > 0);
+  @Test
+  void norDoesAnyWhileShardsSplitAndReplicasMove() throws InterruptedException {
+    Tally tally = run(new Campaign(1, GROWING_SEEDS, true));
+
+    assertThat(Sighting.values())
+        .filteredOn(Sighting::needsGrowth)
+        .allMatch(sighting -> tally.runs(sighting) > 0);
   }
 
   /** See journal/bugs.md. */
   @ParameterizedTest
   @ValueSource(longs = {1_505, 10_836, 944})
   void seedsThatOnceFoundABugPass(long seed) {
-    Simulation.run(seed, null);
+    Simulation.run(seed, false, null);
   }
 
   @Test
@@ -40,9 +45,18 @@ class SimulationTest {
     assertThat(traceOf(1)).isNotEqualTo(traceOf(2));
   }
 
+  private static Tally run(Campaign campaign) throws InterruptedException {
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    Optional<Campaign.Finding> finding = campaign.run(threads, null, passed -> {});
+    if (finding.isPresent()) {
+      throw new AssertionError(finding.get().describe(), finding.get().cause());
+    }
+    return campaign.tally();
+  }
+
   private static List<String> traceOf(long seed) {
     List<String> trace = new ArrayList<>();
-    Simulation.run(seed, trace::add);
+    Simulation.run(seed, false, trace::add);
     return trace;
   }
 }

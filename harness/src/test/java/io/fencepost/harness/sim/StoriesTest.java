@@ -79,12 +79,12 @@ class StoriesTest {
 
     assertThat(hospital.count(PATIENT, "records")).isEqualTo(5_000);
     assertThat(hospital.isUpToDate("records", PATIENT)).isTrue();
-    return hospital.cluster.log.size();
+    return hospital.group.log.size();
   }
 
   @Test
   void anOutageDelaysOnlyItsOwnDatabaseAndFreshUpdatesOvertakeTheBacklog() {
-    hospital.cluster.database("pharmacy").become(Health.DOWN);
+    hospital.group.database("pharmacy").become(Health.DOWN);
     // More patients than a courier will take in hand at once.
     for (int update = 0; update < 60_000; update++) {
       hospital.addOneByPatch("patient/" + update % 30_000, "pharmacy");
@@ -97,7 +97,7 @@ class StoriesTest {
     assertThat(hospital.queue("pharmacy").getPending()).isEqualTo(60_000);
     assertThat(hospital.queue("pharmacy").getOldestMs()).isBetween(58_000L, 61_000L);
 
-    hospital.cluster.database("pharmacy").become(Health.UP);
+    hospital.group.database("pharmacy").become(Health.UP);
     hospital.addOneByPatch("patient/9999", "pharmacy");
     hospital.pass(ofMillis(500));
     assertThat(hospital.isUpToDate("pharmacy", "patient/9999")).isTrue();
@@ -110,7 +110,7 @@ class StoriesTest {
   @Test
   void aLeaseThatRunsOutWhileTheCommitIsInFlightDoesNotFreeTheLock() {
     Granted first = hospital.grant(PATIENT);
-    hospital.cluster.log.stallCommits(20 * World.SECOND);
+    hospital.group.log.stallCommits(20 * World.SECOND);
     Pending commit = hospital.commit(PATIENT, first, "pharmacy", 10);
     Pending next = hospital.lock(PATIENT);
     hospital.release(PATIENT, first);
@@ -143,7 +143,7 @@ class StoriesTest {
   @Test
   void aDeposedLeaderDoesNotCallANewPatchTooOld() {
     hospital.replaceLeader();
-    hospital.cluster.nodes.get(1).advanceClock(3_600 * World.SECOND);
+    hospital.group.nodes.get(1).advanceClock(3_600 * World.SECOND);
     hospital.pass(ofMillis(100));
 
     hospital.talkTo(0);
@@ -155,7 +155,7 @@ class StoriesTest {
 
   @Test
   void aRetriedChainIsConfirmedFromItsOldestEntryOn() {
-    DatabaseModel pharmacy = hospital.cluster.database("pharmacy");
+    DatabaseModel pharmacy = hospital.group.database("pharmacy");
     pharmacy.setPicky(true);
     Granted rejected = hospital.grant(PATIENT);
     hospital.commit(PATIENT, rejected, "pharmacy", 3).answer();
@@ -166,7 +166,7 @@ class StoriesTest {
     pharmacy.repair();
     Write.Builder late = Write.newBuilder().setEntity(PATIENT).setToken(rejected.getToken());
     pharmacy.offer(
-        hospital.cluster.nodes.get(1),
+        hospital.group.nodes.get(1),
         List.of(late.setValue(Values.part(3, 0)).build()),
         answers -> {},
         failure -> {});
