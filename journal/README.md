@@ -33,6 +33,7 @@ that it is arithmetic or somebody else's.
 | [The state's layout](state-layout.md) | Sorting records that are only read by key was most of the shard's work. Appended files instead |
 | [Only what changed](record-changes.md) | Replay wrote every record whole. Short chains of changes halve its processor time, and write under a third of the bytes |
 | [The collector](collector.md) | Shenandoah, a touched heap, and fewer threads to wake |
+| [Finding the stalls](quiet-disk.md) | Deleted files and bursts of writing held up the log, and two API loops were too few |
 | [The convoy](convoy.md) | 5,000 writers go eight times as fast as ten, but a hand-over beside the peak is still too slow |
 | [The backlog](backlog.md) | By entity, not a single line: fresh updates arrive in a tenth of a second instead of seconds, at a price |
 | [The independent check](independent-check.md) | A checker written from the documents alone, on separate machines, and what it found |

@@ -42,8 +42,27 @@ its series every time.
 These were made together, and were not measured one by one. One more was: all 28 couriers used to fall due in the same
 moment. With a beat of its own for each, p99 on two sets of separate machines went from 52.5 to 44.5 ms and from 37.9 to 32.3.
 
+## A shorter cold start
+
+A JVM that has just started completes only half of the peak, and leaves a queue of seconds. Once that stands at the busiest
+entities it drains only as fast as their hand-overs allow, and on a slow machine it outlasts the warm-up. The compiler was still
+using a core after 20 s, so we made its work smaller. `peak-short.json` on 18 cores, the same options for nodes and load, one run each:
+
+| options | completed a second, in the first 5 s | still open then | node CPU µs an update, from 12 to 15 s |
+| --- | --- | --- | --- |
+| none | 19,439 | 107,166 | 233 |
+| less inlining | 27,828 | 39,448 | 218 |
+| **and no profiling while the compiler is behind** | 38,974 | 24,669 | 215 |
+| less inlining, and compiling earlier on all threads | 23,928 | 54,913 | 212 |
+
+The samples were not taken at quite the same moments. Two runs on another machine also showed less inlining to cost less CPU (11.1 and
+10.0 cores against about 12). The options are in `steady.args`. Class unloading is off there too; it was part of pauses of 1.1 to 2.4 ms.
+
 ## Tried in vain
 
+- **The parallel collector and G1, with 2 to 2.6 GiB of young space:** a thread that only sleeps woke up to 26 to 64 ms late, against 8 to 19 with Shenandoah.
+- **A long rehearsal at the founding** (72,000 writes on a scratch shard): the queue of the first seconds was no shorter, in two runs.
+- **Six shards on three nodes:** more syncs, and p99 of seconds in both runs. The host was contended, but in one of them hardly.
 - **Rounds 1 ms apart instead of 0.5:** p50 17.0 ms against 26.4 in one pair of runs, and no gain on separate
   machines, where it lengthens every hand-over. It stays at 0.5, and a commit that others wait behind skips the pause.
 - **Data on tmpfs,** to find the disk's share: the median commit fell from 2.5-3.0 ms to 1.2, and the median update

@@ -83,7 +83,7 @@ The first column shows how noisy the machine was. We still built the best, writi
 | 40,000 a second | 8.1 / 38 / 82 | 6.5 / 47 / 118 |
 | 16,000 a second | 2.5 / 9.5 / 15 | 2.4 / 8.7 / 49 |
 
-It deserves another try on a quiet machine.
+[A later try](quiet-disk.md) did it over reused files, and kept it.
 
 ## Wrong guesses
 

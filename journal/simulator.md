@@ -93,3 +93,16 @@ crash, but the simulator objects first.
   does. So each bug also has a test that sets up its case by hand, and was seen to fail without the fix.
 - A protobuf message's hash can differ between JVMs, so one map in the core had no fixed order. Now the
   traces of 300 seeds are equal under `-XX:hashCode=0` and `-XX:hashCode=3`.
+
+## Splits and moves
+
+`simulate --grow` also splits shards, up to five, and replaces their replicas, while each shard has a storm of its own. It is a
+separate mode, so that the older seeds still tell the same stories; 400 of them gave the same counts before and after.
+
+A child's log is modelled as its parent's up to the split, and the two share each entity's history and the databases. So every
+check reaches across a split unchanged: a receipt that did not go with its range shows as a write that ran twice. To the core, a move is only a
+replica that starts with nothing and one that goes. Who votes meanwhile is the business of [the model](membership-safety.md) and of torture.
+
+The first design made a split an ordinary record that ends the reign when it is replayed. But followers may replay it first and
+serve the child, while a majority still confirms the parent's leader, which would then show an old record. We saw that while writing it, and
+now end the reign *before* proposing. With the first design planted again, seed 1336 shows the old record. 40,000 seeds of the present one are clean.

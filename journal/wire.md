@@ -81,7 +81,7 @@ Two more runs shared their cores with builds, so only their CPU can be compared:
 | gRPC; 4 loops and 5 | 3.23 | 3.31 | 127 |
 | **frames; no leak detector, `timerfd`, 2 loops and 5** | 1.97 | 2.30 | 64 |
 
-The last row is what we kept. It saves about two cores of seven. **It did not move p99** by more than
+We kept the last row at first, but [gave the loops back](quiet-disk.md#then-the-api-loops), since two of them stall. It saves about two cores of seven. **It did not move p99** by more than
 runs differ, and the cold start still leaves seconds of queue, so neither was the wire's doing alone.
 
 ### The wrong guess
@@ -111,7 +111,7 @@ second with gRPC, and up to 57,000 with frames. Only fewer loops brought that do
   all three would save a fifth of a core.
 - **One loop a node.** Its only run shared the cores with other work and never recovered from its warm-up
   (p99 4.9 s). We do not know which was to blame.
-- **Two loops on a node's own machine.** Not measured, so only a local cluster's nodes are given two.
+- **Two loops on a node's own machine.** Not measured.
 
 ### Silence
 

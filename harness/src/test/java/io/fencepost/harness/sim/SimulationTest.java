@@ -37,6 +37,14 @@ class SimulationTest {
     Simulation.run(seed, false, null);
   }
 
+  /**
+   * With this seed, the child saves an update before the parent's leader has replayed the split.
+   */
+  @Test
+  void aLeaderThatHasProposedASplitShowsNoOldRecord() {
+    Simulation.run(1_336, true, null);
+  }
+
   @Test
   void oneSeedGivesOneTrace() {
     for (long seed = 1; seed <= 20; seed++) {
