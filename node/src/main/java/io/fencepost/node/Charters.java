@@ -7,6 +7,7 @@ import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ShardLayout;
+import io.fencepost.targets.store.DividedStore;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -124,9 +125,11 @@ public final class Charters {
       require(
           database.getId() > 0 && ids.add(database.getId()),
           "Each database needs its own id above 0.");
-      require(
-          addresses.add(checkAddress("The database address", database.getAddress())),
-          "Two databases are at %s. Give each its own.".formatted(database.getAddress()));
+      for (String store : DividedStore.storesOf(database.getAddress())) {
+        require(
+            addresses.add(checkAddress("The database address", store)),
+            "Two databases are at %s. Give each its own.".formatted(store));
+      }
     }
   }
 

@@ -5,7 +5,7 @@ import io.fencepost.core.Settings;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.Target;
-import io.fencepost.targets.store.StoreClient;
+import io.fencepost.targets.store.DividedStore;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,7 +45,7 @@ final class Surroundings implements AutoCloseable {
   }
 
   Target target(Database database) {
-    return targets.computeIfAbsent(database, first -> new StoreClient(first.getAddress()));
+    return targets.computeIfAbsent(database, first -> DividedStore.connect(first.getAddress()));
   }
 
   /**
