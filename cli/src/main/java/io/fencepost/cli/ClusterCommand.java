@@ -18,7 +18,12 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "cluster",
     description = "Runs a whole cluster on this machine, for development and tests.",
-    subcommands = {ClusterCommand.Up.class, ClusterCommand.Start.class, ClusterCommand.Down.class})
+    subcommands = {
+      ClusterCommand.Up.class,
+      ClusterCommand.Start.class,
+      ClusterCommand.AddNode.class,
+      ClusterCommand.Down.class
+    })
 final class ClusterCommand {
   static final class Folder {
     @Option(
@@ -98,9 +103,7 @@ final class ClusterCommand {
       requireSame("--nodes", nodes == null || nodes == cluster.nodes().size());
       requireSame(
           "--databases", databases == null || Set.copyOf(databases).equals(Set.copyOf(names)));
-      requireSame(
-          "--port",
-          port == null || port == 0 || cluster.nodes().get(0).address().endsWith(":" + port));
+      requireSame("--port", port == null || port == 0 || cluster.basePort() == port);
       cluster.up();
       return cluster;
     }
@@ -135,6 +138,29 @@ final class ClusterCommand {
           .commandLine()
           .getOut()
           .printf("%s is up, pid %d%n", name, cluster.process(name).pid());
+    }
+  }
+
+  @Command(
+      name = "add-node",
+      description = {
+        "Starts one more node, makes it a member, and enters it in cluster.json.",
+        "Shards then split and move to it by themselves; 'fencepost status' shows how far they are."
+      })
+  static final class AddNode implements Runnable {
+    @Spec CommandSpec command;
+    @Mixin Folder folder;
+
+    @Option(names = "--zone", paramLabel = "Z", description = "Default: none.")
+    String zone = "";
+
+    @Override
+    public void run() {
+      ClusterProcess node = LocalCluster.open(folder.path).roster().add(zone);
+      command
+          .commandLine()
+          .getOut()
+          .printf("%s has joined at %s, pid %d%n", node.name(), node.url(), node.pid());
     }
   }
 

@@ -36,6 +36,10 @@ record ClusterFolder(Path root) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int TAIL_BYTES = 4_000;
 
+  interface Change<T> {
+    T apply(List<ClusterProcess> processes) throws IOException;
+  }
+
   ClusterFolder {
     root = root.toAbsolutePath().normalize();
   }
@@ -81,23 +85,29 @@ record ClusterFolder(Path root) {
     for (ClusterProcess process : processes) {
       describe(process, (process.isNode() ? nodes : databases).addObject());
     }
-    Path draft = root.resolve("cluster.json.new");
-    writeJson(draft, cluster);
-    Files.move(draft, manifest(), ATOMIC_MOVE);
+    writeJson(manifest(), cluster);
   }
 
-  /** Changes one entry, while other threads and other commands that would do the same wait. */
   ClusterProcess update(String name, UnaryOperator<ClusterProcess> change) {
+    return change(
+        processes -> {
+          ClusterProcess before = find(processes, name);
+          ClusterProcess after = change.apply(before);
+          processes.set(processes.indexOf(before), after);
+          return after;
+        });
+  }
+
+  /** Changes the list, while other threads and other commands that would do the same wait. */
+  <T> T change(Change<T> change) {
     // A file lock shuts out other processes only.
     synchronized (ClusterFolder.class) {
       try (FileChannel lock = FileChannel.open(root.resolve("config/lock"), CREATE, WRITE)) {
         lock.lock();
         List<ClusterProcess> processes = read();
-        ClusterProcess before = find(processes, name);
-        ClusterProcess after = change.apply(before);
-        processes.set(processes.indexOf(before), after);
+        T result = change.apply(processes);
         write(processes);
-        return after;
+        return result;
       } catch (IOException e) {
         throw new ClusterException("cannot update " + manifest(), e);
       }
@@ -114,8 +124,16 @@ record ClusterFolder(Path root) {
     throw new ClusterException("nothing in this cluster is named '" + name + "'; it has " + names);
   }
 
+  static ObjectNode readJson(Path file) throws IOException {
+    return (ObjectNode) JSON.readTree(file.toFile());
+  }
+
+  /** A reader sees the old file or the new, and never a part. */
   static void writeJson(Path file, Object value) throws IOException {
-    Files.writeString(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    Files.writeString(
+        draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+    Files.move(draft, file, ATOMIC_MOVE);
   }
 
   /** The end of a log, headed by its path, for an error message. */

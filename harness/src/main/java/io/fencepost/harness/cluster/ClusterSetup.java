@@ -44,7 +44,10 @@ final class ClusterSetup {
     this.spec = spec;
     for (int i = 0; i < spec.nodes(); i++) {
       nodes.add(
-          folder.newProcess("node-" + (i + 1), ports.nodeAddress(i), ports.replicationAddress(i)));
+          folder.newProcess(
+              NodeSetup.nameOf(i),
+              PortBlock.nodeAddress(ports.base(), i),
+              PortBlock.replicationAddress(ports.base(), i)));
     }
     for (int i = 0; i < spec.databases().size(); i++) {
       stores.add(folder.newProcess(spec.databases().get(i), ports.storeAddress(i), null));

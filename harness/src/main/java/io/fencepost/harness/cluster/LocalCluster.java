@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +114,19 @@ public final class LocalCluster implements AutoCloseable {
     return ClusterFolder.find(folder.read(), name);
   }
 
+  public int basePort() {
+    return PortBlock.baseOf(databases().get(0).address());
+  }
+
+  public Roster roster() {
+    return new Roster(this, folder);
+  }
+
+  public Operator operator() {
+    return new Operator(
+        () -> nodes().stream().filter(this::isRunning).map(ClusterProcess::address).toList());
+  }
+
   /**
    * Starts all that is not running, side by side, and returns once the cluster serves. On failure,
    * it kills what it started.
@@ -120,14 +135,18 @@ public final class LocalCluster implements AutoCloseable {
     List<ClusterProcess> missing = select(process -> !Processes.isAlive(process));
     try {
       missing.forEach(process -> launch(process.name()));
-      for (ClusterProcess process : missing) {
+      if (Files.notExists(folder.arguments(ClusterSetup.INIT))) {
+        roster().dropFormerMembers(START_LIMIT);
+      }
+      for (ClusterProcess process : select(process -> !paused.contains(process.name()))) {
         awaitUp(process, folder.read());
       }
       foundIfNew();
       awaitReady();
       awaitCaughtUp();
     } catch (RuntimeException e) {
-      kill(missing.stream().map(process -> process(process.name())).toList());
+      List<String> started = missing.stream().map(ClusterProcess::name).toList();
+      kill(select(process -> started.contains(process.name())));
       throw e;
     }
   }
@@ -225,7 +244,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** {@code /v1/status}, from the first node that answers. Empty if none does just now. */
   public Optional<JsonNode> tryStatus() {
-    return askAnyNode(Probes::status);
+    return askNodes(Probes::status).findFirst();
   }
 
   /** {@code /v1/status}, as soon as some node answers. */
@@ -249,8 +268,11 @@ public final class LocalCluster implements AutoCloseable {
     return layoutOf(entity).getReplicasList();
   }
 
+  /** The newest that any running node has. */
   public Charter charter() {
-    return Polling.first(ANSWER_LIMIT, () -> askAnyNode(Probes::charter))
+    return Polling.first(
+            ANSWER_LIMIT,
+            () -> askNodes(Probes::charter).max(Comparator.comparingLong(Charter::getVersion)))
         .orElseThrow(LocalCluster::noAnswer);
   }
 
@@ -355,11 +377,8 @@ public final class LocalCluster implements AutoCloseable {
         .findFirst();
   }
 
-  private <T> Optional<T> askAnyNode(Function<ClusterProcess, Optional<T>> question) {
-    return nodes().stream()
-        .filter(this::isRunning)
-        .flatMap(node -> question.apply(node).stream())
-        .findFirst();
+  private <T> Stream<T> askNodes(Function<ClusterProcess, Optional<T>> question) {
+    return nodes().stream().filter(this::isRunning).flatMap(node -> question.apply(node).stream());
   }
 
   private boolean isRunning(ClusterProcess process) {

@@ -13,15 +13,25 @@ public final class Polling {
 
   /** Whether the condition came true in time. */
   public static boolean until(Duration limit, BooleanSupplier condition) {
-    return first(limit, () -> Optional.of(condition.getAsBoolean()).filter(met -> met)).isPresent();
+    return until(limit, Duration.ofMillis(PAUSE_MILLIS), condition);
+  }
+
+  /** For a condition that is costly to test. */
+  public static boolean until(Duration limit, Duration pause, BooleanSupplier condition) {
+    return first(limit, pause, () -> Optional.of(condition.getAsBoolean()).filter(met -> met))
+        .isPresent();
   }
 
   /** The first value that an attempt finds in time. */
   public static <T> Optional<T> first(Duration limit, Supplier<Optional<T>> attempt) {
+    return first(limit, Duration.ofMillis(PAUSE_MILLIS), attempt);
+  }
+
+  static <T> Optional<T> first(Duration limit, Duration pause, Supplier<Optional<T>> attempt) {
     long startNanos = System.nanoTime();
     Optional<T> found = attempt.get();
     while (found.isEmpty() && System.nanoTime() - startNanos < limit.toNanos()) {
-      sleep(Duration.ofMillis(PAUSE_MILLIS));
+      sleep(pause);
       found = attempt.get();
     }
     return found;

@@ -71,11 +71,15 @@ public final class PortBlock implements AutoCloseable {
     return base;
   }
 
-  String nodeAddress(int index) {
+  static int baseOf(String firstStoreAddress) {
+    return socketAddress(firstStoreAddress).getPort() - STORES_OFFSET;
+  }
+
+  static String nodeAddress(int base, int index) {
     return HOST + ":" + (base + 2 * index);
   }
 
-  String replicationAddress(int index) {
+  static String replicationAddress(int base, int index) {
     return HOST + ":" + (base + 2 * index + 1);
   }
 

@@ -6,6 +6,7 @@ import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.CoordinatorGrpc;
 import io.fencepost.protocol.DescribeRequest;
+import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReplicaReport.Role;
 import io.fencepost.protocol.ReportRequest;
@@ -58,7 +59,7 @@ final class Probes {
 
   static Optional<Charter> charter(ClusterProcess node) {
     return call(
-            node,
+            node.address(),
             channel ->
                 CoordinatorGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
@@ -67,35 +68,64 @@ final class Probes {
         .filter(charter -> charter.getShardsCount() > 0);
   }
 
-  /** Whether the node has replicas, and each of them leads or follows. */
+  /** Whether each of the node's replicas leads or follows, and it has some if it should. */
   static boolean hasCaughtUp(ClusterProcess node) {
-    List<ReplicaReport> replicas =
-        call(
-                node,
-                channel ->
-                    AdminGrpc.newBlockingStub(channel)
-                        .withDeadlineAfter(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                        .report(ReportRequest.getDefaultInstance())
-                        .getReplicasList())
-            .orElse(List.of());
-    return !replicas.isEmpty()
-        && replicas.stream()
-            .map(ReplicaReport::getRole)
-            .allMatch(role -> role == Role.LEADER || role == Role.FOLLOWER);
+    return replicasAt(node.address())
+        .filter(replicas -> !replicas.isEmpty() || shouldHoldNothing(node))
+        .filter(
+            replicas ->
+                replicas.stream()
+                    .map(ReplicaReport::getRole)
+                    .allMatch(role -> role == Role.LEADER || role == Role.FOLLOWER))
+        .isPresent();
   }
 
-  private static <T> Optional<T> call(ClusterProcess node, Function<Channel, T> call) {
+  private static boolean shouldHoldNothing(ClusterProcess node) {
+    return charter(node)
+        .filter(
+            charter ->
+                charter.getShardsList().stream()
+                    .noneMatch(shard -> shard.getReplicasList().contains(node.name())))
+        .isPresent();
+  }
+
+  static Optional<List<ReplicaReport>> replicasAt(String address) {
+    return call(
+        address,
+        channel -> admin(channel).report(ReportRequest.getDefaultInstance()).getReplicasList());
+  }
+
+  /** Also of a node that is no member yet. */
+  static Optional<String> nameAt(String address) {
+    return call(
+        address,
+        channel ->
+            admin(channel).identify(IdentifyRequest.getDefaultInstance()).getMember().getName());
+  }
+
+  static <T> T callOrThrow(String address, Function<Channel, T> call) {
     ManagedChannel channel =
-        Grpc.newChannelBuilder(node.address(), InsecureChannelCredentials.create())
-            .proxyDetector(address -> null)
+        Grpc.newChannelBuilder(address, InsecureChannelCredentials.create())
+            .proxyDetector(unused -> null)
             .build();
     try {
-      return Optional.of(call.apply(channel));
-    } catch (StatusRuntimeException unavailable) {
-      return Optional.empty();
+      return call.apply(channel);
     } finally {
       channel.shutdownNow();
     }
+  }
+
+  private static <T> Optional<T> call(String address, Function<Channel, T> call) {
+    try {
+      return Optional.of(callOrThrow(address, call));
+    } catch (StatusRuntimeException unavailable) {
+      return Optional.empty();
+    }
+  }
+
+  private static AdminGrpc.AdminBlockingStub admin(Channel channel) {
+    return AdminGrpc.newBlockingStub(channel)
+        .withDeadlineAfter(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private static boolean listens(ClusterProcess process) {

@@ -62,6 +62,9 @@ public final class Network implements AutoCloseable {
   /** Leads the connections that {@code caller} opens to {@code callee} through relays. */
   synchronized void relay(String caller, ControlFile control, ClusterProcess callee) {
     Direction there = new Direction(caller, callee.name());
+    if (detours.stream().anyMatch(detour -> detour.direction.equals(there))) {
+      return;
+    }
     Way out = new Way(cutsOf(there), delayOf(caller));
     Way back = new Way(cutsOf(new Direction(callee.name(), caller)), delayOf(caller));
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);

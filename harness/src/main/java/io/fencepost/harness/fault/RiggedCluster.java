@@ -2,12 +2,14 @@ package io.fencepost.harness.fault;
 
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.cluster.Roster;
 import io.fencepost.harness.fault.ControlFile.Dial;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,7 @@ public final class RiggedCluster implements AutoCloseable {
   private final ToIntFunction<String> clockSpeedPercent;
   private final Map<String, Machine> machines = new ConcurrentHashMap<>();
   private final Map<String, Map<String, String>> environments = new ConcurrentHashMap<>();
+  private final Map<String, ControlFile> relayedNodes = new HashMap<>();
   private @Nullable Network network;
   private volatile @Nullable LocalCluster cluster;
 
@@ -79,13 +82,13 @@ public final class RiggedCluster implements AutoCloseable {
     return Undo.all(releases);
   }
 
-  /** Cuts a node off from the others. One way, it still hears them. */
+  /** Cuts a node off from the others, those yet to be added too. One way, it still hears them. */
   public Undo isolate(String node, boolean oneWay) {
     List<Undo> cuts = new ArrayList<>();
-    for (ClusterProcess other : cluster().nodes()) {
-      if (!other.name().equals(node)) {
-        cuts.add(network().cut(node, other.name()));
-        cuts.add(oneWay ? Undo.NOTHING : network().cut(other.name(), node));
+    for (String other : Roster.POSSIBLE_NAMES) {
+      if (!other.equals(node)) {
+        cuts.add(network().cut(node, other));
+        cuts.add(oneWay ? Undo.NOTHING : network().cut(other, node));
       }
     }
     return Undo.all(cuts);
@@ -119,10 +122,15 @@ public final class RiggedCluster implements AutoCloseable {
     }
   }
 
-  private List<Front> rigNetwork(
+  private synchronized List<Front> rigNetwork(
       LocalCluster layout, ClusterProcess process, Set<Rigging> wanted, ControlFile control) {
     boolean delays = wanted.contains(Rigging.DELAYS);
+    if (process.isNode()) {
+      // It may have been added since they were rigged.
+      relayedNodes.forEach((caller, itsControl) -> network().relay(caller, itsControl, process));
+    }
     if (process.isNode() && (delays || wanted.contains(Rigging.PARTITIONS))) {
+      relayedNodes.put(process.name(), control);
       List<ClusterProcess> callees = new ArrayList<>(layout.nodes());
       callees.removeIf(node -> node.name().equals(process.name()));
       callees.addAll(delays ? layout.databases() : List.of());

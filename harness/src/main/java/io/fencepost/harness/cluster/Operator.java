@@ -1,0 +1,176 @@
+package io.fencepost.harness.cluster;
+
+import io.fencepost.protocol.DescribePlacementRequest;
+import io.fencepost.protocol.PlacementChange;
+import io.fencepost.protocol.PlacementGrpc;
+import io.fencepost.protocol.PlacementGrpc.PlacementBlockingStub;
+import io.fencepost.protocol.PlacementView;
+import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReplicaReport.Role;
+import io.fencepost.protocol.ShardLayout;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Adds and takes away the nodes of a cluster, local or not, as {@code fencepost nodes} does. */
+public final class Operator {
+  private static final Duration ANSWER_LIMIT = Duration.ofMinutes(2);
+  private static final int CALL_SECONDS = 10;
+
+  /** Each question opens a connection, and the cluster may be being measured. */
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /** Placement will not do that, and has said why. */
+  public static final class Refusal extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Refusal(StatusRuntimeException answer) {
+      super(answer.getStatus().getDescription(), answer);
+    }
+  }
+
+  private final Supplier<List<String>> addresses;
+
+  /** Asks the nodes at these addresses in turn. */
+  public Operator(Supplier<List<String>> addresses) {
+    this.addresses = addresses;
+  }
+
+  /** Waits for the node to listen, makes it a member, and returns its name. */
+  public String add(String address) {
+    String name =
+        Polling.first(ANSWER_LIMIT, () -> Probes.nameAt(address))
+            .orElseThrow(() -> new ClusterException("no node answers at " + address));
+    change(PlacementChange.newBuilder().setAdd(address));
+    return name;
+  }
+
+  /** Returns once the wish is recorded, which is before any replica has moved. */
+  public PlacementView change(PlacementChange.Builder wish) {
+    return patiently(ANSWER_LIMIT, () -> tryChange(wish)).orElseThrow(Operator::noAnswer);
+  }
+
+  /** Empty if placement does not answer just now. The wish may have been recorded all the same. */
+  public Optional<PlacementView> tryChange(PlacementChange.Builder wish) {
+    return ask(placement -> placement.change(wish.build()));
+  }
+
+  public PlacementView describe() {
+    return patiently(ANSWER_LIMIT, this::tryDescribe).orElseThrow(Operator::noAnswer);
+  }
+
+  public Optional<PlacementView> tryDescribe() {
+    return ask(placement -> placement.describe(DescribePlacementRequest.getDefaultInstance()));
+  }
+
+  /**
+   * Waits until there is no {@link #unrest}, and throws with what is left if that takes too long.
+   */
+  public PlacementView awaitRest(Duration limit) {
+    if (!Polling.until(limit, PAUSE, () -> unrest().isEmpty())) {
+      throw new ClusterException("not at rest: " + String.join("; ", unrest()));
+    }
+    return describe();
+  }
+
+  /**
+   * Empty if placement calls the cluster balanced, and the nodes bear it out: each holds just the
+   * replicas that the charter names, those agree with it, and each shard is led as it should be.
+   */
+  public List<String> unrest() {
+    PlacementView view = tryDescribe().orElse(null);
+    if (view == null) {
+      return List.of("placement does not answer");
+    }
+    if (!view.getBalanced()) {
+      return List.of(
+          "not balanced, with the steps " + view.getStepsList().toString().replaceAll("\\s+", " "));
+    }
+    List<String> unrest = new ArrayList<>();
+    for (var member : view.getCharter().getMembersList()) {
+      Probes.replicasAt(member.getAddress())
+          .ifPresentOrElse(
+              reports -> compare(member.getName(), reports, view, unrest),
+              () -> unrest.add(member.getName() + " does not answer"));
+    }
+    return unrest;
+  }
+
+  private static void compare(
+      String node, List<ReplicaReport> reports, PlacementView view, List<String> unrest) {
+    Map<Integer, ShardLayout> named = new TreeMap<>();
+    view.getCharter().getShardsList().stream()
+        .filter(shard -> shard.getReplicasList().contains(node))
+        .forEach(shard -> named.put(shard.getId(), shard));
+    Set<Integer> held = new TreeSet<>();
+    for (ReplicaReport report : reports) {
+      held.add(report.getShard());
+      ShardLayout layout = named.get(report.getShard());
+      if (layout != null && !agrees(node, report, layout)) {
+        unrest.add(
+            "%s is %s of shard %d with the voters %s, but the charter names %s"
+                .formatted(
+                    node,
+                    report.getRole(),
+                    layout.getId(),
+                    report.getVotersList(),
+                    layout.getReplicasList()));
+      }
+    }
+    held.remove(view.getCharter().getPlacement().getId());
+    if (!held.equals(named.keySet())) {
+      unrest.add(
+          "%s holds shards %s, but the charter names %s".formatted(node, held, named.keySet()));
+    }
+  }
+
+  private static boolean agrees(String node, ReplicaReport report, ShardLayout layout) {
+    return report.getRole() == (layout.getReplicas(0).equals(node) ? Role.LEADER : Role.FOLLOWER)
+        && report.getRange().equals(layout.getRange())
+        && Set.copyOf(report.getVotersList()).equals(Set.copyOf(layout.getReplicasList()))
+        && report.getLearnersCount() == 0;
+  }
+
+  private Optional<PlacementView> ask(Function<PlacementBlockingStub, PlacementView> call) {
+    List<String> inTurn = new ArrayList<>(addresses.get());
+    // The first may be cut off for a long time.
+    Collections.shuffle(inTurn);
+    for (String address : inTurn) {
+      try {
+        return Optional.of(
+            Probes.callOrThrow(
+                address,
+                channel ->
+                    call.apply(
+                        PlacementGrpc.newBlockingStub(channel)
+                            .withDeadlineAfter(CALL_SECONDS, TimeUnit.SECONDS))));
+      } catch (StatusRuntimeException failure) {
+        if (failure.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+          throw new Refusal(failure);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static <T> Optional<T> patiently(Duration limit, Supplier<Optional<T>> attempt) {
+    return Polling.first(limit, PAUSE, attempt);
+  }
+
+  private static ClusterException noAnswer() {
+    return new ClusterException(
+        "placement did not answer within %d s; 'fencepost status' says which nodes are down"
+            .formatted(ANSWER_LIMIT.toSeconds()));
+  }
+}
