@@ -36,6 +36,11 @@ final class TortureCommand implements Callable<Integer> {
   int rate = Torture.DEFAULT_RATE;
 
   @Option(
+      names = "--growth",
+      description = "Also adds, drains, removes and replaces nodes, and splits shards.")
+  boolean growth;
+
+  @Option(
       names = "--dir",
       paramLabel = "D",
       description = "Where to make the run's folder, which stays only if the run fails.")
@@ -57,7 +62,7 @@ final class TortureCommand implements Callable<Integer> {
         Files.createTempDirectory(Files.createDirectories(parent), "torture-" + seed + "-");
     boolean clean = false;
     try {
-      Outcome outcome = new Torture(seed, seconds, rate, port).run(folder, out::println);
+      Outcome outcome = new Torture(seed, seconds, rate, port, growth).run(folder, out::println);
       out.println(outcome);
       clean = outcome.isClean();
     } finally {
@@ -65,7 +70,9 @@ final class TortureCommand implements Callable<Integer> {
         Folders.delete(folder);
       } else {
         out.println("The data and logs are in " + folder + ". To do the same faults again:");
-        out.printf("  fencepost torture --seed %d --seconds %d --rate %d%n", seed, seconds, rate);
+        out.printf(
+            "  fencepost torture --seed %d --seconds %d --rate %d%s%n",
+            seed, seconds, rate, growth ? " --growth" : "");
       }
     }
     return clean ? ExitCode.OK : ExitCode.SOFTWARE;

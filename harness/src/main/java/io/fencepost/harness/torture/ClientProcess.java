@@ -4,16 +4,24 @@ import io.fencepost.harness.fault.Undo;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 
 /** A {@link TallyClient} that can be frozen and killed. Its output gathers in one log. */
 final class ClientProcess {
-  private final ProcessBuilder launcher;
+  private final Supplier<String> endpoints;
+  private final Path log;
   private Process process;
   private int holds;
   private int freezes;
 
-  ClientProcess(String endpoints, Path log) throws IOException {
-    launcher =
+  ClientProcess(Supplier<String> endpoints, Path log) throws IOException {
+    this.endpoints = endpoints;
+    this.log = log;
+    process = launch();
+  }
+
+  private Process launch() throws IOException {
+    ProcessBuilder launcher =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx64m",
@@ -21,11 +29,11 @@ final class ClientProcess {
                 "-XX:TieredStopAtLevel=1",
                 "-XX:-UsePerfData",
                 TallyClient.class.getName(),
-                endpoints)
+                endpoints.get())
             .redirectOutput(Redirect.appendTo(log.toFile()))
             .redirectErrorStream(true);
     launcher.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    process = launcher.start();
+    return launcher.start();
   }
 
   synchronized Undo freeze() throws IOException {
@@ -48,7 +56,7 @@ final class ClientProcess {
 
   private synchronized void release() throws IOException {
     if (--holds == 0) {
-      process = launcher.start();
+      process = launch();
     }
   }
 

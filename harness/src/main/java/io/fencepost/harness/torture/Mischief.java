@@ -34,7 +34,13 @@ enum Mischief {
   PAUSE_DATABASE(Victim.DATABASE, 3),
   SLOW_DATABASE(Victim.DATABASE, 2),
   FREEZE_CLIENT(Victim.CLIENT, 3),
-  KILL_CLIENT(Victim.CLIENT, 2);
+  KILL_CLIENT(Victim.CLIENT, 2),
+  // Only a plan with growth has these, and it draws them by themselves.
+  /** A rollback to a copy that is old enough to predate a move or a split. */
+  OLD_DISK(Victim.DISK, 0),
+  /** Two of the placement group's voters. */
+  KILL_PLACEMENT(Victim.NODE, 0),
+  PAUSE_PLACEMENT(Victim.NODE, 0);
 
   enum Victim {
     NODE,
@@ -51,6 +57,29 @@ enum Mischief {
   Mischief(Victim victim, int weight) {
     this.victim = victim;
     this.weight = weight;
+  }
+
+  /** Whether some node will, or may, have to start again. */
+  boolean endsANode() {
+    return switch (this) {
+      case KILL,
+          RESTART,
+          POWER_LOSS,
+          POWER_LOSS_EVERYWHERE,
+          KILL_PLACEMENT,
+          FAIL_SYNCS,
+          FULL_DISK,
+          CRASH_IN_SNAPSHOT ->
+          true;
+      default -> victim == Victim.DISK;
+    };
+  }
+
+  boolean hitsAPair() {
+    return this == CUT_PAIR
+        || this == CUT_PAIR_ONE_WAY
+        || this == KILL_PLACEMENT
+        || this == PAUSE_PLACEMENT;
   }
 
   String label() {

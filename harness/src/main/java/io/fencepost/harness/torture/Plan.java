@@ -1,8 +1,10 @@
 package io.fencepost.harness.torture;
 
+import io.fencepost.harness.cluster.Roster;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +15,9 @@ import java.util.SplittableRandom;
  * Everything that a seed decides about the faults. A longer plan begins with the shorter one.
  *
  * @param clockSpeedPercent how fast each node's monotonic clock runs, all through the run
+ * @param reforms what the operator does meanwhile, for as far as the time suffices
  */
-record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent) {
+record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent, List<Reform> reforms) {
   static final List<String> NODES = List.of("node-1", "node-2", "node-3");
   static final List<String> CLIENTS = List.of("client-1", "client-2");
 
@@ -22,6 +25,13 @@ record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent) {
   private static final List<Mischief> BY_WEIGHT =
       Arrays.stream(Mischief.values())
           .flatMap(mischief -> Collections.nCopies(mischief.weight, mischief).stream())
+          .toList();
+  private static final List<Mischief> GROWING_PAINS =
+      List.of(
+          Mischief.OLD_DISK, Mischief.OLD_DISK, Mischief.KILL_PLACEMENT, Mischief.PAUSE_PLACEMENT);
+  private static final List<Reform.Kind> REFORMS_BY_WEIGHT =
+      Arrays.stream(Reform.Kind.values())
+          .flatMap(kind -> Collections.nCopies(kind.weight, kind).stream())
           .toList();
 
   static Plan draw(long seed, double seconds, List<String> databases) {
@@ -33,7 +43,32 @@ record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent) {
     for (double at = gapSeconds(random); at < seconds; at += gapSeconds(random)) {
       steps.add(drawStep(at, databases, random));
     }
-    return new Plan(List.copyOf(steps), Map.copyOf(speeds));
+    return new Plan(List.copyOf(steps), Map.copyOf(speeds), List.of());
+  }
+
+  /**
+   * The same faults and some more, while nodes come and go. The nodes that the steps name stand for
+   * whichever there are by then.
+   */
+  Plan withGrowth(long seed, double seconds) {
+    SplittableRandom streams = new SplittableRandom(~seed);
+    Random forReforms = new Random(streams.nextLong());
+    List<Reform> drawn = new ArrayList<>();
+    // Each takes at least a second.
+    while (drawn.size() < seconds) {
+      drawn.add(new Reform(pick(REFORMS_BY_WEIGHT, forReforms), forReforms.nextLong()));
+    }
+    Random random = new Random(streams.nextLong());
+    Map<String, Integer> speeds = new HashMap<>(clockSpeedPercent);
+    Roster.POSSIBLE_NAMES.forEach(node -> speeds.putIfAbsent(node, pick(CLOCK_SPEEDS, random)));
+    List<Step> all = new ArrayList<>(steps);
+    for (double at = between(0, 15, random); at < seconds; at += between(10, 30, random)) {
+      Mischief mischief = pick(GROWING_PAINS, random);
+      double forSeconds = between(1, mischief == Mischief.OLD_DISK ? 2 : 6, random);
+      all.add(new Step(at, forSeconds, mischief, NODES.get(0), NODES.get(1), random.nextLong()));
+    }
+    all.sort(Comparator.comparingDouble(Step::atSeconds));
+    return new Plan(List.copyOf(all), Map.copyOf(speeds), List.copyOf(drawn));
   }
 
   /** One fault in three follows hard on the last, while the cluster is still reacting to that. */
@@ -67,7 +102,7 @@ record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent) {
     return least + (most - least) * random.nextDouble();
   }
 
-  private static <T> T pick(List<T> choices, Random random) {
+  static <T> T pick(List<T> choices, Random random) {
     return choices.get(random.nextInt(choices.size()));
   }
 }

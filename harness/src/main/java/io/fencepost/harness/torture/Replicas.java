@@ -10,10 +10,11 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** What a node says of its own replicas. There are none if it does not answer. */
-record Replicas(List<ReplicaReport> reports) {
+record Replicas(boolean answered, List<ReplicaReport> reports) {
   private static final int TIMEOUT_SECONDS = 3;
 
   static Replicas of(ClusterProcess node) {
@@ -21,32 +22,49 @@ record Replicas(List<ReplicaReport> reports) {
         Grpc.newChannelBuilder(node.address(), InsecureChannelCredentials.create()).build();
     try {
       return new Replicas(
+          true,
           AdminGrpc.newBlockingStub(channel)
               .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS)
               .report(ReportRequest.getDefaultInstance())
               .getReplicasList());
     } catch (StatusRuntimeException unavailable) {
-      return new Replicas(List.of());
+      return new Replicas(false, List.of());
     } finally {
       channel.shutdownNow();
     }
   }
 
   boolean haveCaughtUp() {
-    return !reports.isEmpty()
-        && reports.stream()
-            .allMatch(each -> each.getRole() == Role.FOLLOWER || each.getRole() == Role.LEADER);
+    return !reports.isEmpty() && reports.stream().allMatch(Replicas::isLevel);
+  }
+
+  /** Whether these groups are among the replicas, and all have caught up. */
+  boolean haveCaughtUpWith(Set<Integer> groups) {
+    return answered
+        && reports.stream().map(ReplicaReport::getShard).toList().containsAll(groups)
+        && reports.stream().allMatch(Replicas::isLevel);
+  }
+
+  List<Integer> groupsNaming(String node) {
+    return reports.stream()
+        .filter(Replicas::isLevel)
+        .filter(
+            each -> each.getVotersList().contains(node) || each.getLearnersList().contains(node))
+        .map(ReplicaReport::getShard)
+        .toList();
+  }
+
+  private static boolean isLevel(ReplicaReport report) {
+    return report.getRole() == Role.FOLLOWER || report.getRole() == Role.LEADER;
   }
 
   @Override
   public String toString() {
-    return reports.isEmpty()
-        ? "no answer"
-        : reports.stream().map(Replicas::describe).toList().toString();
+    return !answered ? "no answer" : reports.stream().map(Replicas::describe).toList().toString();
   }
 
   private static String describe(ReplicaReport report) {
-    return "shard %d %s in term %d at %d of %d, leader '%s', waits for %s"
+    return "shard %d %s in term %d at %d of %d, leader '%s', waits for %s, voters %s, learners %s"
         .formatted(
             report.getShard(),
             report.getRole(),
@@ -54,6 +72,8 @@ record Replicas(List<ReplicaReport> reports) {
             report.getReplayedIndex(),
             Math.max(report.getCommittedIndex(), report.getTargetIndex()),
             report.getLeader(),
-            report.getWaitingForList());
+            report.getWaitingForList(),
+            report.getVotersList(),
+            report.getLearnersList());
   }
 }

@@ -13,14 +13,15 @@ record Step(
 
   @Override
   public String toString() {
-    boolean pair = mischief == Mischief.CUT_PAIR || mischief == Mischief.CUT_PAIR_ONE_WAY;
+    String link =
+        mischief == Mischief.CUT_PAIR || mischief == Mischief.CUT_PAIR_ONE_WAY ? " to " : " and ";
     return String.format(
             Locale.ROOT,
             "at %5.1f s for %4.1f s  %s %s",
             atSeconds,
             forSeconds,
             mischief.label(),
-            pair ? victim + " to " + peer : victim)
+            mischief.hitsAPair() ? victim + link + peer : victim)
         .stripTrailing();
   }
 }

@@ -5,6 +5,7 @@ import io.fencepost.harness.fault.Machine.Halt;
 import io.fencepost.harness.fault.Timeline;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Restarts what has halted, as a service manager would, and holds each halt to account. */
 final class Supervisor implements AutoCloseable {
@@ -18,9 +19,13 @@ final class Supervisor implements AutoCloseable {
   private final Timeline timeline = new Timeline(System.nanoTime());
 
   Supervisor(List<Machine> machines, Findings findings) {
-    this.machines = machines;
+    this.machines = new CopyOnWriteArrayList<>(machines);
     this.findings = findings;
     timeline.run("supervisor", this::watch);
+  }
+
+  void watchAlso(Machine machine) {
+    machines.add(machine);
   }
 
   /** Returns how many halts there were. */

@@ -41,7 +41,7 @@ final class Tally implements AutoCloseable {
   Tally(LocalCluster cluster) throws IOException {
     this.cluster = cluster;
     for (String name : Plan.CLIENTS) {
-      clients.put(name, new ClientProcess(cluster.endpoints(), logOf(name)));
+      clients.put(name, new ClientProcess(cluster::endpoints, logOf(name)));
     }
   }
 

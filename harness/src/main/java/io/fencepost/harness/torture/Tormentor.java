@@ -1,6 +1,7 @@
 package io.fencepost.harness.torture;
 
 import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.Roster;
 import io.fencepost.harness.fault.Machine;
 import io.fencepost.harness.fault.Machine.Tampering;
 import io.fencepost.harness.fault.RiggedCluster;
@@ -22,13 +23,15 @@ final class Tormentor {
   private static final double POLL_SECONDS = 0.3;
 
   private final RiggedCluster rigged;
+  private final Cast cast;
   private final Tally tally;
   private final Timeline timeline;
   private final Findings findings;
   private final Suspect suspect = new Suspect();
 
-  Tormentor(RiggedCluster rigged, Tally tally, Timeline timeline, Findings findings) {
+  Tormentor(RiggedCluster rigged, Cast cast, Tally tally, Timeline timeline, Findings findings) {
     this.rigged = rigged;
+    this.cast = cast;
     this.tally = tally;
     this.timeline = timeline;
     this.findings = findings;
@@ -39,10 +42,11 @@ final class Tormentor {
   }
 
   /** Returns whether the step's time came. */
-  private boolean play(Step step) throws IOException, InterruptedException {
-    if (!timeline.reach(step.atSeconds())) {
+  private boolean play(Step planned) throws IOException, InterruptedException {
+    if (!timeline.reach(planned.atSeconds())) {
       return false;
     }
+    Step step = cast.aim(planned);
     findings.began(step);
     Random random = new Random(step.seed());
     if (step.mischief().victim == Mischief.Victim.DISK) {
@@ -52,6 +56,7 @@ final class Tormentor {
       timeline.reach(step.atSeconds() + step.forSeconds());
       undo.run();
     }
+    cast.over(step);
     findings.note("over: " + step);
     return true;
   }
@@ -62,8 +67,11 @@ final class Tormentor {
       case KILL, KILL_DATABASE -> rigged.machine(name).kill();
       case RESTART -> rigged.machine(name).stop();
       case POWER_LOSS, POWER_LOSS_AT_DATABASE -> losePower(List.of(name), random);
-      case POWER_LOSS_EVERYWHERE -> losePower(random.nextBoolean() ? Plan.NODES : all(), random);
+      case POWER_LOSS_EVERYWHERE -> losePower(random.nextBoolean() ? cast.nodes() : all(), random);
       case PAUSE, PAUSE_DATABASE -> rigged.machine(name).pause();
+      case KILL_PLACEMENT -> rigged.killTogether(List.of(name, step.peer()));
+      case PAUSE_PLACEMENT ->
+          Undo.all(List.of(rigged.machine(name).pause(), rigged.machine(step.peer()).pause()));
       case ISOLATE, MUTE, DEAFEN -> cutOffAndProbe(step);
       case CUT_PAIR -> Undo.all(List.of(cut(name, step.peer()), cut(step.peer(), name)));
       case CUT_PAIR_ONE_WAY -> cut(name, step.peer());
@@ -95,7 +103,7 @@ final class Tormentor {
     timeline.pass(GRANT_SECONDS);
     Undo heal =
         step.mischief() == Mischief.DEAFEN
-            ? Undo.all(Plan.NODES.stream().map(other -> cut(other, node)).toList())
+            ? Undo.all(Roster.POSSIBLE_NAMES.stream().map(other -> cut(other, node)).toList())
             : rigged.isolate(node, step.mischief() == Mischief.MUTE);
     for (String served : probe.askUntil(timeline, step.atSeconds() + step.forSeconds())) {
       findings.violation(node + " served while it was cut off: " + served);
@@ -135,9 +143,9 @@ final class Tormentor {
       throws IOException, InterruptedException {
     return switch (step.mischief()) {
       case WIPE, CRASH_IN_TRANSFER -> victim.wipe();
-      case ROLLBACK -> {
+      case ROLLBACK, OLD_DISK -> {
         Tampering rollBack = victim.copyData(rigged.scratch(".copy" + step.seed()));
-        timeline.pass(1 + random.nextInt(10));
+        timeline.pass((step.mischief() == Mischief.OLD_DISK ? 10 : 1) + random.nextInt(10));
         yield victim.tamper(rollBack);
       }
       case TEAR_LOG -> victim.tamper(data -> report(step, Damage.tearLog(data, random)));
@@ -155,7 +163,7 @@ final class Tormentor {
   /** False if that time, or the end of the timeline, comes first. */
   private boolean awaitCatchUp(String node, double untilSeconds) throws InterruptedException {
     while (timeline.pass(POLL_SECONDS) && timeline.seconds() < untilSeconds) {
-      if (Replicas.of(rigged.cluster().process(node)).haveCaughtUp()) {
+      if (cast.hasCaughtUp(node)) {
         return true;
       }
     }
@@ -172,7 +180,7 @@ final class Tormentor {
 
   private List<String> all() {
     Stream<String> databases = rigged.cluster().databases().stream().map(ClusterProcess::name);
-    return Stream.concat(Plan.NODES.stream(), databases).toList();
+    return Stream.concat(cast.nodes().stream(), databases).toList();
   }
 
   /** From 4 ms to a second: as often far below the time-outs as around them. */

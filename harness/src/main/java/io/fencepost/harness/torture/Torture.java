@@ -25,8 +25,9 @@ import java.util.function.Consumer;
  *
  * @param rate operations a second
  * @param basePort 0 picks free ports
+ * @param growth whether nodes are added, drained and replaced, and shards split, all the while
  */
-public record Torture(long seed, int seconds, int rate, int basePort) {
+public record Torture(long seed, int seconds, int rate, int basePort, boolean growth) {
   /** The rate of workload.json as it is written. */
   public static final int DEFAULT_RATE = 1_000;
 
@@ -35,9 +36,10 @@ public record Torture(long seed, int seconds, int rate, int basePort) {
     Workload workload = workload();
     List<String> databases = new ArrayList<>(workload.databaseNames());
     databases.add(Tally.DATABASE);
-    Plan plan = Plan.draw(seed, seconds, databases);
+    Plan faults = Plan.draw(seed, seconds, databases);
+    Plan plan = growth ? faults.withGrowth(seed, seconds) : faults;
     out.accept(
-        "Seed " + seed + ". Clock speeds in percent: " + new TreeMap<>(plan.clockSpeedPercent()));
+        "Seed " + seed + ". Clock speeds in percent: " + new TreeMap<>(faults.clockSpeedPercent()));
     plan.steps().forEach(step -> out.accept("  " + step));
     try (RiggedCluster rigged =
             new RiggedCluster(

@@ -9,7 +9,6 @@ import io.fencepost.harness.check.History;
 import io.fencepost.harness.check.HistoryClock;
 import io.fencepost.harness.check.StoreContents;
 import io.fencepost.harness.check.Verdict;
-import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.cluster.Polling;
 import io.fencepost.harness.fault.Machine;
@@ -28,7 +27,7 @@ import java.util.stream.Stream;
 /** One torture run on a cluster that has just started: torment, heal, drain and check. */
 final class Trial {
   /** Generous, because it must tell stuck from slow on two busy cores. */
-  private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(120);
+  static final Duration RECOVERY_LIMIT = Duration.ofSeconds(120);
 
   private final Workload workload;
   private final Plan plan;
@@ -48,10 +47,11 @@ final class Trial {
   Outcome run() throws IOException, InterruptedException {
     try (Supervisor supervisor = new Supervisor(machines(), findings);
         Tally tally = new Tally(cluster);
-        StatusWatch status = new StatusWatch(cluster.endpoints())) {
-      Outage torment = torment(tally);
+        StatusWatch status = new StatusWatch(cluster::endpoints);
+        Cast cast = plan.reforms().isEmpty() ? new Founders(cluster) : new ChangingCast(cluster)) {
+      Outage torment = torment(cast, supervisor, tally);
       long checkedUpdates = 0;
-      if (recovers()) {
+      if (recovers(cast)) {
         tally.check(RECOVERY_LIMIT).forEach(findings::violation);
         checkedUpdates = tally.acknowledgedUpdates() + checkHistory(torment, status);
       }
@@ -61,15 +61,20 @@ final class Trial {
   }
 
   /** Returns once every fault is undone and every caller has its answer. */
-  private Outage torment(Tally tally) throws InterruptedException {
+  private Outage torment(Cast cast, Supervisor supervisor, Tally tally)
+      throws InterruptedException {
     try (Traffic traffic = new Traffic(workload, cluster.endpoints(), Share.ALL, history)) {
       traffic.awaitConnected();
       long beganMicros = nowMicros();
       long zeroMicros = beganMicros + (long) (workload.warmupSeconds() * 1e6);
       Timeline timeline = new Timeline(HistoryClock.toNanoTime(zeroMicros));
-      Tormentor tormentor = new Tormentor(rigged, tally, timeline, findings);
+      Tormentor tormentor = new Tormentor(rigged, cast, tally, timeline, findings);
       traffic.start(zeroMicros);
       plan.steps().forEach(tormentor::schedule);
+      if (cast instanceof ChangingCast changing) {
+        timeline.run(
+            "reformer", new Reformer(plan, rigged, changing, supervisor, timeline, findings)::run);
+      }
       try {
         traffic.awaitLastArrival();
       } finally {
@@ -81,20 +86,18 @@ final class Trial {
     }
   }
 
-  private boolean recovers() {
-    List<ClusterProcess> nodes = cluster.nodes();
-    boolean recovered = Polling.until(RECOVERY_LIMIT, () -> haveCaughtUp(nodes));
+  private boolean recovers(Cast cast) {
+    Duration pause = Duration.ofMillis(300); // Each question opens a connection.
+    Polling.sleep(pause);
+    boolean recovered = Polling.until(RECOVERY_LIMIT, pause, () -> cast.unrest().isEmpty());
     if (!recovered) {
-      StringBuilder why = new StringBuilder("stuck: not every replica has caught up.");
-      nodes.forEach(node -> why.append("\n    " + node.name() + ": " + Replicas.of(node)));
+      StringBuilder why = new StringBuilder("stuck: " + String.join("; ", cast.unrest()) + ".");
+      for (String node : cast.nodes()) {
+        why.append("\n    " + node + ": " + Replicas.of(cluster.process(node)));
+      }
       findings.violation(why.toString());
     }
     return recovered;
-  }
-
-  private static boolean haveCaughtUp(List<ClusterProcess> nodes) {
-    Polling.sleep(Duration.ofMillis(300)); // Each question opens a connection.
-    return nodes.stream().map(Replicas::of).allMatch(Replicas::haveCaughtUp);
   }
 
   /** Returns how many updates it checked. */

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Asks one node for {@code /v1/status} at each whole second of the history's clock, over one
@@ -30,13 +31,18 @@ public final class StatusWatch implements AutoCloseable {
   private static final Duration LONGEST_STANDSTILL = Duration.ofSeconds(90);
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private final List<String> nodes;
+  private final Supplier<String> endpoints;
   private final List<StatusSample> samples = new ArrayList<>();
   private final Thread thread = new Thread(this::watch, "status-watch");
   private long peakHeapBytes;
 
   public StatusWatch(String endpoints) {
-    nodes = List.of(endpoints.split(","));
+    this(() -> endpoints);
+  }
+
+  /** For a cluster whose nodes come and go. */
+  public StatusWatch(Supplier<String> endpoints) {
+    this.endpoints = endpoints;
     thread.setDaemon(true);
     thread.start();
   }
@@ -88,8 +94,9 @@ public final class StatusWatch implements AutoCloseable {
   private void watch() {
     int node = 0;
     while (Pacer.sleepUntil((nowMicros() / PERIOD_MICROS + 1) * PERIOD_MICROS)) {
-      if (!sample(nodes.get(node))) {
-        node = (node + 1) % nodes.size();
+      List<String> nodes = List.of(endpoints.get().split(","));
+      if (!sample(nodes.get(node % nodes.size()))) {
+        node++;
       }
     }
   }
