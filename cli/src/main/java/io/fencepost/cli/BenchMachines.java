@@ -34,6 +34,13 @@ final class BenchMachines implements GivenNodes.Admin {
   private List<String> endpoints = new ArrayList<>();
 
   @Option(
+      names = "--spare-nodes",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Nodes on empty data folders, which the fault add_node joins in turn.")
+  private List<String> spares = new ArrayList<>();
+
+  @Option(
       names = "--load-machines",
       paramLabel = "N",
       description = "Waits until N machines take part, this one and those that --join it.")
@@ -72,9 +79,9 @@ final class BenchMachines implements GivenNodes.Admin {
     if (noLoad && leader == null) {
       return Optional.of("--no-load goes with --join, since the leading machine always sends load");
     }
-    if (count < 1 || ((count > 1 || faultsByHand) && addresses().isEmpty())) {
+    if (count < 1 || ((count > 1 || faultsByHand || !spares.isEmpty()) && addresses().isEmpty())) {
       return Optional.of(
-          "--load-machines (1 or more) and --faults-by-hand go with --nodes or --endpoints");
+          "--load-machines (1 or more), --spare-nodes and --faults-by-hand go with --nodes or --endpoints");
     }
     return sources == 0 && (noStores || host != null)
         ? Optional.of("--no-stores and --host go with --nodes or --join")
@@ -98,9 +105,11 @@ final class BenchMachines implements GivenNodes.Admin {
 
   Optional<Subject> givenNodes() {
     addresses().forEach(address -> Charters.checkAddress("The node", address));
+    spares.forEach(address -> Charters.checkAddress("The spare node", address));
     return addresses().isEmpty()
         ? Optional.empty()
-        : Optional.of(new GivenNodes(addresses(), nodes.isEmpty(), this, count, faultsByHand));
+        : Optional.of(
+            new GivenNodes(addresses(), spares, nodes.isEmpty(), this, count, faultsByHand));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.fencepost.harness.check.Operation.Outcome;
 import io.fencepost.harness.check.Rule;
 import io.fencepost.harness.check.StoreContents;
 import io.fencepost.harness.check.Verdict;
+import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.WriteIds;
 import io.fencepost.protocol.Charter;
@@ -79,7 +80,8 @@ final class Figures {
   Verdict judgeFailures(Verdict verdict) {
     long failed = streamReports.values().stream().mapToLong(Report.Stream::failed).sum();
     long all = failed + completed();
-    if (!recording.workload().faults().isEmpty() || failed <= all * MOST_FAILED_SHARE) {
+    if (!recording.workload().faults().stream().allMatch(Fault::addsNode)
+        || failed <= all * MOST_FAILED_SHARE) {
       return verdict;
     }
     return verdict.and(

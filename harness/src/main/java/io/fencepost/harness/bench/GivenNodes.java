@@ -2,6 +2,7 @@ package io.fencepost.harness.bench;
 
 import com.google.common.net.HostAndPort;
 import io.fencepost.harness.Words;
+import io.fencepost.harness.cluster.Operator;
 import io.fencepost.harness.crew.Crew;
 import io.fencepost.harness.crew.FarClock;
 import io.fencepost.harness.fault.Fault;
@@ -17,16 +18,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Nodes that the operator has started, on any machines.
  *
+ * @param spares nodes on empty folders, which {@code add_node} joins in turn
  * @param isFounded whether they form a cluster already, and so bring their own stores
  * @param machines how many send the load and host the stores, this one included
  * @param faultsByHand whether the operator does the faults that the benchmark cannot
  */
 public record GivenNodes(
-    List<String> addresses, boolean isFounded, Admin admin, int machines, boolean faultsByHand)
+    List<String> addresses,
+    List<String> spares,
+    boolean isFounded,
+    Admin admin,
+    int machines,
+    boolean faultsByHand)
     implements Subject {
 
   /** What an operator's commands can do to these nodes. */
@@ -46,6 +54,12 @@ public record GivenNodes(
           "bench cannot do \"%s\" to %s from here. With --faults-by-hand it says when to"
               .formatted(byHand.get(0).kind().label(), byHand.get(0).target()));
     }
+    long additions = workload.faults().stream().filter(Fault::addsNode).count();
+    if (additions > spares.size()) {
+      throw new IllegalArgumentException(
+          "the workload adds %s. Name as many with --spare-nodes"
+              .formatted(Words.count(additions, "node")));
+    }
     if (machines > 1) {
       narrator.accept("Waiting for %d more machines to join".formatted(machines - 1));
       crew.gather(machines, addresses.get(0));
@@ -59,17 +73,25 @@ public record GivenNodes(
       roundTrips.put(node, MachineProbe.roundTripMillis(node));
     }
     return new Deployment(
-        String.join(",", nodes), charter, stores, NodeUsage.scraper(nodes), byHand, roundTrips);
+        String.join(",", nodes),
+        charter,
+        stores,
+        NodeUsage.scraper(Stream.concat(nodes.stream(), spares.stream().limit(additions)).toList()),
+        byHand,
+        roundTrips,
+        new Growth(new Operator(() -> nodes), spares.iterator()::next));
   }
 
   /** Slowing a store takes relays, which only callers on its own machine can be made to use. */
   private boolean isOutOfReach(Fault fault) {
-    return isFounded || fault.database() == null || fault.kind() == Fault.Kind.SLOW;
+    return !fault.addsNode()
+        && (isFounded || fault.database() == null || fault.kind() == Fault.Kind.SLOW);
   }
 
   private List<Crew.Store> found(Workload workload, Crew crew, Consumer<String> narrator) {
     narrator.accept("Starting " + Words.count(workload.databases().size(), "database"));
-    List<Fault> inReach = workload.faults().stream().filter(it -> !isOutOfReach(it)).toList();
+    List<Fault> inReach =
+        workload.faults().stream().filter(it -> !isOutOfReach(it) && !it.addsNode()).toList();
     List<Crew.Store> stores = crew.hostStores(workload.withFaults(inReach), addresses.get(0));
     Map<String, String> databases = new LinkedHashMap<>();
     for (int i = 0; i < stores.size(); i++) {

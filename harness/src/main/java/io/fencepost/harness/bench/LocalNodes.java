@@ -29,6 +29,9 @@ public record LocalNodes(ClusterSpec.Builder spec) implements Subject {
             .toList(),
         () -> cluster.nodes().stream().flatMap(node -> NodeUsage.of(node).stream()).toList(),
         List.of(),
-        Map.of());
+        Map.of(),
+        new Growth(
+            cluster.operator(),
+            () -> cluster.launch(cluster.roster().prepare(/* zone= */ "").name()).address()));
   }
 }

@@ -112,6 +112,7 @@ final class PeerRun implements AutoCloseable {
         figures.streams(),
         Map.of(),
         List.of(),
+        /* growth= */ null,
         new Report.Nodes(
             Math.round(serversCpuNanos / 100.0 / Math.max(1, figures.completed())) / 10.0,
             cores(serversCpuNanos),

@@ -27,6 +27,7 @@ public record Report(
     Map<String, Stream> streams,
     Map<String, Database> databases,
     List<Fault> faults,
+    @Nullable Growth growth,
     Nodes nodes,
     Generator generator,
     Machine machine,
@@ -77,6 +78,9 @@ public record Report(
       String target,
       List<String> victims,
       long unavailableMs) {}
+
+  /** The cluster after its last {@code add_node}. */
+  public record Growth(int nodes, int shards, @Nullable Double balancedAt) {}
 
   public record Nodes(
       double cpuUsPerOp, double cores, long peakHeapMb, long peakRssMb, long peakDiskMb) {}

@@ -121,7 +121,17 @@ public final class ReportTable {
               fault.at(),
               fault.unavailableMs()));
     }
-    return table(rows);
+    return table(rows) + (report.growth() == null ? "" : "\n" + growth(report.growth()));
+  }
+
+  private static String growth(Report.Growth growth) {
+    return "Grew to %d nodes and %d shards, and was %s."
+        .formatted(
+            growth.nodes(),
+            growth.shards(),
+            growth.balancedAt() == null
+                ? "NOT balanced again when the traffic ended"
+                : "balanced again at " + growth.balancedAt() + " s");
   }
 
   private static String resources(Report report) {

@@ -13,15 +13,18 @@ import io.fencepost.harness.crew.Effort;
 import io.fencepost.harness.crew.Played;
 import io.fencepost.harness.crew.Round;
 import io.fencepost.harness.fault.InjectedFault;
+import io.fencepost.harness.fault.Timeline;
 import io.fencepost.harness.rate.RateSearch;
 import io.fencepost.harness.traffic.StatusWatch;
 import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.TrafficStream;
 import io.fencepost.harness.workload.Workload;
+import io.fencepost.protocol.Charter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +107,7 @@ final class Run implements AutoCloseable {
             firstStream,
             zeroMicros);
     CompletableFuture<Played> playing = crew.play(round);
+    Timeline growing = cluster.growth().start(round);
     faults.addAll(FaultsByHand.announce(cluster.byHand(), round, progress));
     LiveFigures live = new LiveFigures(crew.own().tally(), status);
     progress.begin(here("Warming up"), () -> live.traffic(zeroMicros));
@@ -115,6 +119,8 @@ final class Run implements AutoCloseable {
     nodesCpuNanos = usage.cpuNanos() - cpuBeforeNanos;
 
     progress.begin(here("Finishing"), () -> live.traffic(zeroMicros));
+    growing.finish();
+    faults.addAll(cluster.growth().happened(HistoryClock.toNanoTime(round.endMicros())));
     Played played = playing.join();
     histories.add(played.history());
     faults.addAll(played.faults());
@@ -138,7 +144,9 @@ final class Run implements AutoCloseable {
     progress.begin("Checking the history");
     Checker.Result checked =
         Checker.check(workload, recording.history(), stores, recording.circumstances());
-    Figures figures = new Figures(recording, cluster.charter());
+    // Ranges only ever divide, so the last charter has every boundary that there was.
+    Optional<Charter> grown = cluster.growth().charter();
+    Figures figures = new Figures(recording, grown.orElse(cluster.charter()));
     return new Report(
         workload.name(),
         /* peer= */ null,
@@ -147,6 +155,7 @@ final class Run implements AutoCloseable {
         figures.streams(),
         figures.databases(stores, checked.backlogs()),
         figures.faults(),
+        grown.map(charter -> cluster.growth().report(charter, round.zeroMicros())).orElse(null),
         nodes(figures.completed()),
         figures.generator(cores(effort.cpuNanos()), cores(effort.busiestThreadNanos())),
         machine,
@@ -172,7 +181,8 @@ final class Run implements AutoCloseable {
         new Circumstances(
             roundUp(startedMicros, StatusWatch.PERIOD_MICROS) - StatusWatch.PERIOD_MICROS,
             nowMicros(),
-            faults.stream().map(Run::outage).toList(),
+            // Growth excuses nothing.
+            faults.stream().filter(it -> !it.fault().addsNode()).map(Run::outage).toList(),
             status.samples(),
             drained,
             crew.skewMicros());

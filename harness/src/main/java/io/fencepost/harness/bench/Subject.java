@@ -26,7 +26,8 @@ public sealed interface Subject permits LocalNodes, GivenNodes {
       List<Crew.Store> stores,
       Supplier<List<NodeUsage>> usage,
       List<Fault> byHand,
-      Map<String, Double> nodeRoundTripMs) {}
+      Map<String, Double> nodeRoundTripMs,
+      Growth growth) {}
 
   Deployment deploy(Workload workload, Crew crew, Consumer<String> narrator) throws IOException;
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forSeconds absent if the fault lasts until the timed traffic ends
  * @param target {@code leader}, {@code follower}, {@code node:N}, {@code all} or {@code
- *     database:NAME}
+ *     database:NAME}; empty for {@code add_node}
  */
 public record Fault(
     double atSeconds,
@@ -29,6 +29,7 @@ public record Fault(
   public enum Kind {
     KILL(null),
     RESTART(null),
+    ADD_NODE(null),
     POWER_LOSS(null),
     PAUSE(null),
     ISOLATE("one_way"),
@@ -67,7 +68,11 @@ public record Fault(
     require(atSeconds >= 0, "a fault's \"at\" must not be negative");
     require(forSeconds == null || forSeconds >= 0, "a fault's \"for\" must not be negative");
     require(
-        target.matches("leader|follower|all|node:[1-9][0-9]{0,3}|database:.+"),
+        kind != Kind.ADD_NODE || (target.isEmpty() && forSeconds == null),
+        "\"add_node\" takes no \"target\" and no \"for\"");
+    require(
+        kind == Kind.ADD_NODE
+            || target.matches("leader|follower|all|node:[1-9][0-9]{0,3}|database:.+"),
         "a fault's \"target\" is \"%s\"; use leader, follower, node:N, all or database:NAME"
             .formatted(target));
     require(
@@ -102,6 +107,10 @@ public record Fault(
         json.path("one_way").asBoolean(),
         json.has("delay_ms") ? (int) number(json, "delay_ms") : 0,
         json.has("age") ? number(json, "age") : 0);
+  }
+
+  public boolean addsNode() {
+    return kind == Kind.ADD_NODE;
   }
 
   /** The database that this fault hits, if it hits one. */

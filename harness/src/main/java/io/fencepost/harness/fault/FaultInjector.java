@@ -2,10 +2,12 @@ package io.fencepost.harness.fault;
 
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.cluster.Roster;
 import io.fencepost.harness.fault.Fault.Kind;
 import io.fencepost.harness.fault.Machine.Tampering;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -20,7 +22,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Does a workload's faults to a local cluster, each at its time.
+ * Does a workload's faults to a local cluster, each at its time. Adding nodes is left to the
+ * caller, but those nodes can be hit like any other.
  *
  * <pre>{@code
  * try (FaultInjector injector = new FaultInjector(folder, workload.faults())) {
@@ -37,13 +40,15 @@ public final class FaultInjector implements AutoCloseable {
       Set.of(Kind.KILL, Kind.POWER_LOSS, Kind.WIPE, Kind.ROLLBACK);
 
   private final List<Fault> faults;
+  private final List<Fault> additions;
   private final RiggedCluster rigged;
   private final Map<Integer, InjectedFault> happened = new ConcurrentSkipListMap<>();
   private @Nullable Timeline timeline;
 
   /** Keeps its own files under {@code folder}, which is the cluster's folder. */
   public FaultInjector(Path folder, List<Fault> faults) {
-    this.faults = List.copyOf(faults);
+    this.faults = faults.stream().filter(fault -> !fault.addsNode()).toList();
+    this.additions = faults.stream().filter(Fault::addsNode).toList();
     this.rigged = new RiggedCluster(folder, this::riggingOf, name -> 100);
   }
 
@@ -59,7 +64,9 @@ public final class FaultInjector implements AutoCloseable {
   public void start(LocalCluster cluster, Supplier<String> busiestEntity, long zeroNanos) {
     rigged.attach(cluster);
     for (Fault fault : faults) {
-      candidates(fault).forEach(cluster::process);
+      if (!hitsAddedNode(fault)) {
+        candidates(fault).forEach(cluster::process);
+      }
     }
     Timeline started = new Timeline(zeroNanos);
     timeline = started;
@@ -75,6 +82,14 @@ public final class FaultInjector implements AutoCloseable {
       timeline.finish();
     }
     return List.copyOf(happened.values());
+  }
+
+  private boolean hitsAddedNode(Fault fault) {
+    long added = additions.stream().filter(it -> it.atSeconds() < fault.atSeconds()).count();
+    return Roster.POSSIBLE_NAMES.stream()
+        .skip(rigged.cluster().nodes().size())
+        .limit(added)
+        .anyMatch(name -> name.equals(namedBy(fault)));
   }
 
   private Set<Rigging> riggingOf(ClusterProcess process) {
@@ -101,8 +116,11 @@ public final class FaultInjector implements AutoCloseable {
     Map<String, Tampering> rollbacks = new HashMap<>();
     if (fault.kind() == Kind.ROLLBACK && clock.reach(fault.atSeconds() - fault.ageSeconds())) {
       // Who will lead by then is not known yet.
-      for (String name : candidates(fault)) {
-        rollbacks.put(name, rigged.machine(name).copyData(copies.resolve(name)));
+      for (ClusterProcess node : rigged.cluster().nodes()) {
+        if (candidates(fault).contains(node.name()) && Files.exists(node.data())) {
+          rollbacks.put(
+              node.name(), rigged.machine(node.name()).copyData(copies.resolve(node.name())));
+        }
       }
     }
     if (!clock.reach(fault.atSeconds())) {
@@ -134,7 +152,9 @@ public final class FaultInjector implements AutoCloseable {
       case ISOLATE -> rigged.isolate(victim.name(), fault.oneWay());
       case SLOW -> rigged.network().slow(victim.name(), fault.delayMillis());
       case WIPE -> victim.wipe();
-      case ROLLBACK -> victim.tamper(Objects.requireNonNull(rollbacks.get(victim.name())));
+      // A node that was added after the copies were taken had no data then.
+      case ROLLBACK -> victim.tamper(rollbacks.getOrDefault(victim.name(), Folders::delete));
+      case ADD_NODE -> throw new IllegalArgumentException("adding a node has no victim");
     };
   }
 

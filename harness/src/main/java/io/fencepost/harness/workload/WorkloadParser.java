@@ -212,9 +212,6 @@ final class WorkloadParser {
   }
 
   private Fault fault(JsonNode entry, String path) {
-    if (entry.path("do").asText().equals("add_node")) {
-      throw file.error(path, "does \"add_node\", which is not supported yet");
-    }
     Fault fault;
     try {
       fault = Fault.parse(entry);
