@@ -3,6 +3,7 @@ package io.fencepost.client;
 import io.fencepost.protocol.Cancel;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Release;
 import io.fencepost.protocol.Request;
@@ -32,11 +33,13 @@ final class Call {
 
   private final Router router;
   private final String entity;
+  private final long hash;
   private final Function<Route, Request.Builder> nextCopy;
   private final Consumer<Response> onSuccess;
   private final Consumer<FencepostException> onFailure;
   private Request.OperationCase kind = Request.OperationCase.OPERATION_NOT_SET;
   private @Nullable Route route;
+  private @Nullable Route copyRoute;
   private @Nullable Link copyLink;
   private long copyId;
   private boolean inDoubt;
@@ -59,6 +62,7 @@ final class Call {
       Consumer<FencepostException> onFailure) {
     this.router = router;
     this.entity = entity;
+    hash = KeyHash.of(entity);
     this.nextCopy = nextCopy;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
@@ -70,6 +74,15 @@ final class Call {
 
   String entity() {
     return entity;
+  }
+
+  long hash() {
+    return hash;
+  }
+
+  /** Its key has passed to a child shard while a copy is out. */
+  void belongTo(Route child) {
+    route = child;
   }
 
   /** Marks a lock, a patch or a read, which an overloaded shard is spared until it has room. */
@@ -105,9 +118,7 @@ final class Call {
     if (ended) {
       return;
     }
-    if (route == null) {
-      route = router.routeTo(entity);
-    }
+    route = router.routeTo(hash);
     if (route == null) {
       router.awaitMap(this);
     } else {
@@ -132,7 +143,8 @@ final class Call {
   FencepostException outcomeSoFar() {
     boolean unanswered = copyLink != null;
     if (inDoubt || (unanswered && isWrite())) {
-      return new UnknownOutcomeException("No leader said which in time." + router.troubles());
+      return new UnknownOutcomeException(
+          "No leader said which in time." + router.members().troubles());
     }
     if (unanswered && kind == Request.OperationCase.LOCK) {
       return new RefusedException(
@@ -142,7 +154,8 @@ final class Call {
       return new RefusedException(Code.BUSY, lastFailure.getDetail());
     }
     return new RefusedException(
-        Code.NO_QUORUM, "No leader answered in time. See `fencepost status`." + router.troubles());
+        Code.NO_QUORUM,
+        "No leader answered in time. See `fencepost status`." + router.members().troubles());
   }
 
   void sendOn(Link link) {
@@ -154,8 +167,9 @@ final class Call {
       fail(new RefusedException(Code.TOO_LARGE, "A record holds at most 8 MiB. Write less."));
       return;
     }
+    copyRoute = route;
     copyLink = link;
-    copyId = link.ask(request, this::answered);
+    copyId = link.ask(request, response -> answered(link, response));
   }
 
   /** Stops listening for the answer to the copy that is out, if one is. */
@@ -182,18 +196,18 @@ final class Call {
     }
   }
 
-  private void answered(Response response) {
+  private void answered(Link link, Response response) {
     copyLink = null;
     route().answered(this, response);
     if (response.hasFailure()) {
-      failed(response.getFailure());
+      failed(link, response.getFailure());
     } else {
       ended = true;
       onSuccess.accept(response);
     }
   }
 
-  private void failed(Failure failure) {
+  private void failed(Link link, Failure failure) {
     lastFailure = failure;
     Code code = failure.getCode();
     if (failure.getSettled() && isWrite()) {
@@ -201,10 +215,10 @@ final class Call {
       return;
     }
     switch (code) {
-      case NOT_LEADER, NO_QUORUM -> findLeader(failure);
+      case NOT_LEADER, NO_QUORUM -> findLeader(link, failure);
       case OUTCOME_UNKNOWN, CODE_UNSPECIFIED, UNRECOGNIZED -> {
         inDoubt |= isWrite();
-        findLeader(failure);
+        findLeader(link, failure);
       }
       case BUSY -> {
         if (failure.getOverloaded() && isNewWork()) {
@@ -225,8 +239,14 @@ final class Call {
     }
   }
 
-  private void findLeader(Failure failure) {
-    route().distrust(failure.getLeader());
+  /** A copy that was meant for the parent of the key's shard says nothing against either leader. */
+  private void findLeader(Link link, Failure failure) {
+    router.learnShard(failure.getLeader());
+    Route owner = router.routeTo(hash);
+    if (owner != null && owner.equals(copyRoute)) {
+      owner.distrust();
+    }
+    router.heard(link, failure.getLeader());
     dispatch();
   }
 

@@ -1,6 +1,7 @@
 package io.fencepost.client;
 
 import io.fencepost.protocol.ClusterMap;
+import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import java.util.HashMap;
@@ -39,7 +40,7 @@ final class Link implements Transport.Listener {
    */
   void connect() {
     stream = transport.open(address, this);
-    stream.describe();
+    stream.describe(router.members().greeting());
   }
 
   /** Whether the node has shown, on the present stream, that it is of the right cluster. */
@@ -80,9 +81,9 @@ final class Link implements Transport.Listener {
     unanswered.replace(id, onAnswer);
   }
 
-  void describe() {
+  void describe(DescribeRequest request) {
     if (up && stream != null) {
-      stream.describe();
+      stream.describe(request);
     }
   }
 
@@ -99,14 +100,14 @@ final class Link implements Transport.Listener {
 
   @Override
   public void described(ClusterMap map) {
-    String objection = router.objectionTo(map.getCharter());
+    String objection = router.members().objectionTo(map);
     if (objection != null) {
       broken(objection);
       return;
     }
     if (up) {
-      router.described(map);
-    } else {
+      router.described(this, map);
+    } else if (map.hasCharter() || router.members().areKnown()) {
       up = true;
       backoff.reset();
       router.connected(this, map);
@@ -143,7 +144,7 @@ final class Link implements Transport.Listener {
       return;
     }
     if (!heardSinceCheck) {
-      router.askAround();
+      router.members().askAround(this);
     }
     heardSinceCheck = false;
     silenceCheck.setAfter(SILENCE_NANOS);

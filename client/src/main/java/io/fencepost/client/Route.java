@@ -7,41 +7,68 @@ import io.fencepost.protocol.ShardLeader;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The way to one shard's leader.
  *
  * <p>While no leader can be trusted, calls wait here and cost the cluster nothing: a single timer
- * probes the replicas in turn, however many calls wait. The probe is a read, because only a
- * confirmed leader answers one, and it does so at once.
+ * probes, however many calls wait. The probe is a read, because only a confirmed leader answers
+ * one, and it does so at once. Any other node names the leader that it knows, so a route need not
+ * know where the replicas are, and does not care when they move.
  */
 final class Route {
-  private final Map<String, Link> replicasByName;
-  private final List<Link> replicas;
-  private final Timers timers;
+  private final Router router;
+  private final LogClock clock;
   private final Set<Call> waiting = new LinkedHashSet<>();
   private final Set<Call> atLeader = new LinkedHashSet<>();
   private final Set<Link> beingProbed = new HashSet<>();
   private final Backoff backoff = new Backoff();
   private final Timers.Timer nextProbe;
   private final Throttle throttle;
-  private int nextReplica;
   private @Nullable Link leader;
-  private long term;
   private boolean trusted;
-  private long logTimeMillis;
-  private long logTimeHeardNanos = -1;
+  private boolean probedClaimantLast;
 
-  Route(Map<String, Link> replicasByName, Timers timers) {
-    this.replicasByName = replicasByName;
-    this.replicas = List.copyOf(replicasByName.values());
-    this.timers = timers;
-    nextProbe = timers.create(this::probe);
-    throttle = new Throttle(timers, this::sendToLeader);
+  /** The node that is said to lead in the highest term. It may not be a known member yet. */
+  private String claimant = "";
+
+  private long term;
+
+  Route(Router router, LogClock clock) {
+    this.router = router;
+    this.clock = clock;
+    nextProbe = router.timers().create(this::probe);
+    throttle = new Throttle(router.timers(), this::sendToLeader);
+  }
+
+  /** The route to a shard that was split off this one. It starts on the same nodes and clock. */
+  Route newChild() {
+    Route child = new Route(router, clock.copy());
+    child.leader = leader;
+    return child;
+  }
+
+  /**
+   * Gives up the calls whose keys have passed to the child. A copy that is out stays out, because
+   * the node that has it gives it to whichever shard owns the key.
+   */
+  void handOver(Route child) {
+    Predicate<Call> passed = call -> child.equals(router.routeTo(call.hash()));
+    for (Call call : atLeader.stream().filter(passed).toList()) {
+      atLeader.remove(call);
+      child.atLeader.add(call);
+      call.belongTo(child);
+    }
+    for (Call call :
+        Stream.concat(waiting.stream(), throttle.held().stream()).filter(passed).toList()) {
+      remove(call);
+      call.dispatch();
+    }
   }
 
   void send(Call call) {
@@ -88,8 +115,7 @@ final class Route {
       backoff.reset();
     }
     if (response.hasLogTimeMs()) {
-      logTimeMillis = response.getLogTimeMs();
-      logTimeHeardNanos = timers.nanos();
+      clock.set(response.getLogTimeMs());
     }
     if (response.getFailure().getOverloaded()) {
       throttle.refused();
@@ -98,27 +124,41 @@ final class Route {
     }
   }
 
-  /** An estimate of the shard's log time, or 0 if it was never heard. */
   long logTimeMillis() {
-    return logTimeHeardNanos < 0
-        ? 0
-        : logTimeMillis + TimeUnit.NANOSECONDS.toMillis(timers.nanos() - logTimeHeardNanos);
+    return clock.millis();
   }
 
-  /**
-   * The leader could not serve a call. Only a hint from a later term is worth following at once.
-   */
-  void distrust(ShardLeader hint) {
+  /** The leader could not serve a call. */
+  void distrust() {
     trusted = false;
-    followIfNewer(hint);
   }
 
   /** A node that says it now serves the known term is believed too: it may not have, before. */
   void announced(Link from, ShardLeader claim) {
-    if (claim.getTerm() == term && from.equals(replicasByName.get(claim.getNode()))) {
+    if (claim.getTerm() == term && from.equals(router.members().linkTo(claim.getNode()))) {
       follow(from);
     } else {
-      followIfNewer(claim);
+      followIfNewer(from, claim);
+    }
+  }
+
+  /** A node that is cut off goes on naming the old leader, so only a later term counts. */
+  void followIfNewer(Link teller, ShardLeader claim) {
+    if (claim.getTerm() > term && !claim.getNode().isEmpty()) {
+      term = claim.getTerm();
+      claimant = claim.getNode();
+      Link link = router.members().linkTo(claimant);
+      follow(link);
+      if (link == null) {
+        router.members().fetchFrom(teller);
+      }
+    }
+  }
+
+  void membersChanged() {
+    Link link = router.members().linkTo(claimant);
+    if (leader == null && link != null) {
+      follow(link);
     }
   }
 
@@ -140,16 +180,8 @@ final class Route {
     }
   }
 
-  void followIfNewer(ShardLeader claim) {
-    Link claimed = replicasByName.get(claim.getNode());
-    if (claimed != null && claim.getTerm() > term) {
-      term = claim.getTerm();
-      follow(claimed);
-    }
-  }
-
-  private void follow(Link link) {
-    boolean moved = !link.equals(leader);
+  private void follow(@Nullable Link link) {
+    boolean moved = !Objects.equals(link, leader);
     leader = link;
     trusted = true;
     if (moved) {
@@ -172,25 +204,33 @@ final class Route {
       return;
     }
     nextProbe.setAfter(backoff.nextNanos());
-    for (int tried = 0; tried < replicas.size(); tried++) {
-      nextReplica = (nextReplica + 1) % replicas.size();
-      Link link = replicas.get(nextReplica);
-      if (link.isUp() && beingProbed.add(link)) {
-        long termAsked = term;
-        String entity = waiting.iterator().next().entity();
-        link.ask(
-            Request.newBuilder().setEntity(entity).setRead(Read.getDefaultInstance()),
-            response -> probed(link, termAsked, response));
-        return;
-      }
+    Link link = nextToProbe();
+    if (link != null) {
+      beingProbed.add(link);
+      long termAsked = term;
+      Call first = waiting.iterator().next();
+      link.ask(
+          Request.newBuilder().setEntity(first.entity()).setRead(Read.getDefaultInstance()),
+          response -> probed(link, termAsked, first.hash(), response));
     }
   }
 
-  private void probed(Link link, long termAsked, Response response) {
+  /** The claimant every other time, and in between all the nodes in turn. */
+  private @Nullable Link nextToProbe() {
+    Predicate<Link> free = link -> link.isUp() && !beingProbed.contains(link);
+    Link claimed = router.members().linkTo(claimant);
+    probedClaimantLast = !probedClaimantLast && claimed != null && free.test(claimed);
+    return probedClaimantLast ? claimed : router.members().next(free);
+  }
+
+  private void probed(Link link, long termAsked, long hash, Response response) {
     beingProbed.remove(link);
     if (response.hasFailure()) {
-      followIfNewer(response.getFailure().getLeader());
-    } else if (term == termAsked) {
+      router.heard(link, response.getFailure().getLeader());
+      if (!claimant.isEmpty() && router.members().linkTo(claimant) == null) {
+        router.members().fetchFrom(link);
+      }
+    } else if (term == termAsked && equals(router.routeTo(hash))) {
       follow(link);
     }
   }

@@ -57,7 +57,7 @@ final class Session {
 
   /** Any thread. */
   void connect(List<String> addresses) {
-    post(() -> router.connect(addresses));
+    post(() -> router.members().connect(addresses));
   }
 
   /** Any thread. Returns false if the client is closed and its loop is gone. */
@@ -100,7 +100,7 @@ final class Session {
     post(
         () -> {
           List.copyOf(operations).forEach(Operation::giveUp);
-          router.close();
+          router.members().close();
           router.timers().cancelAll();
           loop.close();
           post(() -> flushed.complete(true));

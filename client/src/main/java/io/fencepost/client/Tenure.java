@@ -3,6 +3,7 @@ package io.fencepost.client;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Lock;
 import io.fencepost.protocol.Renew;
@@ -81,7 +82,7 @@ final class Tenure {
   /** Sent only once: if it is lost, the lease ends the grant. */
   void release() {
     stopRenewing();
-    Route route = router.routeTo(entity);
+    Route route = router.routeTo(KeyHash.of(entity));
     if (route != null) {
       route.tell(Call.release(entity, token));
     }

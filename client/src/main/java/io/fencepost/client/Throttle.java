@@ -1,6 +1,7 @@
 package io.fencepost.client;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,10 @@ final class Throttle {
 
   void remove(Call call) {
     held.remove(call);
+  }
+
+  List<Call> held() {
+    return List.copyOf(held);
   }
 
   void served() {

@@ -1,6 +1,7 @@
 package io.fencepost.client;
 
 import io.fencepost.protocol.ClusterMap;
+import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 
@@ -14,13 +15,14 @@ interface Transport {
     void send(Request request);
 
     /** Asks for the node's map. */
-    void describe();
+    void describe(DescribeRequest request);
 
     /** The listener hears nothing more. */
     void close();
   }
 
   interface Listener {
+    /** Also unasked, when the cluster's members have changed. */
     void described(ClusterMap map);
 
     void received(Response response);

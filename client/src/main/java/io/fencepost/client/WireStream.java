@@ -2,6 +2,7 @@ package io.fencepost.client;
 
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
@@ -60,11 +61,9 @@ final class WireStream extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  public void describe() {
-    if (!describing) {
-      describing = true;
-      queue(Frame.empty(Frame.MAP));
-    }
+  public void describe(DescribeRequest request) {
+    describing = true;
+    queue(new Frame(Frame.MAP, request));
   }
 
   @Override

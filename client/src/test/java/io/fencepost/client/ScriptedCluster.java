@@ -13,6 +13,7 @@ import io.fencepost.protocol.ShardLeader;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** A client on a manual loop, and three scripted nodes with one shard, which the first leads. */
 abstract class ScriptedCluster {
@@ -24,6 +25,7 @@ abstract class ScriptedCluster {
   final ScriptedNode first = new ScriptedNode("first", loop, map());
   final ScriptedNode second = new ScriptedNode("second", loop, map());
   final ScriptedNode third = new ScriptedNode("third", loop, map());
+  final ScriptedNode newcomer = new ScriptedNode("newcomer", loop, map());
   final List<ScriptedNode> nodes = List.of(first, second, third);
   final Fencepost client =
       Fencepost.builder(first.address())
@@ -60,12 +62,14 @@ abstract class ScriptedCluster {
   }
 
   private ScriptedNode nodeAt(String address) {
-    return nodes.stream().filter(node -> node.address().equals(address)).findAny().orElseThrow();
+    return Stream.concat(nodes.stream(), Stream.of(newcomer))
+        .filter(node -> node.address().equals(address))
+        .findAny()
+        .orElseThrow();
   }
 
-  private static ClusterMap map() {
-    List<String> names = List.of("first", "second", "third");
-    Charter.Builder charter = Charter.newBuilder().setClusterId("halvard");
+  static Charter charter(long version, String... names) {
+    Charter.Builder charter = Charter.newBuilder().setClusterId("halvard").setVersion(version);
     for (String name : names) {
       charter.addMembers(Member.newBuilder().setName(name).setAddress(name + ":7400"));
     }
@@ -73,9 +77,13 @@ abstract class ScriptedCluster {
         ShardLayout.newBuilder()
             .setId(1)
             .setRange(HashRange.newBuilder().setUntil(KeyHash.SPACE))
-            .addAllReplicas(names));
+            .addAllReplicas(List.of(names)));
+    return charter.build();
+  }
+
+  private static ClusterMap map() {
     return ClusterMap.newBuilder()
-        .setCharter(charter)
+        .setCharter(charter(1, "first", "second", "third"))
         .addLeaders(ShardLeader.newBuilder().setShard(1).setNode("first").setTerm(1))
         .build();
   }

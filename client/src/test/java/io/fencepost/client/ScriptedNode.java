@@ -2,8 +2,10 @@ package io.fencepost.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Request;
@@ -29,6 +31,7 @@ final class ScriptedNode implements Transport.Stream {
   private Transport.@Nullable Listener listener;
   private ClusterMap map;
   private boolean frozen;
+  private int chartersSent;
 
   ScriptedNode(String name, ManualLoop loop, ClusterMap map) {
     this.name = name;
@@ -55,6 +58,30 @@ final class ScriptedNode implements Transport.Stream {
 
   void belongsTo(String clusterId) {
     map = map.toBuilder().setCharter(map.getCharter().toBuilder().setClusterId(clusterId)).build();
+  }
+
+  void adopt(Charter charter) {
+    map = map.toBuilder().setCharter(charter).build();
+  }
+
+  void announceMembers() {
+    Objects.requireNonNull(listener).described(briefMap().toBuilder().clearLeaders().build());
+  }
+
+  int chartersSent() {
+    return chartersSent;
+  }
+
+  boolean isConnected() {
+    return listener != null;
+  }
+
+  private ClusterMap briefMap() {
+    return map.toBuilder()
+        .clearCharter()
+        .setClusterId(map.getCharter().getClusterId())
+        .setCharterVersion(map.getCharter().getVersion())
+        .build();
   }
 
   void freeze() {
@@ -123,7 +150,11 @@ final class ScriptedNode implements Transport.Stream {
   }
 
   void announceLeading(long term) {
-    answer(Request.getDefaultInstance(), Response.newBuilder().setLeaderChanged(leading(term)));
+    announce(leading(term));
+  }
+
+  void announce(ShardLeader claim) {
+    answer(Request.getDefaultInstance(), Response.newBuilder().setLeaderChanged(claim));
   }
 
   void breakStream() {
@@ -145,11 +176,15 @@ final class ScriptedNode implements Transport.Stream {
   }
 
   @Override
-  public void describe() {
+  public void describe(DescribeRequest request) {
     loop.execute(
         () -> {
           if (listener != null && !frozen) {
-            listener.described(map);
+            boolean known =
+                request.hasKnownVersion()
+                    && request.getKnownVersion() >= map.getCharter().getVersion();
+            chartersSent += known ? 0 : 1;
+            listener.described(known ? briefMap() : map);
           }
         });
   }

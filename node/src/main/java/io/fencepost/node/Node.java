@@ -112,6 +112,7 @@ public final class Node implements Host, AutoCloseable {
       membership.markFounded();
     }
     router = Router.start(charter, config.member(), shards, peers);
+    router.whenMembersChange(server::announceMembers);
     // Streams that opened meanwhile have been told of no leader.
     shards.leaders().forEach(server::announce);
     LOG.info("{} is a member of cluster {}", config.member().getName(), charter.getClusterId());

@@ -13,6 +13,7 @@ import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.fencepost.node.http.ProblemHandler;
+import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.CoordinatorGrpc;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ShardLeader;
@@ -116,6 +117,11 @@ public final class ApiServer implements AutoCloseable {
   /** Tells every stream. It does not block. */
   public void announce(ShardLeader leader) {
     exchanges.announce(leader);
+  }
+
+  /** Tells clients that the members have changed, so that they connect before a leader moves. */
+  public void announceMembers(ClusterMap news) {
+    exchanges.announce(news);
   }
 
   static String callerName(ServiceRequestContext context) {

@@ -38,13 +38,6 @@ final class CoordinatorService {
     return failure(request, Code.NOT_LEADER, Host.NOT_A_MEMBER);
   }
 
-  static ClusterMap mapOf(Router router) {
-    return ClusterMap.newBuilder()
-        .setCharter(router.charter())
-        .addAllLeaders(router.shards().leaders())
-        .build();
-  }
-
   private void call(Request request, StreamObserver<Response> observer) {
     ServiceRequestContext context = ServiceRequestContext.current();
     // Callers hang up on a waiting lock as a matter of course.
@@ -78,13 +71,13 @@ final class CoordinatorService {
     return router.get().submit(request, callerName);
   }
 
-  private void describe(DescribeRequest unused, StreamObserver<ClusterMap> observer) {
+  private void describe(DescribeRequest request, StreamObserver<ClusterMap> observer) {
     Optional<Router> router = host.router();
     if (router.isEmpty()) {
       observer.onError(Status.UNAVAILABLE.withDescription(Host.NOT_A_MEMBER).asException());
       return;
     }
-    observer.onNext(mapOf(router.get()));
+    observer.onNext(router.get().describe(request));
     observer.onCompleted();
   }
 

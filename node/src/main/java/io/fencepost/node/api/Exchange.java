@@ -1,6 +1,7 @@
 package io.fencepost.node.api;
 
 import io.fencepost.core.Caller;
+import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.wire.Frame;
@@ -28,6 +29,11 @@ final class Exchange implements Caller {
     void drained();
 
     void abort();
+
+    /** A gRPC stream has room for nothing but responses. */
+    default boolean carriesMaps() {
+      return false;
+    }
   }
 
   private final Exchanges exchanges;
@@ -73,6 +79,13 @@ final class Exchange implements Caller {
       loop.execute(writer);
     }
     exchanges.enforceBudget();
+  }
+
+  /** Any thread may call. */
+  void offer(ClusterMap news) {
+    if (carrier.carriesMaps()) {
+      send(new Frame(Frame.MAP, news));
+    }
   }
 
   long heldBytes() {

@@ -3,6 +3,7 @@ package io.fencepost.node.api;
 import io.fencepost.core.Caller;
 import io.fencepost.node.routing.Router;
 import io.fencepost.protocol.ClusterMap;
+import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
@@ -63,16 +64,20 @@ final class Exchanges {
     streams.forEach(stream -> stream.answer(notice));
   }
 
+  void announce(ClusterMap news) {
+    streams.forEach(stream -> stream.offer(news));
+  }
+
   /** Empty while the node belongs to no cluster. */
-  Optional<ClusterMap> map() {
-    return host.router().map(CoordinatorService::mapOf);
+  Optional<ClusterMap> map(DescribeRequest request) {
+    return host.router().map(router -> router.describe(request));
   }
 
   void submit(Request request, Caller caller) {
     requests.increment();
     Optional<Router> router = host.router();
     if (router.isPresent()) {
-      router.get().shards().submit(request, caller);
+      router.get().submit(request, caller);
     } else if (!request.hasCancel()) {
       caller.answer(CoordinatorService.notAMember(request));
     }

@@ -2,6 +2,7 @@ package io.fencepost.node.api;
 
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Hello;
 import io.fencepost.protocol.Request;
@@ -85,7 +86,7 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
     }
     switch (kind) {
       case Frame.MESSAGE -> exchange.received(body.as(Request.getDefaultInstance()));
-      case Frame.MAP -> exchange.send(new Frame(Frame.MAP, map()));
+      case Frame.MAP -> exchange.send(new Frame(Frame.MAP, map(body)));
       case Frame.PING -> exchange.send(Frame.empty(Frame.PONG));
       case Frame.PONG -> {}
       default ->
@@ -138,6 +139,11 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
     channel.close();
   }
 
+  @Override
+  public boolean carriesMaps() {
+    return true;
+  }
+
   private void greet(Hello hello) throws FrameException {
     if (hello.getVersion() != Frame.VERSION) {
       throw new FrameException(
@@ -148,8 +154,10 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
     greeted = true;
   }
 
-  private ClusterMap map() throws FrameException {
-    return exchanges.map().orElseThrow(() -> new FrameException(Code.NO_QUORUM, Host.NOT_A_MEMBER));
+  private ClusterMap map(FrameReader.Body question) throws FrameException {
+    return exchanges
+        .map(question.as(DescribeRequest.getDefaultInstance()))
+        .orElseThrow(() -> new FrameException(Code.NO_QUORUM, Host.NOT_A_MEMBER));
   }
 
   /** On a slow link a client's ping is stuck behind its requests, so they count as one. */

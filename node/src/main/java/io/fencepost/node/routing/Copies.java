@@ -13,16 +13,14 @@ import java.util.Optional;
  * to. Once one copy of a write may have been saved, only the leader's word for good settles it.
  */
 final class Copies {
-  private final int shard;
   private final WriteIds writeIds;
   private final boolean identityIsOurs;
 
   private Request request;
   private boolean unknown;
 
-  Copies(Request request, int shard, WriteIds writeIds) {
+  Copies(Request request, WriteIds writeIds) {
     this.request = request;
-    this.shard = shard;
     this.writeIds = writeIds;
     this.identityIsOurs =
         request.hasPatch()
@@ -65,7 +63,7 @@ final class Copies {
   /** The answer for the caller, or empty if another copy is worth sending. */
   Optional<Response> answered(Response response) {
     if (response.hasLogTimeMs()) {
-      writeIds.observe(shard, response.getLogTimeMs());
+      writeIds.observe(request.getEntity(), response.getLogTimeMs());
     }
     if (!response.hasFailure()) {
       return Optional.of(response);
@@ -124,7 +122,7 @@ final class Copies {
   private void takeNewIdentity() {
     request =
         request.toBuilder()
-            .setPatch(request.getPatch().toBuilder().setWriteId(writeIds.next(shard)))
+            .setPatch(request.getPatch().toBuilder().setWriteId(writeIds.next(request.getEntity())))
             .build();
   }
 

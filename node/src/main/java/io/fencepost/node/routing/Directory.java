@@ -1,5 +1,6 @@
 package io.fencepost.node.routing;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ClusterMap;
@@ -11,72 +12,114 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which nodes answer, and which of them lead, found by asking each a few times a second. Only ever
- * a hint: it decides where a request goes and when to stop waiting, never how the request ended.
+ * Which nodes answer, and which of them lead, found by asking each in turn. Only ever a hint: it
+ * decides where a request goes and when to stop waiting, never how the request ended.
+ *
+ * <p>An answer holds the node's own claims, and the charter only if that is newer than the one
+ * here.
  */
 final class Directory implements AutoCloseable {
-  private static final long INTERVAL_MILLIS = 200;
+  private static final long SHORTEST_INTERVAL_MILLIS = 200;
+
+  /** So a node asks about a hundred questions a second at most, however large the cluster is. */
+  private static final long INTERVAL_MILLIS_PER_MEMBER = 10;
+
   private static final Duration SILENCE = Duration.ofMillis(1500);
 
   private final Member self;
   private final Supplier<List<ShardLeader>> localLeaders;
   private final Peers peers;
   private final Set<Runnable> watchers = ConcurrentHashMap.newKeySet();
+  private final Set<ShardLeader> hintsToCheck = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          new ThreadFactoryBuilder().setNameFormat("directory").setDaemon(true).build());
+      new ScheduledThreadPoolExecutor(
+          1,
+          new ThreadFactoryBuilder().setNameFormat("directory").setDaemon(true).build(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
-  /** What each node that answers says that it leads. Only {@link #thread} touches it. */
-  private final Map<String, List<ShardLeader>> claims = new HashMap<>();
+  // Only the directory's thread touches these two.
+  private final Map<String, Inquiry> inquiries = new HashMap<>();
+  private final Map<Long, Integer> shardsByFirstHash = new TreeMap<>();
 
   private volatile Charter charter;
+  private volatile View view;
   private volatile Consumer<Charter> onNewerCharter = newer -> {};
-  private volatile View view = new View(Set.of(), Map.of());
-
-  /** One moment's knowledge. Every leader in it is also reachable. */
-  record View(Set<String> reachable, Map<Integer, ShardLeader> leaders) {}
+  private volatile Consumer<Charter> onOtherMembers = newer -> {};
 
   Directory(Charter charter, Member self, Supplier<List<ShardLeader>> localLeaders, Peers peers) {
     this.charter = charter;
     this.self = self;
     this.localLeaders = localLeaders;
     this.peers = peers;
+    learnShards(charter);
+    view = new View(Set.of(), Map.of(), ImmutableSortedMap.copyOf(shardsByFirstHash));
   }
 
   void start() {
-    charter.getMembersList().forEach(member -> thread.execute(() -> ask(member)));
+    thread.execute(this::followCharter);
   }
 
   Charter charter() {
     return charter;
   }
 
-  synchronized void adopt(Charter newer) {
-    if (newer.getVersion() > charter.getVersion()) {
-      List<Member> known = charter.getMembersList();
-      charter = newer;
-      newer.getMembersList().stream()
-          .filter(it -> !known.contains(it))
-          .forEach(member -> thread.execute(() -> ask(member)));
+  /** Returns whether it was news. */
+  synchronized boolean adopt(Charter newer) {
+    Charter older = charter;
+    if (newer.getVersion() <= older.getVersion()) {
+      return false;
     }
+    charter = newer;
+    thread.execute(this::followCharter);
+    if (!newer.getMembersList().equals(older.getMembersList())) {
+      thread.execute(() -> onOtherMembers.accept(newer));
+    }
+    return true;
   }
 
+  /** The listener first gets the present charter, which may have come from a peer already. */
   void whenNewerCharter(Consumer<Charter> listener) {
     onNewerCharter = listener;
+    thread.execute(() -> listener.accept(charter));
+  }
+
+  void whenMembersChange(Consumer<Charter> listener) {
+    onOtherMembers = listener;
   }
 
   View view() {
     return view;
+  }
+
+  /** Takes up the shard that the hint names, and asks its leader now rather than in its turn. */
+  void check(ShardLeader hint) {
+    if (hintsToCheck.add(hint)) {
+      thread.execute(
+          () -> {
+            hintsToCheck.remove(hint);
+            if (shardsByFirstHash.putIfAbsent(hint.getFrom(), hint.getShard()) == null) {
+              publish();
+            }
+            Inquiry inquiry = inquiries.get(hint.getNode());
+            if (inquiry != null) {
+              inquiry.hurry();
+            }
+          });
+    }
   }
 
   /** The watcher is run after each change of the view, and must not block. */
@@ -88,50 +131,44 @@ final class Directory implements AutoCloseable {
     watchers.remove(watcher);
   }
 
-  private void ask(Member member) {
-    if (member.equals(self)) {
-      heard(member, localLeaders.get());
-      return;
-    }
-    peers
-        .probe(
-            member.getAddress(),
-            CoordinatorGrpc.getDescribeMethod(),
-            DescribeRequest.getDefaultInstance(),
-            SILENCE)
-        .whenCompleteAsync((map, failure) -> heard(member, leadersIn(map)), thread);
-  }
-
-  /** A node of another cluster at a member's address is as good as silent. */
-  private @Nullable List<ShardLeader> leadersIn(@Nullable ClusterMap map) {
-    if (map == null || !map.getCharter().getClusterId().equals(charter.getClusterId())) {
-      return null;
-    }
-    if (map.getCharter().getVersion() > charter.getVersion()) {
-      onNewerCharter.accept(map.getCharter());
-    }
-    return map.getLeadersList();
-  }
-
-  private void heard(Member member, @Nullable List<ShardLeader> leaders) {
-    String name = member.getName();
-    if (leaders == null) {
-      claims.remove(name);
-    } else {
-      claims.put(name, leaders.stream().filter(leader -> leader.getNode().equals(name)).toList());
+  private void followCharter() {
+    Charter present = charter;
+    learnShards(present);
+    inquiries.values().removeIf(inquiry -> !present.getMembersList().contains(inquiry.member));
+    for (Member member : present.getMembersList()) {
+      if (!inquiries.containsKey(member.getName())) {
+        Inquiry inquiry = new Inquiry(member);
+        inquiries.put(member.getName(), inquiry);
+        inquiry.ask();
+      }
     }
     publish();
-    thread.schedule(() -> ask(member), INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void learnShards(Charter from) {
+    from.getShardsList().forEach(it -> shardsByFirstHash.put(it.getRange().getFrom(), it.getId()));
   }
 
   private void publish() {
+    Map<String, List<ShardLeader>> claims = new HashMap<>();
+    inquiries.forEach(
+        (node, inquiry) -> {
+          if (inquiry.claims != null) {
+            claims.put(node, inquiry.claims);
+          }
+        });
     Map<Integer, ShardLeader> leaders = new HashMap<>();
     for (List<ShardLeader> ofNode : claims.values()) {
       for (ShardLeader claim : ofNode) {
+        shardsByFirstHash.putIfAbsent(claim.getFrom(), claim.getShard());
         leaders.merge(claim.getShard(), claim, (a, b) -> a.getTerm() >= b.getTerm() ? a : b);
       }
     }
-    View next = new View(Set.copyOf(claims.keySet()), Map.copyOf(leaders));
+    View next =
+        new View(
+            Set.copyOf(claims.keySet()),
+            Map.copyOf(leaders),
+            ImmutableSortedMap.copyOf(shardsByFirstHash));
     if (!next.equals(view)) {
       view = next;
       watchers.forEach(Runnable::run);
@@ -141,5 +178,73 @@ final class Directory implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
+  }
+
+  /** The questions to one member, of which one at a time is out. */
+  private final class Inquiry {
+    private final Member member;
+    private @Nullable Future<?> nextQuestion;
+
+    /** What the node says that it leads, or null while it is silent. */
+    private @Nullable List<ShardLeader> claims;
+
+    Inquiry(Member member) {
+      this.member = member;
+    }
+
+    void hurry() {
+      if (claims != null && nextQuestion != null && nextQuestion.cancel(false)) {
+        ask();
+      }
+    }
+
+    void ask() {
+      nextQuestion = null;
+      if (!equals(inquiries.get(member.getName()))) {
+        return;
+      }
+      if (member.getName().equals(self.getName())) {
+        heard(localLeaders.get());
+        return;
+      }
+      DescribeRequest question =
+          DescribeRequest.newBuilder()
+              .setKnownVersion(charter.getVersion())
+              .setOwnLeaders(true)
+              .build();
+      peers
+          .probe(member.getAddress(), CoordinatorGrpc.getDescribeMethod(), question, SILENCE)
+          .whenCompleteAsync((map, failure) -> answered(map), thread);
+    }
+
+    /** A node of another cluster at a member's address is as good as silent. */
+    private void answered(@Nullable ClusterMap map) {
+      if (map == null || !clusterOf(map).equals(charter.getClusterId())) {
+        heard(null);
+        return;
+      }
+      heard(map.getLeadersList());
+      if (map.hasCharter() && adopt(map.getCharter())) {
+        onNewerCharter.accept(map.getCharter());
+      }
+    }
+
+    private void heard(@Nullable List<ShardLeader> leaders) {
+      List<ShardLeader> before = claims;
+      claims =
+          leaders == null
+              ? null
+              : leaders.stream().filter(it -> it.getNode().equals(member.getName())).toList();
+      long pauseMillis =
+          Math.max(SHORTEST_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_MEMBER * inquiries.size());
+      nextQuestion = thread.schedule(this::ask, pauseMillis, TimeUnit.MILLISECONDS);
+      if (!Objects.equals(before, claims)) {
+        publish();
+      }
+    }
+
+    private static String clusterOf(ClusterMap map) {
+      return map.hasCharter() ? map.getCharter().getClusterId() : map.getClusterId();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.fencepost.node.routing;
 
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLayout;
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +30,12 @@ final class Relay {
     CompletableFuture<Response> send(String node, Request copy, Duration timeout);
   }
 
-  /** A copy on its way to a node, which was believed to lead in that term. */
-  private record Flight(
-      String node, long term, long sentAtMillis, CompletableFuture<Response> answer) {}
+  /** A copy on its way to a node, which was believed to lead the key's shard. */
+  private record Flight(ShardLeader to, long sentAtMillis, CompletableFuture<Response> answer) {}
 
   private final Copies copies;
-  private final ShardLayout shard;
+  private final String entity;
+  private final long hash;
   private final Directory directory;
   private final Sender sender;
   private final ScheduledExecutorService loop;
@@ -47,12 +49,13 @@ final class Relay {
 
   Relay(
       Copies copies,
-      ShardLayout shard,
+      String entity,
       Directory directory,
       Sender sender,
       ScheduledExecutorService loop) {
     this.copies = copies;
-    this.shard = shard;
+    this.entity = entity;
+    this.hash = KeyHash.of(entity);
     this.directory = directory;
     this.sender = sender;
     this.loop = loop;
@@ -85,26 +88,29 @@ final class Relay {
     Request copy = copies.next(setbacks == 0 ? 0 : elapsedMillis());
     CompletableFuture<Response> answer =
         sender.send(node, copy, ANSWER_TIMEOUT.plusMillis(copies.waitMillis()));
-    flight = new Flight(node, leader.get().getTerm(), elapsedMillis(), answer);
+    flight = new Flight(leader.get(), elapsedMillis(), answer);
     answer.whenCompleteAsync(this::landed, loop);
   }
 
   /** Never a silent node: a write sent there could only end as unknown. */
-  private Optional<ShardLeader> likelyLeader(Directory.View view) {
-    ShardLeader known = view.leaders().get(shard.getId());
-    if (view.reachable().contains(hint.getNode())
-        && (known == null || hint.getTerm() > known.getTerm())) {
-      return Optional.of(hint);
+  private Optional<ShardLeader> likelyLeader(View view) {
+    ShardLeader owner = view.newer(hint, hash);
+    if (view.reachable().contains(owner.getNode())) {
+      return Optional.of(owner);
     }
-    if (known != null) {
+    ShardLeader known = view.ownerOf(hash);
+    if (!known.getNode().isEmpty()) {
       return Optional.of(known);
     }
+    // A child that is not in the charter yet is on its parent's nodes.
+    ShardLayout shard = KeyHash.shardOf(directory.charter(), entity);
     List<String> replicas =
-        shard.getReplicasList().stream().filter(view.reachable()::contains).toList();
+        Stream.concat(shard.getReplicasList().stream(), shard.getLearnersList().stream())
+            .filter(view.reachable()::contains)
+            .toList();
     return replicas.isEmpty()
         ? Optional.empty()
-        : Optional.of(
-            ShardLeader.newBuilder().setNode(replicas.get(setbacks % replicas.size())).build());
+        : Optional.of(known.toBuilder().setNode(replicas.get(setbacks % replicas.size())).build());
   }
 
   private void landed(@Nullable Response response, @Nullable Throwable failure) {
@@ -118,6 +124,9 @@ final class Relay {
     flight = null;
     if (response != null) {
       hint = response.getFailure().getLeader();
+      if (View.isNewer(hint, directory.view().ownerOf(hash))) {
+        directory.check(hint);
+      }
       copies.answered(response).ifPresentOrElse(result::complete, this::tryAgain);
       return;
     }
@@ -146,11 +155,14 @@ final class Relay {
     if (flight == null) {
       return;
     }
-    Directory.View view = directory.view();
-    ShardLeader leader = view.leaders().get(shard.getId());
+    View view = directory.view();
+    String node = flight.to.getNode();
+    ShardLeader leader = view.ownerOf(hash);
     boolean replaced =
-        leader != null && leader.getTerm() > flight.term && !leader.getNode().equals(flight.node);
-    if (replaced || !view.reachable().contains(flight.node)) {
+        View.isNewer(leader, flight.to)
+            && !leader.getNode().isEmpty()
+            && !leader.getNode().equals(node);
+    if (replaced || !view.reachable().contains(node)) {
       abandon();
     }
   }

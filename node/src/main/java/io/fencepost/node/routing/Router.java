@@ -1,19 +1,29 @@
 package io.fencepost.node.routing;
 
+import com.linecorp.armeria.client.UnprocessedRequestException;
+import io.fencepost.core.Caller;
 import io.fencepost.node.shard.Shards;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Cancel;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.CoordinatorGrpc;
+import io.fencepost.protocol.DescribePlacementRequest;
+import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
+import io.fencepost.protocol.PlacementGrpc;
+import io.fencepost.protocol.PlacementView;
 import io.fencepost.protocol.ReportRequest;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
-import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.ShardLeader;
+import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -25,13 +35,14 @@ public final class Router implements AutoCloseable {
   private final Shards shards;
   private final Peers peers;
   private final Directory directory;
-  private final WriteIds writeIds = new WriteIds();
+  private final WriteIds writeIds;
 
   private Router(Charter charter, Member self, Shards shards, Peers peers) {
     this.self = self;
     this.shards = shards;
     this.peers = peers;
     this.directory = new Directory(charter, self, shards::leaders, peers);
+    this.writeIds = new WriteIds(entity -> directory.view().ownerOf(KeyHash.of(entity)).getFrom());
   }
 
   public static Router start(Charter charter, Member self, Shards shards, Peers peers) {
@@ -50,11 +61,41 @@ public final class Router implements AutoCloseable {
   }
 
   /**
-   * The listener is told of a peer's charter that is newer than the adopted one, perhaps more than
-   * once, on the thread that watches the peers.
+   * The listener is told of the present charter, and then of each newer one that a peer has, on the
+   * thread that watches the peers.
    */
   public void whenNewerCharter(Consumer<Charter> listener) {
     directory.whenNewerCharter(listener);
+  }
+
+  /** The listener gets a map without charter or leaders, as news for clients. */
+  public void whenMembersChange(Consumer<ClusterMap> listener) {
+    directory.whenMembersChange(charter -> listener.accept(briefMap(charter).build()));
+  }
+
+  public ClusterMap describe(DescribeRequest request) {
+    Charter charter = charter();
+    ClusterMap.Builder map = briefMap(charter);
+    if (!request.hasKnownVersion()
+        || Long.compareUnsigned(request.getKnownVersion(), charter.getVersion()) < 0) {
+      map.setCharter(charter);
+    }
+    Map<Integer, ShardLeader> leaders = new TreeMap<>();
+    if (!request.getOwnLeaders()) {
+      leaders.putAll(directory.view().leaders());
+    }
+    for (ShardLeader claim : shards.leaders()) {
+      if (!request.getOwnLeaders() || claim.getNode().equals(self.getName())) {
+        leaders.merge(claim.getShard(), claim, (a, b) -> a.getTerm() > b.getTerm() ? a : b);
+      }
+    }
+    return map.addAllLeaders(leaders.values()).build();
+  }
+
+  private static ClusterMap.Builder briefMap(Charter charter) {
+    return ClusterMap.newBuilder()
+        .setClusterId(charter.getClusterId())
+        .setCharterVersion(charter.getVersion());
   }
 
   public Shards shards() {
@@ -63,9 +104,8 @@ public final class Router implements AutoCloseable {
 
   /** The shards for which this node can reach no leader. */
   public List<Integer> leaderlessShards() {
-    Directory.View view = directory.view();
-    return charter().getShardsList().stream()
-        .map(ShardLayout::getId)
+    View view = directory.view();
+    return view.shardsByFirstHash().values().stream()
         .filter(shard -> !view.leaders().containsKey(shard))
         .toList();
   }
@@ -78,27 +118,30 @@ public final class Router implements AutoCloseable {
    */
   public CompletableFuture<Response> relay(
       Request request, String callerName, ScheduledExecutorService loop) {
-    ShardLayout shard = KeyHash.shardOf(charter(), request.getEntity());
     Relay.Sender sender =
         (node, copy, timeout) ->
             node.equals(self.getName())
                 ? submit(copy, callerName).orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-                : peers.call(addressOf(node), CoordinatorGrpc.getCallMethod(), copy, timeout);
-    return new Relay(new Copies(request, shard.getId(), writeIds), shard, directory, sender, loop)
+                : call(node, CoordinatorGrpc.getCallMethod(), copy, timeout);
+    return new Relay(new Copies(request, writeIds), request.getEntity(), directory, sender, loop)
         .start();
+  }
+
+  /** Hands the request to this node's own shards. */
+  public void submit(Request request, Caller caller) {
+    shards.submit(request, new Hinted(caller, request.getEntity(), directory));
   }
 
   /** Hands the request to this node's own shards. Cancelling the future drops a waiting request. */
   public CompletableFuture<Response> submit(Request request, String callerName) {
     SingleCall call = new SingleCall(callerName, new CompletableFuture<>());
-    shards.submit(request, call);
+    submit(request, call);
     if (request.hasLock()) {
       call.response()
           .whenComplete(
               (response, failure) -> {
                 if (failure != null) {
-                  shards.submit(
-                      request.toBuilder().setCancel(Cancel.getDefaultInstance()).build(), call);
+                  submit(request.toBuilder().setCancel(Cancel.getDefaultInstance()).build(), call);
                 }
               });
     }
@@ -110,16 +153,27 @@ public final class Router implements AutoCloseable {
     if (!directory.view().reachable().contains(node)) {
       return CompletableFuture.failedFuture(new IllegalStateException(node + " is silent"));
     }
-    return peers.call(
-        addressOf(node), AdminGrpc.getReportMethod(), ReportRequest.getDefaultInstance(), timeout);
+    return call(node, AdminGrpc.getReportMethod(), ReportRequest.getDefaultInstance(), timeout);
   }
 
-  private String addressOf(String node) {
-    return charter().getMembersList().stream()
-        .filter(it -> it.getName().equals(node))
-        .findAny()
-        .orElseThrow()
-        .getAddress();
+  /** Fails while the placement group has no leader. */
+  public CompletableFuture<PlacementView> placementView(Duration timeout) {
+    return peers.call(
+        self.getAddress(),
+        PlacementGrpc.getDescribeMethod(),
+        DescribePlacementRequest.getDefaultInstance(),
+        timeout);
+  }
+
+  private <Q, A> CompletableFuture<A> call(
+      String node, MethodDescriptor<Q, A> method, Q question, Duration timeout) {
+    for (Member member : charter().getMembersList()) {
+      if (member.getName().equals(node)) {
+        return peers.call(member.getAddress(), method, question, timeout);
+      }
+    }
+    return CompletableFuture.failedFuture(
+        UnprocessedRequestException.of(new IllegalStateException(node + " has been removed")));
   }
 
   @Override

@@ -71,6 +71,17 @@ class CopiesTest {
   }
 
   @Test
+  void aChildsDatesStartFromItsParentsAndThenGoTheirOwnWay() {
+    WriteIds ids = new WriteIds(entity -> entity.equals("in child") ? 100 : 0);
+    ids.observe("in parent", 900_000_000);
+    assertThat(ids.next("in child").getBornMs()).isGreaterThanOrEqualTo(900_000_000);
+
+    ids.observe("in child", 1_000);
+    assertThat(ids.next("in child").getBornMs()).isLessThan(900_000_000);
+    assertThat(ids.next("in parent").getBornMs()).isGreaterThanOrEqualTo(900_000_000);
+  }
+
+  @Test
   void aPatchWithALostCopyKeepsItsIdentity() {
     WriteId first = patch.next(0).getPatch().getWriteId();
     patch.lost();
@@ -88,7 +99,7 @@ class CopiesTest {
   }
 
   private static Copies copiesOf(Request.Builder request) {
-    return new Copies(request.build(), 0, new WriteIds());
+    return new Copies(request.build(), new WriteIds(entity -> 0));
   }
 
   private static Optional<Code> answer(Copies copies, Failure failure) {
