@@ -9,6 +9,7 @@ import io.fencepost.node.replication.DamagedDataException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -23,6 +24,7 @@ import org.rocksdb.WriteOptions;
 /** One open RocksDB with a shard's tables. It has no WAL of its own: the intent log is that. */
 final class Rocks implements AutoCloseable {
   private static final byte[] LOG_INDEX = {'i'};
+  private static final long POLL_NANOS = 1_000_000;
 
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families;
@@ -88,7 +90,13 @@ final class Rocks implements AutoCloseable {
     }
   }
 
-  boolean isFlushing() throws RocksDBException {
+  void awaitFlush() throws RocksDBException {
+    while (isFlushing()) {
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+  }
+
+  private boolean isFlushing() throws RocksDBException {
     if (db.getLongProperty("rocksdb.background-errors") > 0) {
       throw new IllegalStateException("The shard's state cannot be written. Is the disk full?");
     }

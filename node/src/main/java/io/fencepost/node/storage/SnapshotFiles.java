@@ -1,11 +1,13 @@
 package io.fencepost.node.storage;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.node.replication.DamagedDataException;
 import io.fencepost.protocol.ShardImage;
@@ -26,12 +28,48 @@ import org.rocksdb.RocksDBException;
  * files, and the image of what the shard held in memory.
  */
 final class SnapshotFiles {
+  /**
+   * Of all that this package writes: the files of a snapshot, the rows of the record files, and
+   * RocksDB's families and options. Raise it with any change that an older version would misread.
+   */
+  static final int FORMAT = 1;
+
+  static final String FORMAT_FILE = "storage-format";
+
   private static final String IMAGE = "shard-image";
   private static final String RECORD_FILES = "record-files";
   private static final String CURRENT = "CURRENT";
   private static final String MANIFEST = "MANIFEST-";
 
+  private interface Writer {
+    void write(Path file, byte[] content) throws IOException;
+  }
+
   private SnapshotFiles() {}
+
+  /**
+   * Comes before any other reading, which would take a newer format for damage and rebuild the
+   * replica. The first format had no such file.
+   */
+  static void checkFormat(Path snapshot) throws IOException {
+    Integer format;
+    try {
+      byte[] text = Files.readAllBytes(snapshot.resolve(FORMAT_FILE));
+      format = Ints.tryParse(new String(text, StandardCharsets.UTF_8).strip());
+    } catch (NoSuchFileException first) {
+      return;
+    }
+    if (format == null) {
+      throw new DamagedDataException("The snapshot in " + snapshot + " does not name its format");
+    }
+    checkState(
+        format <= FORMAT,
+        "The snapshot in %s has format %s, but this version of Fencepost reads only up to %s."
+            + " Upgrade this node.",
+        snapshot,
+        format,
+        FORMAT);
+  }
 
   /**
    * Takes what has been flushed. RocksDB's own checkpoint would first flush again, and so take in
@@ -39,29 +77,40 @@ final class SnapshotFiles {
    */
   static void save(RocksDB db, Path live, ShardImage image, List<String> recordFiles, Path snapshot)
       throws IOException, RocksDBException {
-    db.disableFileDeletions();
-    try {
-      RocksDB.LiveFiles files = db.getLiveFiles(false);
-      for (String listed : files.files) {
-        String name = Path.of(listed).getFileName().toString();
-        if (isTableFile(name)) {
-          Files.createLink(snapshot.resolve(name), live.resolve(name));
-        } else if (name.startsWith(MANIFEST)) {
-          try (InputStream manifest = Files.newInputStream(live.resolve(name))) {
-            write(snapshot.resolve(name), manifest.readNBytes((int) files.manifestFileSize));
-          }
-          write(snapshot.resolve(CURRENT), (name + "\n").getBytes(StandardCharsets.UTF_8));
-        }
-      }
-    } finally {
-      db.enableFileDeletions();
-    }
+    copyTables(db, live, snapshot, SnapshotFiles::write);
+    write(snapshot.resolve(FORMAT_FILE), (FORMAT + "\n").getBytes(StandardCharsets.UTF_8));
     write(
         snapshot.resolve(RECORD_FILES),
         String.join("\n", recordFiles).getBytes(StandardCharsets.UTF_8));
     write(snapshot.resolve(IMAGE), image.toByteArray());
     try (FileChannel folder = FileChannel.open(snapshot, READ)) {
       folder.force(true);
+    }
+  }
+
+  /** The same tables for a new live folder, which need not survive a crash. */
+  static void copyTables(RocksDB db, Path live, Path copy) throws IOException, RocksDBException {
+    copyTables(db, live, copy, Files::write);
+  }
+
+  private static void copyTables(RocksDB db, Path live, Path copy, Writer writer)
+      throws IOException, RocksDBException {
+    db.disableFileDeletions();
+    try {
+      RocksDB.LiveFiles files = db.getLiveFiles(false);
+      for (String listed : files.files) {
+        String name = Path.of(listed).getFileName().toString();
+        if (isTableFile(name)) {
+          Files.createLink(copy.resolve(name), live.resolve(name));
+        } else if (name.startsWith(MANIFEST)) {
+          try (InputStream manifest = Files.newInputStream(live.resolve(name))) {
+            writer.write(copy.resolve(name), manifest.readNBytes((int) files.manifestFileSize));
+          }
+          writer.write(copy.resolve(CURRENT), (name + "\n").getBytes(StandardCharsets.UTF_8));
+        }
+      }
+    } finally {
+      db.enableFileDeletions();
     }
   }
 

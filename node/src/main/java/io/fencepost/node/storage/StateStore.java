@@ -4,6 +4,8 @@ import com.google.common.io.MoreFiles;
 import io.fencepost.core.port.Storage;
 import io.fencepost.node.replication.DamagedDataException;
 import io.fencepost.node.storage.records.RecordFiles;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.ShardImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +16,6 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
@@ -34,7 +35,7 @@ import org.rocksdb.SstFileReader;
  * a snapshot closes the database underneath.
  */
 public final class StateStore implements Storage, AutoCloseable {
-  private static final long POLL_NANOS = 5_000_000;
+  private static final HashRange ALL_KEYS = HashRange.newBuilder().setUntil(KeyHash.SPACE).build();
 
   private final Path folder;
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
@@ -48,7 +49,13 @@ public final class StateStore implements Storage, AutoCloseable {
     this.folder = folder;
     SnapshotFiles.makeEmpty(folder);
     rocks = Rocks.open(folder);
-    records = new RecordFiles(folder);
+    records = new RecordFiles(folder, ALL_KEYS);
+  }
+
+  private StateStore(Path folder, Rocks rocks, RecordFiles records) {
+    this.folder = folder;
+    this.rocks = rocks;
+    this.records = records;
   }
 
   /** The writes that follow are those of this log entry. */
@@ -88,21 +95,53 @@ public final class StateStore implements Storage, AutoCloseable {
     };
   }
 
+  /**
+   * Gives the records from that key hash on to a new store in the folder, with a copy of the other
+   * tables as they are now. It waits for one flush of RocksDB. Returns the rest of the work, for
+   * another thread.
+   */
+  public Supplier<StateStore> split(long at, Path childFolder) {
+    try {
+      SnapshotFiles.makeEmpty(childFolder);
+      rocks.beginFlush();
+      CompletableFuture<RecordFiles> upper = records.split(at, childFolder);
+      rocks.awaitFlush();
+      SnapshotFiles.copyTables(rocks.db(), folder, childFolder);
+      return () -> new StateStore(childFolder, Rocks.open(childFolder), await(upper));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (RocksDBException e) {
+      throw Rocks.failure(e);
+    }
+  }
+
+  /** For a split whose child is not to be made from this store. */
+  public void dropRecordsFrom(long at) {
+    records.dropFrom(at);
+  }
+
+  /** Whether a snapshot would now hold much that a split gave away. */
+  public boolean isShedding() {
+    return records.isShedding();
+  }
+
   /** Replaces the tables by the snapshot's, and returns its image. Damage leaves them empty. */
   public ShardImage load(Path snapshot) {
     inUse.writeLock().lock();
     try {
       closeAndEmpty();
       try {
+        SnapshotFiles.checkFormat(snapshot);
         // Now, before the replica acknowledges anything. Loading the records checks those.
         scrub(snapshot, file -> true);
         ShardImage image = SnapshotFiles.restore(snapshot, folder);
-        reopen();
+        // A shard has no range before its first reign.
+        reopen(image.getRange().getUntil() == 0 ? ALL_KEYS : image.getRange());
         records.load(SnapshotFiles.recordFiles(snapshot));
         return image;
       } catch (DamagedDataException damage) {
         closeAndEmpty();
-        reopen();
+        reopen(ALL_KEYS);
         throw damage;
       }
     } catch (IOException e) {
@@ -123,6 +162,11 @@ public final class StateStore implements Storage, AutoCloseable {
 
   /** The same for a snapshot, which may hold files that the tables have since let go of. */
   public static void scrubSnapshot(Path snapshot) {
+    try {
+      SnapshotFiles.checkFormat(snapshot);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     scrub(snapshot, file -> true);
     RecordFiles.scrubSnapshot(snapshot);
   }
@@ -194,9 +238,9 @@ public final class StateStore implements Storage, AutoCloseable {
     }
   }
 
-  private void reopen() {
+  private void reopen(HashRange range) {
     rocks = Rocks.open(folder);
-    records = new RecordFiles(folder);
+    records = new RecordFiles(folder, range);
     closed = false;
   }
 
@@ -204,9 +248,7 @@ public final class StateStore implements Storage, AutoCloseable {
   private boolean finishSnapshot(
       ShardImage image, List<String> recordFiles, Path snapshot, long index) {
     try {
-      while (rocks.isFlushing()) {
-        LockSupport.parkNanos(POLL_NANOS);
-      }
+      rocks.awaitFlush();
       SnapshotFiles.save(rocks.db(), folder, image, recordFiles, snapshot);
       return Rocks.logIndexIn(snapshot) == index;
     } catch (IOException e) {

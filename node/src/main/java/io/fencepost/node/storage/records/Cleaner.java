@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Wins back the room of superseded rows, by copying what is live out of the emptiest segments. */
 final class Cleaner {
@@ -16,10 +18,16 @@ final class Cleaner {
   /** Beyond this it makes no pauses for the sake of the intent log. */
   private static final double URGENT_BYTES_PER_LIVE_BYTE = 1.75;
 
+  /** But while it sheds what it inherited, only if the files have also grown by this much. */
+  private static final double URGENT_GROWTH = 1.2;
+
   private static final long SLACK_BYTES = 2L * Segment.FULL_BYTES;
 
   /** What even the smallest file counts for, so that small ones are merged too. */
   private static final int LEAST_FILE_BYTES = Segment.FULL_BYTES / 8;
+
+  /** Less than this is not worth waiting for. */
+  private static final long LEAST_INHERITED_BYTES = 8L * Segment.FULL_BYTES;
 
   private record Move(Fingerprint key, int depth, long from, long to) {}
 
@@ -29,6 +37,9 @@ final class Cleaner {
   private final Index index;
   private final SegmentFiles files;
   private final Consumer<List<Segment>> retire;
+
+  /** The files' size at a split or a load, until the cleaner has caught up. Otherwise 0. */
+  private final AtomicLong inheritedBytes = new AtomicLong();
 
   /**
    * @param retire is given segments that nothing points to any more
@@ -40,11 +51,28 @@ final class Cleaner {
     this.retire = retire;
   }
 
+  /** The files as they are now may be half another shard's. That is no reason to hurry. */
+  void inherit() {
+    long bytes = segments.sealed().stream().mapToLong(Cleaner::costBytes).sum();
+    inheritedBytes.set(bytes < LEAST_INHERITED_BYTES ? 0 : bytes);
+  }
+
+  boolean isShedding() {
+    return inheritedBytes.get() > 0;
+  }
+
+  /** Meanwhile the index and the list of sealed segments fit together. */
+  synchronized <T> T betweenMoves(Supplier<T> work) {
+    return work.get();
+  }
+
   /** Makes one new segment out of some old ones. Returns false if there was no need. */
   boolean cleanSome() throws IOException {
-    List<Candidate> candidates = emptiestFirst();
+    long inherited = inheritedBytes.get();
+    List<Candidate> candidates = countedAndEmptiestFirst();
     List<Segment> sources = choose(candidates);
     if (sources.isEmpty()) {
+      inheritedBytes.compareAndSet(inherited, 0);
       return false;
     }
     Segment copy = segments.create();
@@ -53,29 +81,54 @@ final class Cleaner {
       copyLiveRows(source, copy, moves);
     }
     if (copy.bytes() > 0) {
-      boolean urgent = exceed(candidates, URGENT_BYTES_PER_LIVE_BYTE);
+      boolean urgent =
+          exceed(candidates, URGENT_BYTES_PER_LIVE_BYTE)
+              && costBytes(candidates) > inheritedBytes.get() * URGENT_GROWTH;
       copy.writeOut(files, () -> urgent);
     }
+    replace(sources, copy, moves);
+    retire.accept(sources);
+    return true;
+  }
+
+  private synchronized void replace(List<Segment> sources, Segment copy, List<Move> moves) {
     for (Move move : moves) {
       index.move(move.key(), move.depth(), move.from(), move.to());
     }
     segments.replace(sources, copy);
-    retire.accept(sources);
-    return true;
+  }
+
+  /** After a split every segment looks empty, and all of them would go into one copy. */
+  private List<Candidate> countedAndEmptiestFirst() {
+    while (true) {
+      index.recount();
+      synchronized (this) {
+        if (index.isCounted()) {
+          return emptiestFirst();
+        }
+      }
+    }
+  }
+
+  private static int costBytes(Segment segment) {
+    return Math.max(segment.bytes(), LEAST_FILE_BYTES);
+  }
+
+  private static long costBytes(List<Candidate> candidates) {
+    return candidates.stream().mapToLong(Candidate::costBytes).sum();
   }
 
   private List<Candidate> emptiestFirst() {
     return segments.sealed().stream()
         .filter(Segment::isOnDisk)
-        .map(it -> new Candidate(it, it.liveBytes.get(), Math.max(it.bytes(), LEAST_FILE_BYTES)))
+        .map(it -> new Candidate(it, it.liveBytes.get(), costBytes(it)))
         .sorted(Comparator.comparingDouble(it -> (double) it.liveBytes() / it.costBytes()))
         .toList();
   }
 
   private static boolean exceed(List<Candidate> candidates, double bytesPerLiveByte) {
     long liveBytes = candidates.stream().mapToLong(Candidate::liveBytes).sum();
-    long costBytes = candidates.stream().mapToLong(Candidate::costBytes).sum();
-    return costBytes > liveBytes * bytesPerLiveByte + SLACK_BYTES;
+    return costBytes(candidates) > liveBytes * bytesPerLiveByte + SLACK_BYTES;
   }
 
   private static List<Segment> choose(List<Candidate> candidates) {

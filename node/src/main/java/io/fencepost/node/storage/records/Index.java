@@ -1,29 +1,66 @@
 package io.fencepost.node.storage.records;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.math.LongMath;
+import io.fencepost.protocol.HashRange;
+import java.math.RoundingMode;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Each key's {@link Chain}, at 70 to 105 bytes a key and with nothing for the collector to follow.
- * It is many small tables, so that growing one is never a pause. Any thread may use it. Keys are
- * never removed, because an entity's tokens must outlive its data.
+ * It is many small tables, so that growing one is never a pause. Each has a slice of the shard's
+ * range, so that a split hands over whole tables. Any thread may use it. No key of its range is ever
+ * removed, because an entity's tokens must outlive its data.
  */
 final class Index {
   private static final int TABLE_BITS = 12;
 
-  private final Table[] tables = new Table[1 << TABLE_BITS];
-  private final LongConsumer superseded;
+  private final IndexTable[] tables;
+  private final long firstTableFrom;
+  private final int sliceBits;
+  private final Segments segments;
+
+  /** Fair, so that a split waits for one table's count and not for all. */
+  private final Lock splitting = new ReentrantLock(true);
+
+  private final long from;
+  private volatile long until;
+  private volatile int countedTables;
 
   /**
-   * @param superseded is told of each place that is not, or is no longer, in its key's chain
+   * @param segments is told which of its rows are in their keys' chains
    */
-  Index(LongConsumer superseded) {
-    this.superseded = superseded;
-    Arrays.setAll(tables, unused -> new Table());
+  Index(HashRange range, Segments segments) {
+    this.segments = segments;
+    from = range.getFrom();
+    until = range.getUntil();
+    firstTableFrom = from;
+    sliceBits = Math.max(0, LongMath.log2(until - from, RoundingMode.CEILING) - TABLE_BITS);
+    tables = new IndexTable[tableNumber(until - 1) + 1];
+    Arrays.setAll(tables, unused -> new IndexTable(segments));
+    countedTables = tables.length;
+  }
+
+  private Index(Index parent, long at, Segments segments) {
+    this.segments = segments;
+    from = at;
+    until = parent.until;
+    sliceBits = parent.sliceBits;
+    int first = parent.tableNumber(at);
+    firstTableFrom = parent.firstTableFrom + ((long) first << sliceBits);
+    tables = new IndexTable[tableNumber(until - 1) + 1];
+    Arrays.setAll(tables, each -> parent.tables[first + each].takeFrom(at, segments));
+  }
+
+  boolean covers(Fingerprint key) {
+    return from <= key.keyHash() && key.keyHash() < until;
   }
 
   Chain get(Fingerprint key) {
-    return tableOf(key).get(key);
+    return covers(key) ? tableOf(key).get(key) : Chain.EMPTY;
   }
 
   /**
@@ -34,100 +71,60 @@ final class Index {
     tableOf(key).put(key, version, depth, place);
   }
 
-  /** Unless the row has been superseded meanwhile. */
+  /** Unless the row has been superseded or given away meanwhile. */
   void move(Fingerprint key, int depth, long from, long to) {
     tableOf(key).move(key, depth, from, to);
   }
 
+  /**
+   * Gives away the keys from that hash on. To count which rows each half still has would take a
+   * pass over all keys, so neither tells its segments anything until {@link #recount}.
+   */
+  Index split(long at, Segments ofChild) {
+    checkArgument(from < at && at < until, "%s does not divide %s to %s", at, from, until);
+    Index child = new Index(this, at, ofChild);
+    until = at;
+    splitting.lock();
+    try {
+      for (IndexTable table : tables) {
+        table.stopCounting();
+      }
+      countedTables = 0;
+      segments.all().forEach(segment -> segment.liveBytes.set(0));
+    } finally {
+      splitting.unlock();
+    }
+    return child;
+  }
+
+  boolean isCounted() {
+    return countedTables == tables.length;
+  }
+
+  /** It holds up one table at a time. */
+  void recount() {
+    while (!isCounted()) {
+      splitting.lock();
+      try {
+        int next = countedTables;
+        tables[next].startCounting();
+        countedTables = next + 1;
+      } finally {
+        splitting.unlock();
+      }
+    }
+  }
+
   /** Keys with different numbers never wait for each other. */
-  static int tableNumber(Fingerprint key) {
-    return (int) (key.high() >>> Long.SIZE - TABLE_BITS);
+  int tableNumber(Fingerprint key) {
+    return tableNumber(key.keyHash());
   }
 
-  private Table tableOf(Fingerprint key) {
+  private int tableNumber(long keyHash) {
+    return (int) (keyHash - firstTableFrom >>> sliceBits);
+  }
+
+  private IndexTable tableOf(Fingerprint key) {
     return tables[tableNumber(key)];
-  }
-
-  /** Open addressing. A slot is the fingerprint's halves, the version (never 0), and the places. */
-  private final class Table {
-    private static final int VERSION = 2;
-    private static final int PLACES = 3;
-    private static final int SLOT = PLACES + Chain.MAX_ROWS;
-
-    private long[] slots = new long[4 * SLOT];
-    private int keys;
-
-    synchronized Chain get(Fingerprint key) {
-      int at = find(key.high(), key.low());
-      return slots[at + VERSION] == 0
-          ? Chain.EMPTY
-          : new Chain(
-              slots[at + VERSION], Arrays.copyOfRange(slots, at + PLACES, at + PLACES + rows(at)));
-    }
-
-    synchronized void put(Fingerprint key, long version, int depth, long place) {
-      int at = find(key.high(), key.low());
-      long before = slots[at + VERSION];
-      if (version > before) {
-        slots[at] = key.high();
-        slots[at + 1] = key.low();
-        slots[at + VERSION] = version;
-        for (int later = depth + 1; later < Chain.MAX_ROWS; later++) {
-          set(at, later, Place.NOWHERE);
-        }
-        set(at, depth, place);
-      } else if (depth < rows(at) - 1) {
-        set(at, depth, place);
-      } else {
-        superseded.accept(place);
-      }
-      if (before == 0 && ++keys > slots.length / SLOT * 4 / 5) {
-        grow();
-      }
-    }
-
-    synchronized void move(Fingerprint key, int depth, long from, long to) {
-      int at = find(key.high(), key.low());
-      if (slots[at + PLACES + depth] == from) {
-        set(at, depth, to);
-      } else {
-        superseded.accept(to);
-      }
-    }
-
-    private int rows(int at) {
-      int rows = Chain.MAX_ROWS;
-      while (rows > 0 && slots[at + PLACES + rows - 1] == Place.NOWHERE) {
-        rows--;
-      }
-      return rows;
-    }
-
-    private void set(int at, int depth, long place) {
-      long before = slots[at + PLACES + depth];
-      slots[at + PLACES + depth] = place;
-      if (before != Place.NOWHERE) {
-        superseded.accept(before);
-      }
-    }
-
-    /** The key's slot, or the empty one that it would take. */
-    private int find(long high, long low) {
-      int at = (int) ((low >>> Integer.SIZE) * (slots.length / SLOT) >>> Integer.SIZE) * SLOT;
-      while (slots[at + VERSION] != 0 && (slots[at] != high || slots[at + 1] != low)) {
-        at = at + SLOT == slots.length ? 0 : at + SLOT;
-      }
-      return at;
-    }
-
-    private void grow() {
-      long[] old = slots;
-      slots = new long[old.length / SLOT * 3 / 2 * SLOT];
-      for (int at = 0; at < old.length; at += SLOT) {
-        if (old[at + VERSION] != 0) {
-          System.arraycopy(old, at, slots, find(old[at], old[at + 1]), SLOT);
-        }
-      }
-    }
   }
 }

@@ -31,7 +31,7 @@ final class Loader {
       adopt(file);
     }
     for (List<Segment> some : Lists.partition(segments.sealed(), LANES)) {
-      List<List<List<Found>>> read = some.parallelStream().map(Loader::rowsByLane).toList();
+      List<List<List<Found>>> read = some.parallelStream().map(this::rowsByLane).toList();
       // A key's rows all take one lane, and so reach the index in the order of the files.
       IntStream.range(0, LANES)
           .parallel()
@@ -42,12 +42,10 @@ final class Loader {
   private void adopt(Path file) throws IOException {
     Segment segment = segments.create();
     try {
-      Files.createLink(segment.file, file);
+      segment.linkTo(file);
     } catch (NoSuchFileException e) {
       throw new DamagedDataException("the snapshot lacks " + file, e);
     }
-    segment.openFile();
-    segment.liveBytes.set(segment.bytes());
     segments.seal(segment);
   }
 
@@ -55,7 +53,8 @@ final class Loader {
     index.put(row.key(), row.version(), row.depth(), row.place());
   }
 
-  private static List<List<Found>> rowsByLane(Segment segment) {
+  /** Files from before a split hold the other half's rows too. */
+  private List<List<Found>> rowsByLane(Segment segment) {
     byte[] rows;
     try {
       rows = Files.readAllBytes(segment.file);
@@ -68,10 +67,12 @@ final class Loader {
         rows,
         (offset, length) -> {
           Fingerprint key = Rows.fingerprint(rows, offset);
-          long place = Place.of(segment.handle, offset, length);
+          if (index.covers(key)) {
+ long place = Place.of(segment.handle, offset, length);
           lanes
-              .get(Index.tableNumber(key) % LANES)
+              .get(index.tableNumber(key) % LANES)
               .add(new Found(key, Rows.version(rows, offset), Rows.depth(rows, offset), place));
+}
         });
     return lanes;
   }

@@ -2,6 +2,7 @@ package io.fencepost.node.storage.records;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
@@ -9,6 +10,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.replication.DamagedDataException;
 import io.fencepost.node.storage.records.Rows.Row;
+import io.fencepost.protocol.HashRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
@@ -22,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +48,7 @@ public final class RecordFiles implements AutoCloseable {
 
   private final Index index;
   private final Segments segments;
-  private final SegmentFiles files = new SegmentFiles();
+  private final SegmentFiles files = new SegmentFiles(System::nanoTime);
   private final Cleaner cleaner;
 
   /** Writes, links and retires in the order asked, so that a snapshot finds all of its files. */
@@ -54,13 +57,22 @@ public final class RecordFiles implements AutoCloseable {
   private final ExecutorService cleaning = thread("record-cleaner");
   private final Semaphore roomInMemory = new Semaphore(MAX_UNWRITTEN_SEGMENTS);
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+  private final AtomicInteger splitsUnderWay = new AtomicInteger();
   private @Nullable Segment filling;
   private volatile boolean closing;
 
-  /** Starts empty. */
-  public RecordFiles(Path folder) {
-    segments = new Segments(folder);
-    index = new Index(segments::superseded);
+  /** Starts empty, for the keys of that range. */
+  public RecordFiles(Path folder, HashRange range) {
+    this(new Segments(folder), range);
+  }
+
+  private RecordFiles(Segments segments, HashRange range) {
+    this(segments, new Index(range, segments));
+  }
+
+  private RecordFiles(Segments segments, Index index) {
+    this.segments = segments;
+    this.index = index;
     cleaner = new Cleaner(segments, index, files, this::retire);
     writing.scheduleWithFixedDelay(
         () -> attempt(files::trim), TRIM_MILLIS, TRIM_MILLIS, TimeUnit.MILLISECONDS);
@@ -90,8 +102,7 @@ public final class RecordFiles implements AutoCloseable {
   /** The record as it was last folded, and then each change since. */
   public byte @Nullable [] get(byte[] key) {
     Fingerprint fingerprint = Fingerprint.of(key, 0, key.length);
-    Chain chain = index.get(fingerprint);
-    return chain == Chain.EMPTY ? null : read(key, fingerprint, chain);
+    return read(key, fingerprint, index.get(fingerprint));
   }
 
   /** As {@link io.fencepost.core.port.Storage#amend}. Waits only if the disk has fallen behind. */
@@ -99,6 +110,7 @@ public final class RecordFiles implements AutoCloseable {
       byte[] key, long baseVersion, long version, byte[] change, UnaryOperator<byte[]> fold) {
     checkArgument(version > baseVersion, "Version %s cannot follow %s", version, baseVersion);
     Fingerprint fingerprint = Fingerprint.of(key, 0, key.length);
+    checkArgument(index.covers(fingerprint), "The record belongs to another shard");
     Chain chain = index.get(fingerprint);
     if (chain.version != baseVersion) {
       return false;
@@ -111,7 +123,7 @@ public final class RecordFiles implements AutoCloseable {
                 0,
                 0,
                 version,
-                fold.apply(Bytes.concat(read(key, fingerprint, chain), change)));
+                fold.apply(Bytes.concat(requireNonNull(read(key, fingerprint, chain)), change)));
     index.put(fingerprint, version, row.depth(), append(row));
     return true;
   }
@@ -146,6 +158,38 @@ public final class RecordFiles implements AutoCloseable {
   /** Takes up a snapshot's files, in their order, before anything else is written. */
   public void load(List<Path> snapshotFiles) throws IOException {
     new Loader(segments, index).load(snapshotFiles);
+    beginShedding();
+  }
+
+  /**
+   * Hands the records from that key hash on to a new instance in the folder, without reading or
+   * waiting. Both keep all the files, and their cleaners drop each other's rows in time.
+   */
+  public CompletableFuture<RecordFiles> split(long at, Path folder) {
+    splitsUnderWay.incrementAndGet();
+    sealFilling();
+    Segments ofChild = new Segments(folder);
+    CompletableFuture<RecordFiles> child =
+        cleaner.betweenMoves(
+            () -> {
+              Index upper = index.split(at, ofChild);
+              List<Segment> sealed = segments.sealed();
+              cleaner.inherit();
+              return CompletableFuture.supplyAsync(() -> found(ofChild, upper, sealed), writing);
+            });
+    cleaning.execute(() -> attempt(this::clean));
+    return child;
+  }
+
+  /** Forgets the records from that key hash on. */
+  public void dropFrom(long at) {
+    cleaner.betweenMoves(() -> index.split(at, segments));
+    beginShedding();
+  }
+
+  /** Whether the files may still hold much that a split gave away. */
+  public boolean isShedding() {
+    return cleaner.isShedding();
   }
 
   @Override
@@ -158,9 +202,25 @@ public final class RecordFiles implements AutoCloseable {
     segments.all().forEach(segment -> attempt(segment::close));
   }
 
-  /** Starts over whenever the cleaner has moved a row meanwhile. */
-  private byte[] read(byte[] key, Fingerprint fingerprint, Chain first) {
-    for (Chain chain = first; ; ) {
+  private RecordFiles found(Segments ofChild, Index upper, List<Segment> sealed) {
+    splitsUnderWay.decrementAndGet();
+    for (Segment segment : sealed) {
+      attempt(() -> ofChild.share(segment));
+    }
+    checkHealth();
+    RecordFiles child = new RecordFiles(ofChild, upper);
+    child.beginShedding();
+    return child;
+  }
+
+  private void beginShedding() {
+    cleaner.inherit();
+    cleaning.execute(() -> attempt(this::clean));
+  }
+
+  /** Starts over whenever the cleaner has moved a row meanwhile. Null for a key that has none. */
+  private byte @Nullable [] read(byte[] key, Fingerprint fingerprint, Chain first) {
+    for (Chain chain = first; chain != Chain.EMPTY; ) {
       byte[] rows = segments.read(chain);
       if (rows != null) {
         return Rows.joinValues(rows, key, chain.version);
@@ -169,6 +229,7 @@ public final class RecordFiles implements AutoCloseable {
       chain = index.get(fingerprint);
       checkState(!chain.isAt(tried), "A record's file was closed, but the record has not moved");
     }
+    return null;
   }
 
   private long append(Row row) {
@@ -199,7 +260,7 @@ public final class RecordFiles implements AutoCloseable {
   }
 
   private boolean isWriterBehind() {
-    return closing || roomInMemory.availablePermits() < MAX_UNWRITTEN_SEGMENTS - 1;
+    return closing || splitsUnderWay.get() > 0 || roomInMemory.availablePermits() < MAX_UNWRITTEN_SEGMENTS - 1;
   }
 
   private void clean() throws IOException {

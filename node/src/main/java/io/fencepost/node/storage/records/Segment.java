@@ -85,7 +85,13 @@ final class Segment {
     memory = null;
   }
 
-  void openFile() throws IOException {
+  /** Makes this a second name of a file that has been written. */
+  void linkTo(Path written) throws IOException {
+    Files.createLink(file, written);
+    openFile();
+  }
+
+  private void openFile() throws IOException {
     bytes = (int) Files.size(file);
     channel = FileChannel.open(file, READ);
   }
@@ -116,7 +122,6 @@ final class Segment {
   private long advance(int length) {
     long place = Place.of(handle, bytes, length);
     bytes = Place.offset(place) + length;
-    liveBytes.addAndGet(length);
     return place;
   }
 }

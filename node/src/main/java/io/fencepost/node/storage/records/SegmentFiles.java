@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,18 +29,32 @@ final class SegmentFiles {
   /** At the peak, what one snapshot sets free is used up by the next, some seven seconds later. */
   private static final long KEPT_NANOS = 20_000_000_000L;
 
+  /**
+   * After a split two shards may retire one file, and each would wait for the other to let go. So
+   * one that is still shared after this long loses its name here.
+   */
+  private static final long SHARED_NANOS = 45_000_000_000L;
+
   private static final class Spare {
     final Path file;
     final long bytes;
-    long lastHeldNanos = System.nanoTime();
+    final long retiredNanos;
+    long lastHeldNanos;
 
-    Spare(Path file) throws IOException {
+    Spare(Path file, long nowNanos) throws IOException {
+      retiredNanos = nowNanos;
+      lastHeldNanos = nowNanos;
       this.file = file;
       bytes = Files.size(file);
     }
   }
 
   private final List<Spare> spares = new ArrayList<>();
+  private final LongSupplier nanoClock;
+
+  SegmentFiles(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
 
   /** Returns once the file is durable. It makes no pauses while {@code urgent}. */
   void write(Path file, byte[] content, int bytes, BooleanSupplier urgent) throws IOException {
@@ -55,7 +71,8 @@ final class SegmentFiles {
 
   /** Its name goes at once, which tells a scrub that the content no longer counts. */
   synchronized void retire(Path file) throws IOException {
-    spares.add(new Spare(Files.move(file, file.resolveSibling(file.getFileName() + ".spare"))));
+    Path renamed = Files.move(file, file.resolveSibling(file.getFileName() + ".spare"));
+    spares.add(new Spare(renamed, nanoClock.getAsLong()));
   }
 
   /** Deletes one spare that there has been no use for, if there is any. */
@@ -67,8 +84,12 @@ final class SegmentFiles {
   }
 
   private synchronized @Nullable Spare takeUnused() throws IOException {
-    for (Spare spare : free()) {
-      if (System.nanoTime() - spare.lastHeldNanos > KEPT_NANOS) {
+    Set<Spare> free = Set.copyOf(free());
+    long nowNanos = nanoClock.getAsLong();
+    for (Spare spare : spares) {
+      if (free.contains(spare)
+          ? nowNanos - spare.lastHeldNanos > KEPT_NANOS
+          : nowNanos - spare.retiredNanos > SHARED_NANOS) {
         spares.remove(spare);
         return spare;
       }
@@ -88,14 +109,14 @@ final class SegmentFiles {
     return FileChannel.open(Files.move(nearest.file, file), WRITE);
   }
 
-  /** A spare with a second name is still part of a snapshot. */
+  /** A spare with a second name is still part of a snapshot, or of another shard. */
   private List<Spare> free() throws IOException {
     List<Spare> free = new ArrayList<>();
     for (Spare spare : spares) {
       if (Files.getAttribute(spare.file, "unix:nlink").equals(1)) {
         free.add(spare);
       } else {
-        spare.lastHeldNanos = System.nanoTime();
+        spare.lastHeldNanos = nanoClock.getAsLong();
       }
     }
     return free;

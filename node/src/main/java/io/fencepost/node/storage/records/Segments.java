@@ -1,5 +1,6 @@
 package io.fencepost.node.storage.records;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,11 +41,11 @@ final class Segments {
     return rows;
   }
 
-  /** The row at that place is no longer in its key's chain. */
-  void superseded(long place) {
-    Segment segment = byHandle.get(Place.handle(place));
+  /** A row has entered its key's chain, or with a negative length, has left it. */
+  void countLive(int handle, int bytes) {
+    Segment segment = byHandle.get(handle);
     if (segment != null) {
-      segment.liveBytes.addAndGet(-Place.length(place));
+      segment.liveBytes.addAndGet(bytes);
     }
   }
 
@@ -52,9 +53,15 @@ final class Segments {
     do {
       lastHandle = (lastHandle + 1) % Place.HANDLES;
     } while (byHandle.containsKey(lastHandle));
-    Segment segment = new Segment(lastHandle, folder.resolve("records-" + lastHandle + SUFFIX));
-    byHandle.put(segment.handle, segment);
-    return segment;
+    return create(lastHandle);
+  }
+
+  /** Shares another shard's segment under the same handle, so that its places hold here too. */
+  void share(Segment written) throws IOException {
+    written.checkLength();
+    Segment segment = create(written.handle);
+    segment.linkTo(written.file);
+    seal(segment);
   }
 
   synchronized void seal(Segment segment) {
@@ -82,5 +89,12 @@ final class Segments {
 
   List<Segment> all() {
     return List.copyOf(byHandle.values());
+  }
+
+  private synchronized Segment create(int handle) {
+    lastHandle = Math.max(lastHandle, handle);
+    Segment segment = new Segment(handle, folder.resolve("records-" + handle + SUFFIX));
+    byHandle.put(handle, segment);
+    return segment;
   }
 }

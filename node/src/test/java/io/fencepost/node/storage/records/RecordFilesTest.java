@@ -35,7 +35,7 @@ class RecordFilesTest {
   @Test
   void snapshotsTakenWhileRowsAreCleanedAwayHoldExactlyWhatWasWrittenByThen() throws IOException {
     List<Snapshot> snapshots = new ArrayList<>();
-    try (RecordFiles records = new RecordFiles(folder("live"))) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
       Random random = new Random(1);
       for (int write = 1; write <= WRITES; write++) {
         writeSome(records, random);
@@ -60,7 +60,7 @@ class RecordFilesTest {
   @Test
   void aReaderNeverSeesLessThanWasWrittenWhileRowsMove() throws IOException {
     Path folder = folder("live");
-    try (RecordFiles records = new RecordFiles(folder)) {
+    try (RecordFiles records = new RecordFiles(folder, Ranges.ALL)) {
       AtomicBoolean writing = new AtomicBoolean(true);
       CompletableFuture<Void> reader = CompletableFuture.runAsync(() -> read(records, writing));
       Random random = new Random(2);
@@ -80,7 +80,7 @@ class RecordFilesTest {
   void aRecordLargerThanASegmentIsKept() throws IOException {
     byte[] large = new byte[Segment.FULL_BYTES + 5_000];
     new Random(3).nextBytes(large);
-    try (RecordFiles records = new RecordFiles(folder("live"))) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
       write(records, 1, 1);
       records.amend(key(2), 0, 1, large, joined -> joined);
       write(records, 3, 1);
@@ -94,7 +94,7 @@ class RecordFilesTest {
 
   @Test
   void everyFlippedBitIsNoticed() throws IOException {
-    try (RecordFiles records = new RecordFiles(folder("live"))) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
       records.amend(key(1), 0, 1, new byte[] {1, 2, 3}, joined -> joined);
       records.amend(key(1), 1, 2, new byte[] {4}, joined -> joined);
       Snapshot snapshot = snapshot(records, "snapshot");
@@ -114,7 +114,7 @@ class RecordFilesTest {
 
   @Test
   void damageInAnyFileFailsALoadAsDamage() throws IOException {
-    try (RecordFiles records = new RecordFiles(folder("live"))) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
       for (int key = 0; key < 12; key++) {
         write(records, key, 1);
         snapshot(records, "one-file-for-key-" + key);
@@ -125,7 +125,7 @@ class RecordFilesTest {
       for (Path file : files) {
         byte[] good = Files.readAllBytes(file);
         Files.write(file, new byte[good.length]);
-        try (RecordFiles loaded = new RecordFiles(folder("without-" + file.getFileName()))) {
+        try (RecordFiles loaded = new RecordFiles(folder("without-" + file.getFileName()), Ranges.ALL)) {
           assertThatThrownBy(() -> loaded.load(files)).isInstanceOf(DamagedDataException.class);
         }
         Files.write(file, good);
@@ -135,7 +135,7 @@ class RecordFilesTest {
 
   @Test
   void aChainThatHasLostARowIsCalledDamaged() throws IOException {
-    try (RecordFiles records = new RecordFiles(folder("live"))) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
       for (int version = 1; version <= Chain.MAX_ROWS + 2; version++) {
         write(records, 1, version);
         snapshot(records, "one-file-for-version-" + version);
@@ -144,7 +144,7 @@ class RecordFilesTest {
       List<String> names = new ArrayList<>(whole.names().join());
       names.remove(names.size() - 2);
 
-      try (RecordFiles loaded = new RecordFiles(folder("loaded"))) {
+      try (RecordFiles loaded = new RecordFiles(folder("loaded"), Ranges.ALL)) {
         loaded.load(names.stream().map(whole.folder()::resolve).toList());
         assertThatThrownBy(() -> loaded.get(key(1))).isInstanceOf(DamagedDataException.class);
       }
@@ -196,7 +196,7 @@ class RecordFilesTest {
   }
 
   private RecordFiles load(Snapshot snapshot) throws IOException {
-    RecordFiles loaded = new RecordFiles(folder("from-" + snapshot.folder().getFileName()));
+    RecordFiles loaded = new RecordFiles(folder("from-" + snapshot.folder().getFileName()), Ranges.ALL);
     loaded.load(snapshot.names().join().stream().map(snapshot.folder()::resolve).toList());
     return loaded;
   }

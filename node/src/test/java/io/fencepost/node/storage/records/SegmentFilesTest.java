@@ -11,7 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SegmentFilesTest {
   @TempDir Path folder;
-  private final SegmentFiles files = new SegmentFiles();
+  private long nowNanos;
+  private final SegmentFiles files = new SegmentFiles(() -> nowNanos);
 
   @Test
   void aRetiredFileIsWrittenAnewOnlyOnceNoSnapshotHasIt() throws IOException {

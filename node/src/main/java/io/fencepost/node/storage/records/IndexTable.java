@@ -1,0 +1,163 @@
+package io.fencepost.node.storage.records;
+
+import java.util.Arrays;
+
+/**
+ * One slice of an {@link Index}, by open addressing. A slot is the fingerprint's halves, the
+ * version (never 0), and the places. A key's slot does not depend on its key hash, so keys that were
+ * chosen to share one only make this table larger.
+ */
+final class IndexTable {
+  private static final int VERSION = 2;
+  private static final int PLACES = 3;
+  private static final int SLOT = PLACES + Chain.MAX_ROWS;
+  private static final int LEAST_SLOTS = 4;
+
+  private final Segments segments;
+  private long[] slots = new long[LEAST_SLOTS * SLOT];
+  private int keys;
+
+  /** Bounds on the key hashes here, which spare a split from looking at them. */
+  private long lowestHash = Long.MAX_VALUE;
+
+  private long highestHash = -1;
+
+  /** Whether the segments' live bytes include this table's rows. */
+  private boolean counting = true;
+
+  IndexTable(Segments segments) {
+    this.segments = segments;
+  }
+
+  synchronized Chain get(Fingerprint key) {
+    int at = find(key.high(), key.low());
+    return slots[at + VERSION] == 0
+        ? Chain.EMPTY
+        : new Chain(
+            slots[at + VERSION], Arrays.copyOfRange(slots, at + PLACES, at + PLACES + rows(at)));
+  }
+
+  synchronized void put(Fingerprint key, long version, int depth, long place) {
+    int at = find(key.high(), key.low());
+    long before = slots[at + VERSION];
+    if (version > before) {
+      slots[at] = key.high();
+      slots[at + 1] = key.low();
+      slots[at + VERSION] = version;
+      for (int later = depth + 1; later < Chain.MAX_ROWS; later++) {
+        set(at, later, Place.NOWHERE);
+      }
+      set(at, depth, place);
+    } else if (depth < rows(at) - 1) {
+      set(at, depth, place);
+    }
+    if (before == 0) {
+      added(key.keyHash());
+    }
+  }
+
+  synchronized void move(Fingerprint key, int depth, long from, long to) {
+    int at = find(key.high(), key.low());
+    if (slots[at + PLACES + depth] == from) {
+      set(at, depth, to);
+    }
+  }
+
+  /** Moves the keys from that hash on into a new table, which does not count yet. */
+  synchronized IndexTable takeFrom(long keyHash, Segments ofTaker) {
+    IndexTable taken = new IndexTable(ofTaker);
+    taken.counting = false;
+    if (highestHash < keyHash) {
+      return taken;
+    }
+    long[] all = slots;
+    if (lowestHash >= keyHash) {
+      taken.slots = all;
+      taken.keys = keys;
+      taken.lowestHash = lowestHash;
+      taken.highestHash = highestHash;
+      clear(LEAST_SLOTS * SLOT);
+    } else {
+      clear(all.length);
+      taken.clear(all.length);
+      for (int at = 0; at < all.length; at += SLOT) {
+        if (all[at + VERSION] != 0) {
+          (Fingerprint.keyHashIn(all[at]) < keyHash ? this : taken).add(all, at);
+        }
+      }
+    }
+    return taken;
+  }
+
+  synchronized void stopCounting() {
+    counting = false;
+  }
+
+  synchronized void startCounting() {
+    counting = true;
+    for (int at = 0; at < slots.length; at += SLOT) {
+      for (int depth = 0; depth < Chain.MAX_ROWS; depth++) {
+        count(slots[at + PLACES + depth], 1);
+      }
+    }
+  }
+
+  private void clear(int length) {
+    slots = new long[length];
+    keys = 0;
+    lowestHash = Long.MAX_VALUE;
+    highestHash = -1;
+  }
+
+  private void add(long[] source, int at) {
+    System.arraycopy(source, at, slots, find(source[at], source[at + 1]), SLOT);
+    added(Fingerprint.keyHashIn(source[at]));
+  }
+
+  private void added(long keyHash) {
+    lowestHash = Math.min(lowestHash, keyHash);
+    highestHash = Math.max(highestHash, keyHash);
+    if (++keys > slots.length / SLOT * 4L / 5) {
+      grow();
+    }
+  }
+
+  private int rows(int at) {
+    int rows = Chain.MAX_ROWS;
+    while (rows > 0 && slots[at + PLACES + rows - 1] == Place.NOWHERE) {
+      rows--;
+    }
+    return rows;
+  }
+
+  private void set(int at, int depth, long place) {
+    count(slots[at + PLACES + depth], -1);
+    slots[at + PLACES + depth] = place;
+    count(place, 1);
+  }
+
+  private void count(long place, int sign) {
+    if (counting && place != Place.NOWHERE) {
+      segments.countLive(Place.handle(place), sign * Place.length(place));
+    }
+  }
+
+  /** The key's slot, or the empty one that it would take. */
+  private int find(long high, long low) {
+    int at = (int) ((low >>> Integer.SIZE) * (slots.length / SLOT) >>> Integer.SIZE) * SLOT;
+    while (slots[at + VERSION] != 0 && (slots[at] != high || slots[at + 1] != low)) {
+      at = at + SLOT == slots.length ? 0 : at + SLOT;
+    }
+    return at;
+  }
+
+  private void grow() {
+    long[] old = slots;
+    slots = new long[old.length / SLOT * 3 / 2 * SLOT];
+    for (int at = 0; at < old.length; at += SLOT) {
+      if (old[at + VERSION] != 0) {
+        System.arraycopy(old, at, slots, find(old[at], old[at + 1]), SLOT);
+      }
+    }
+  }
+}
