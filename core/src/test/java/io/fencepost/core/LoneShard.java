@@ -57,7 +57,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
                 this,
                 this,
                 (split, child) -> {},
-                1L << 30));
+                () -> 1L << 30));
     shard.beganLeading(1, 0);
     settle();
   }

@@ -11,7 +11,8 @@ import java.util.function.LongSupplier;
  * @param wallClock in milliseconds; it may be wrong and may jump, so it is only for reporting ages
  * @param workers for work that takes a processor
  * @param fetchers for reading backlogs; one courier's read never waits for another's
- * @param diskBudgetBytes what the shard's backlogs may hold unless the settings say otherwise
+ * @param diskBudgetBytes what the shard's backlogs may hold unless the settings say otherwise; it
+ *     changes with the number of replicas on the node
  */
 public record Ports(
     LongSupplier nanoClock,
@@ -22,4 +23,4 @@ public record Ports(
     Workers workers,
     Workers fetchers,
     Splits splits,
-    long diskBudgetBytes) {}
+    LongSupplier diskBudgetBytes) {}

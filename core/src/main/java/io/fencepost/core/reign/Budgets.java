@@ -5,6 +5,7 @@ import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.ApplyQueues;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
+import java.util.function.LongSupplier;
 
 /**
  * Divides a shard's disk among its apply queues. An equal split would waste nearly all of it, since
@@ -15,13 +16,11 @@ final class Budgets {
   private static final double POOLED = 0.8;
 
   private final ApplyQueues queues;
-  private final long poolBytes;
-  private final long ownBytes;
+  private final LongSupplier totalBytes;
 
-  Budgets(ApplyQueues queues, long totalBytes) {
+  Budgets(ApplyQueues queues, LongSupplier totalBytes) {
     this.queues = queues;
-    poolBytes = (long) (totalBytes * POOLED);
-    ownBytes = Math.max(1, (totalBytes - poolBytes) / Math.max(1, queues.all().size()));
+    this.totalBytes = totalBytes;
   }
 
   static Failure full(ApplyQueue queue) {
@@ -34,16 +33,26 @@ final class Budgets {
   }
 
   boolean isFull(ApplyQueue queue) {
-    return queue.bytes() >= ownBytes && queue.bytes() >= bytesFor(queue);
+    return queue.bytes() >= ownBytes(totalBytes.getAsLong()) && queue.bytes() >= bytesFor(queue);
   }
 
   long bytesFor(ApplyQueue queue) {
-    long free = poolBytes;
+    long total = totalBytes.getAsLong();
+    long ownBytes = ownBytes(total);
+    long free = poolBytes(total);
     for (ApplyQueue other : queues.all()) {
       if (other != queue) {
         free -= Math.max(0, other.bytes() - ownBytes);
       }
     }
     return ownBytes + Math.max(0, free);
+  }
+
+  private long ownBytes(long total) {
+    return Math.max(1, (total - poolBytes(total)) / Math.max(1, queues.all().size()));
+  }
+
+  private static long poolBytes(long total) {
+    return (long) (total * POOLED);
   }
 }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * One replica's time as its shard's leader, and all that it keeps in memory for that: locks, rounds
@@ -47,8 +48,8 @@ public final class Reign {
     term = begin.getTerm();
     Ports ports = guard.over(shardPorts);
     long gapNanos = settings.roundMicros() * 1_000L;
-    long budgetBytes =
-        settings.backlogBudgetBytes() > 0 ? settings.backlogBudgetBytes() : ports.diskBudgetBytes();
+    LongSupplier budgetBytes =
+        settings.backlogBudgetBytes() > 0 ? settings::backlogBudgetBytes : ports.diskBudgetBytes();
     Timers timers = new Timers(ports.nanoClock());
     Proposals proposals = new Proposals(ports, term, state, gapNanos);
     context =

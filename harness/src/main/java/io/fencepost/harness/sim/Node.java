@@ -226,7 +226,7 @@ final class Node {
             workers(200),
             workers(3 * World.MILLISECOND),
             this::foundChild,
-            DISK_BUDGET_BYTES);
+            () -> DISK_BUDGET_BYTES);
     List<Database> databases =
         group.cluster.databases.stream().map(DatabaseModel::listing).toList();
     return new Shard(ALL_KEYS, databases, group.settings, ports);

@@ -144,7 +144,7 @@ final class ShardPair implements Log, Workers, Caller {
             this,
             this,
             (split, child) -> {},
-            BUDGET_BYTES);
+            () -> BUDGET_BYTES);
     return new Shard(ALL_KEYS, DATABASES, Settings.DEFAULTS, ports);
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.Ports;
+import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Workers;
 import io.fencepost.node.replication.ReplicatedLog;
 import io.fencepost.node.storage.StateStore;
@@ -22,6 +23,7 @@ final class RealPorts {
       Supplier<ReplicatedLog> log,
       StateStore store,
       Surroundings node,
+      Splits splits,
       Executor shardThread,
       Consumer<Throwable> crash) {
     return new Ports(
@@ -31,11 +33,9 @@ final class RealPorts {
         store,
         databases(node, shardThread),
         workers(node.workers, store, shardThread, crash),
-        workers(node.disk, store, shardThread, crash),
-        (split, child) -> {
-          throw new IllegalStateException("This node cannot split a shard");
-        },
-        node.diskBudgetBytes);
+        workers(node.fetchers, store, shardThread, crash),
+        splits,
+        node::diskBudgetBytes);
   }
 
   private static Log log(Supplier<ReplicatedLog> log, Executor shardThread) {

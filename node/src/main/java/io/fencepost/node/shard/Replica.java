@@ -10,22 +10,30 @@ import io.fencepost.node.replication.LogListener;
 import io.fencepost.node.replication.ReplicatedLog;
 import io.fencepost.node.replication.Replication;
 import io.fencepost.node.storage.StateStore;
-import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReplicaReport.Role;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.ShardLeader;
-import java.io.IOException;
+import io.fencepost.protocol.Split;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,53 +54,159 @@ final class Replica implements LogListener {
 
   private static final long SCRUB_EVERY_HOURS = 6;
 
-  private final ShardLayout layout;
-  private final Surroundings node;
-  private final Path logFolder;
-  private final StateStore store;
-  private final TokenSkip tokenSkip;
-  private final ShardThread thread;
-  private final Shard shard;
-  private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
-  private final Semaphore roomForEntries = new Semaphore(MAX_UNREPLAYED_BYTES);
-  private final Semaphore roomForRequests = new Semaphore(MAX_UNHANDLED_BYTES);
-  private volatile boolean leading;
-  private volatile long replayedIndex;
-  private long bytesSinceSnapshot;
+  /** Who opens and deletes replicas. */
+  interface Owner {
+    /**
+     * Called on the parent's thread, in the middle of replaying the record at that index. Completes
+     * once a snapshot of the parent may pass the record.
+     */
+    CompletableFuture<Void> found(Replica parent, long index, Split split, ShardImage child);
 
-  Replica(ShardLayout layout, Charter charter, Path folder, Surroundings node) throws IOException {
-    this.layout = layout;
-    this.node = node;
-    logFolder = folder.resolve("replica");
-    store = new StateStore(folder.resolve("state"));
-    tokenSkip = new TokenSkip(folder);
-    thread = new ShardThread("shard-" + layout.getId(), this::tick, this::crash);
-    shard =
-        new Shard(
-            layout.getRange(),
-            charter.getDatabasesList(),
-            node.settings,
-            RealPorts.of(log::join, store, node, thread, this::crash));
+    void removed(Replica replica);
   }
 
-  void start(Replication replication, boolean founding) {
+  private final int id;
+  private final Surroundings node;
+  private final Owner owner;
+  private final ShardFolder folder;
+  private final StateStore store;
+  private final TokenSkip tokenSkip;
+  private final Shedding shedding;
+  private final ShardThread thread;
+  private final Shard shard;
+  private final ScheduledFuture<?> scrubs;
+  private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
+  private final CompletableFuture<Void> led = new CompletableFuture<>();
+  private final Semaphore roomForEntries = new Semaphore(MAX_UNREPLAYED_BYTES);
+  private final Semaphore roomForRequests = new Semaphore(MAX_UNHANDLED_BYTES);
+  private volatile HashRange range;
+  private volatile boolean hasState;
+  private volatile boolean leading;
+  private volatile boolean closing;
+  private volatile long replayedIndex;
+  private long replayingIndex;
+  private long bytesSinceSnapshot;
+  private CompletableFuture<Void> childrenFounded = CompletableFuture.completedFuture(null);
+
+  /**
+   * @param layout its range, which may be missing, counts only until the replica has replayed one
+   */
+  Replica(
+      ShardLayout layout,
+      List<Database> databases,
+      ShardFolder folder,
+      StateStore store,
+      Surroundings node,
+      Owner owner) {
+    this.node = node;
+    this.owner = owner;
+    this.folder = folder;
+    this.store = store;
+    id = layout.getId();
+    range = layout.getRange();
+    tokenSkip = new TokenSkip(folder);
+    shedding = new Shedding(store);
+    thread = new ShardThread("shard-" + id, this::tick, this::crash);
+    shard =
+        new Shard(
+            range,
+            databases,
+            node.settings,
+            RealPorts.of(log::join, store, node, this::divide, thread, this::crash));
+    scrubs =
+        node.scrubber.scheduleWithFixedDelay(
+            this::scrub, SCRUB_EVERY_HOURS, SCRUB_EVERY_HOURS, TimeUnit.HOURS);
+  }
+
+  static int costOf(Request request) {
+    return request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+  }
+
+  void start(Supplier<ReplicatedLog> opening) {
     thread.start();
-    log.complete(replication.open(layout, logFolder, founding, this));
-    node.scrubber.scheduleWithFixedDelay(
-        this::scrub, SCRUB_EVERY_HOURS, SCRUB_EVERY_HOURS, TimeUnit.HOURS);
+    log.complete(opening.get());
+  }
+
+  /** For the child of a split, whose store has its tables already. */
+  void start(ShardImage image, Supplier<ReplicatedLog> founding) {
+    shedding.split();
+    thread.execute(() -> restore(image));
+    start(founding);
+  }
+
+  int id() {
+    return id;
+  }
+
+  HashRange range() {
+    return range;
+  }
+
+  /** Whether the range is the replica's own, and not the charter's. */
+  boolean hasState() {
+    return hasState;
+  }
+
+  boolean isOpen() {
+    return log.isDone();
+  }
+
+  /** Waits until it is open. */
+  ReplicatedLog log() {
+    return log.join();
+  }
+
+  StateStore store() {
+    return store;
+  }
+
+  TokenSkip tokenSkip() {
+    return tokenSkip;
+  }
+
+  /** Completes once this replica serves, or knows who does. */
+  CompletableFuture<Void> whenLed() {
+    return led.copy();
+  }
+
+  boolean keepsUp() {
+    return isOpen() && Set.of(Role.LEADER, Role.FOLLOWER).contains(log().report().getRole());
   }
 
   void submit(Call call) {
-    int bytes = call.request().getSerializedSize() + REQUEST_OVERHEAD_BYTES;
-    if (roomForRequests.tryAcquire(bytes)) {
+    int bytes = costOf(call.request());
+    if (!closing && roomForRequests.tryAcquire(bytes)) {
       thread.execute(
           () -> {
             roomForRequests.release(bytes);
             shard.handle(call);
           });
     } else if (!call.request().hasCancel()) {
-      call.fail(Failures.busy("The shard has more requests than it can take."));
+      call.fail(
+          closing
+              ? Failures.NOT_LEADER
+              : Failures.busy("The shard has more requests than it can take."));
     }
+  }
+
+  CompletableFuture<Optional<Failure>> split(Split split) {
+    CompletableFuture<Optional<Failure>> done = new CompletableFuture<>();
+    thread.execute(() -> shard.split(split, done::complete));
+    return done;
+  }
+
+  /** Says whether its snapshot is rid of what a split gave away, and otherwise works on that. */
+  boolean prepareToBeCopied() {
+    if (!shedding.isWorthWaitingFor()) {
+      return true;
+    }
+    thread.execute(
+        () -> {
+          if (!store.isShedding()) {
+            log().snapshot();
+          }
+        });
+    return false;
   }
 
   CompletableFuture<Optional<Failure>> control(QueueControl control) {
@@ -103,6 +217,9 @@ final class Replica implements LogListener {
 
   CompletableFuture<ReplicaReport> report() {
     ReplicaReport.Builder report = log.join().report().toBuilder().setReplayedIndex(replayedIndex);
+    if (hasState) {
+      report.setRange(range);
+    }
     // A replica that is catching up is busy, and that is just when an operator wants to hear of it.
     if (!leading) {
       return CompletableFuture.completedFuture(report.build());
@@ -115,16 +232,23 @@ final class Replica implements LogListener {
         thread);
   }
 
+  /** Empty too while it does not know where the shard begins. */
   Optional<ShardLeader> leader() {
-    return log.isDone() ? log.join().leader() : Optional.empty();
-  }
-
-  void skipTokensInNextReign() {
-    tokenSkip.owe();
+    HashRange known = range;
+    return isOpen() && known.getUntil() > 0
+        ? log().leader().map(leader -> leader.toBuilder().setFrom(known.getFrom()).build())
+        : Optional.empty();
   }
 
   /** Once the log has been closed. */
-  void close() {
+  synchronized void close() {
+    if (closing) {
+      return;
+    }
+    closing = true;
+    scrubs.cancel(false);
+    // So no request is left behind in the inbox, unanswered.
+    roomForRequests.acquireUninterruptibly(MAX_UNHANDLED_BYTES);
     thread.execute(shard::stoppedLeading);
     thread.stop();
     store.close();
@@ -177,7 +301,9 @@ final class Replica implements LogListener {
     thread.execute(
         () -> {
           Runnable rest = store.beginSnapshot(shard.image(), folder);
-          node.disk.execute(() -> finishSnapshot(rest, saved));
+          CompletableFuture<Void> founded = childrenFounded;
+          shedding.saving(saved);
+          node.disk.execute(() -> finishSnapshot(founded, rest, saved));
         });
     return saved;
   }
@@ -185,7 +311,7 @@ final class Replica implements LogListener {
   @Override
   public void loadSnapshot(Path folder) {
     try {
-      CompletableFuture.runAsync(() -> shard.restore(store.load(folder)), thread).join();
+      CompletableFuture.runAsync(() -> restore(store.load(folder)), thread).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
@@ -196,19 +322,43 @@ final class Replica implements LogListener {
     StateStore.scrubSnapshot(folder);
   }
 
+  @Override
+  public void removed() {
+    owner.removed(this);
+  }
+
   private long tick() {
     if (!leading && leader().filter(it -> !it.getNode().equals(node.nodeName)).isPresent()) {
       shard.sawLeader();
+      led.complete(null);
     }
     return shard.tick();
   }
 
+  private void restore(ShardImage image) {
+    shard.restore(image);
+    range = shard.range();
+    hasState = image.getReign() > 0;
+  }
+
+  private void divide(Split split, ShardImage child) {
+    CompletableFuture<Void> founded = owner.found(this, replayingIndex, split, child);
+    childrenFounded = CompletableFuture.allOf(childrenFounded, founded);
+    range = shard.range().toBuilder().setUntil(split.getAt()).build();
+    shedding.split();
+  }
+
   private void replay(long index, LogEntry entry, int bytes) {
     store.beginEntry(index);
+    replayingIndex = index;
     shard.replay(entry);
     replayedIndex = index;
-    if (entry.hasBeginReign() && shard.isServing()) {
-      beganServing(entry);
+    if (entry.hasBeginReign()) {
+      range = shard.range();
+      hasState = true;
+      if (shard.isServing()) {
+        beganServing(entry);
+      }
     }
     bytesSinceSnapshot += bytes;
     if (bytesSinceSnapshot >= node.settings.snapshotBytes() && log.isDone()) {
@@ -222,18 +372,24 @@ final class Replica implements LogListener {
     if (entry.getBeginReign().getSkipTokens() > 0) {
       tokenSkip.paid();
     }
-    LOG.info("Serving shard {} in term {}", layout.getId(), term);
+    LOG.info("Serving shard {} in term {}", id, term);
+    led.complete(null);
     node.onServing.accept(
         ShardLeader.newBuilder()
-            .setShard(layout.getId())
+            .setShard(id)
+            .setFrom(range.getFrom())
             .setNode(node.nodeName)
             .setTerm(term)
             .build());
   }
 
-  private void finishSnapshot(Runnable rest, CompletableFuture<Void> saved) {
+  private void finishSnapshot(
+      CompletableFuture<Void> founded, Runnable rest, CompletableFuture<Void> saved) {
     try {
       rest.run();
+      if (founded.handle((done, failure) -> failure != null).join()) {
+        throw new CancellationException("A split's child has not been founded");
+      }
       saved.complete(null);
     } catch (CancellationException overtaken) {
       saved.completeExceptionally(overtaken);
@@ -252,13 +408,11 @@ final class Replica implements LogListener {
 
   private void crash(Throwable thrown) {
     if (thrown instanceof DamagedDataException) {
-      Replication.markDamaged(logFolder);
+      Replication.markDamaged(folder.log());
       throw Fatal.stop(
-          "Shard "
-              + layout.getId()
-              + " is damaged. Start the node again, and it rebuilds from its peers.",
+          "Shard " + id + " is damaged. Start the node again, and it rebuilds from its peers.",
           thrown);
     }
-    Fatal.stop("Shard " + layout.getId() + " cannot go on", thrown);
+    Fatal.stop("Shard " + id + " cannot go on", thrown);
   }
 }

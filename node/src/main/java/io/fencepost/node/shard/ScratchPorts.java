@@ -57,7 +57,7 @@ final class ScratchPorts implements Log, Storage, Workers {
         this,
         this,
         (split, child) -> {},
-        Long.MAX_VALUE);
+        () -> Long.MAX_VALUE);
   }
 
   void later(Runnable task) {

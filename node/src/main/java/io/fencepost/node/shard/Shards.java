@@ -1,6 +1,5 @@
 package io.fencepost.node.shard;
 
-import com.google.common.io.MoreFiles;
 import io.fencepost.core.Call;
 import io.fencepost.core.Caller;
 import io.fencepost.core.Failures;
@@ -19,16 +18,12 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.ReshapeRequest;
 import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.Response;
-import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.ShardLeader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -37,17 +32,22 @@ public final class Shards implements AutoCloseable {
   /** A backlog takes up to half as much again on disk, and the records need room as well. */
   private static final double DISK_SHARE_FOR_BACKLOGS = 0.4;
 
-  private volatile Charter charter;
-  private final Surroundings surroundings;
+  private final Surroundings node;
+  private final Holdings holdings;
   private final Replication replication;
-  private final Map<Integer, Replica> replicas = new TreeMap<>();
+  private final Keeper keeper;
+  private final Reshaper reshaper;
 
-  /** Tells a caller who is turned away where the leader is. */
-  private record Redirected(Caller caller, Replica replica) implements Caller {
+  /**
+   * Tells a caller who is turned away where the leader is, of whichever shard has the key by then.
+   */
+  private record Redirected(Caller caller, Holdings holdings, long keyHash) implements Caller {
     @Override
     public void answer(Response response) {
       Optional<ShardLeader> leader =
-          response.getFailure().getCode() == Code.NOT_LEADER ? replica.leader() : Optional.empty();
+          response.getFailure().getCode() == Code.NOT_LEADER
+              ? Optional.ofNullable(holdings.ownerOf(keyHash)).flatMap(Replica::leader)
+              : Optional.empty();
       if (leader.isPresent()) {
         Failure.Builder failure = response.getFailure().toBuilder().setLeader(leader.get());
         caller.answer(response.toBuilder().setFailure(failure).build());
@@ -67,10 +67,12 @@ public final class Shards implements AutoCloseable {
     }
   }
 
-  private Shards(Charter charter, Surroundings surroundings, Replication replication) {
-    this.charter = charter;
-    this.surroundings = surroundings;
+  private Shards(Charter charter, Path data, Surroundings node, Replication replication) {
+    this.node = node;
     this.replication = replication;
+    holdings = node.holdings;
+    keeper = new Keeper(charter, data, node, replication);
+    reshaper = new Reshaper(holdings, node.gaps);
   }
 
   /**
@@ -85,21 +87,15 @@ public final class Shards implements AutoCloseable {
       boolean founding,
       Settings settings,
       Consumer<ShardLeader> onServing) {
-    List<ShardLayout> held =
-        charter.getShardsList().stream()
-            .filter(shard -> shard.getReplicasList().contains(self.getName()))
-            .toList();
     try {
-      long budgetBytes = (long) (roomIn(data) * DISK_SHARE_FOR_BACKLOGS / Math.max(1, held.size()));
-      Surroundings node = new Surroundings(self.getName(), settings, budgetBytes, onServing);
-      Shards shards = new Shards(charter, node, Replication.start(charter, self, listenHost));
-      for (ShardLayout shard : held) {
-        Path folder = data.resolve("shard-" + shard.getId());
-        shards.replicas.put(shard.getId(), new Replica(shard, charter, folder, node));
-      }
-      shards.replicas.values().forEach(replica -> replica.start(shards.replication, founding));
+      long roomBytes = (long) (ShardFolder.roomIn(data) * DISK_SHARE_FOR_BACKLOGS);
+      Surroundings node =
+          new Surroundings(
+              self.getName(), settings, charter.getDatabasesCount(), roomBytes, onServing);
+      Shards shards = new Shards(charter, data, node, Replication.start(charter, self, listenHost));
+      shards.keeper.start(founding);
       charter.getDatabasesList().forEach(node::connect);
-      if (!founding) {
+      if (!founding || node.holdings.all().isEmpty()) {
         node.rehearse();
       }
       return shards;
@@ -108,11 +104,9 @@ public final class Shards implements AutoCloseable {
     }
   }
 
-  /** Opens the replicas that the charter wants on this node. An older charter is ignored. */
-  public synchronized void adopt(Charter newer) {
-    if (newer.getVersion() >= charter.getVersion()) {
-      charter = newer;
-    }
+  /** Soon opens the replicas that the charter wants on this node. An older charter is ignored. */
+  public void adopt(Charter newer) {
+    keeper.adopt(newer);
   }
 
   /** For the placement group, which shares the shards' port. */
@@ -122,49 +116,42 @@ public final class Shards implements AutoCloseable {
 
   /** Takes the next step of a move or a split. Whatever stands in its way, it says so. */
   public CompletableFuture<ReshapeResponse> reshape(ReshapeRequest request) {
-    return CompletableFuture.completedFuture(
-        ReshapeResponse.newBuilder()
-            .setWaiting("this node cannot reshape shard " + request.getShard())
-            .build());
+    return reshaper.step(request, keeper.charter().getVersion());
   }
 
   /** The caller gets exactly one answer, except to a Cancel, which has none of its own. */
   public void submit(Request request, Caller caller) {
     Optional<Failure> problem = RequestCheck.problemWith(request);
-    Replica replica =
-        problem.isPresent()
-            ? null
-            : replicas.get(KeyHash.shardOf(charter, request.getEntity()).getId());
-    if (replica != null) {
-      replica.submit(Call.of(request, new Redirected(caller, replica)));
-    } else if (!request.hasCancel()) {
-      new Call(request, caller, 0).fail(problem.orElse(Failures.NOT_LEADER));
+    if (problem.isPresent()) {
+      refuse(request, caller, problem.get());
+    } else {
+      route(request, caller, KeyHash.of(request.getEntity()));
     }
   }
 
   /** As far as this node's replicas know them. */
   public List<ShardLeader> leaders() {
-    return replicas.values().stream().map(Replica::leader).flatMap(Optional::stream).toList();
+    return holdings.all().stream().map(Replica::leader).flatMap(Optional::stream).toList();
   }
 
   public CompletableFuture<List<ReplicaReport>> report() {
     List<CompletableFuture<ReplicaReport>> reports =
-        replicas.values().stream().map(Replica::report).toList();
+        holdings.all().stream().filter(Replica::isOpen).map(Replica::report).toList();
     return CompletableFuture.allOf(reports.toArray(CompletableFuture[]::new))
         .thenApply(all -> reports.stream().map(CompletableFuture::join).toList());
   }
 
   /** Completes with why it failed, if it did. */
   public CompletableFuture<Optional<Failure>> control(int shard, QueueControl control) {
-    Replica replica = replicas.get(shard);
-    return replica == null
-        ? CompletableFuture.completedFuture(Optional.of(Failures.NOT_LEADER))
-        : replica.control(control);
+    return holdings
+        .withId(shard)
+        .map(replica -> replica.control(control))
+        .orElse(CompletableFuture.completedFuture(Optional.of(Failures.NOT_LEADER)));
   }
 
   /** Returns the shards whose replicas no longer wait. */
   public List<Integer> overrideGuard(OverrideGuardRequest request) {
-    replicas.values().forEach(Replica::skipTokensInNextReign);
+    holdings.all().forEach(replica -> replica.tokenSkip().owe());
     return request.getPrepareOnly()
         ? List.of()
         : replication.overrideGuard(request.getUnpreparedList());
@@ -174,18 +161,27 @@ public final class Shards implements AutoCloseable {
   @Override
   public void close() {
     replication.handOver();
+    keeper.close();
     replication.close();
-    replicas.values().forEach(Replica::close);
-    surroundings.close();
+    holdings.all().forEach(Replica::close);
+    node.close();
   }
 
-  /** What is free, and what the snapshots hold already, so that a restart changes nothing. */
-  private static long roomIn(Path data) throws IOException {
-    long bytes = Files.getFileStore(data).getUsableSpace();
-    for (Path file : MoreFiles.fileTraverser().breadthFirst(data)) {
-      boolean linkedTwice = file.getParent() != null && file.getParent().endsWith("state");
-      bytes += Files.isRegularFile(file) && !linkedTwice ? Files.size(file) : 0;
+  private void route(Request request, Caller caller, long keyHash) {
+    if (node.gaps.hold(keyHash, Replica.costOf(request), () -> route(request, caller, keyHash))) {
+      return;
     }
-    return bytes;
+    Replica replica = holdings.ownerOf(keyHash);
+    if (replica == null) {
+      refuse(request, caller, Failures.NOT_LEADER);
+    } else {
+      replica.submit(Call.of(request, new Redirected(caller, holdings, keyHash)));
+    }
+  }
+
+  private static void refuse(Request request, Caller caller, Failure failure) {
+    if (!request.hasCancel()) {
+      new Call(request, caller, 0).fail(failure);
+    }
   }
 }

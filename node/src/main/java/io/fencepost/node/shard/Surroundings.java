@@ -11,15 +11,19 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** What the replicas on one node share. */
 final class Surroundings implements AutoCloseable {
   final String nodeName;
   final Settings settings;
-  final long diskBudgetBytes;
+  final Holdings holdings = new Holdings();
+  final Gaps gaps = new Gaps();
   final Consumer<ShardLeader> onServing;
 
   final ExecutorService workers =
@@ -27,21 +31,42 @@ final class Surroundings implements AutoCloseable {
           Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)),
           daemons("worker"));
 
-  /** Grows as needed, but a courier has one read in flight at most, and a shard one snapshot. */
+  /**
+   * A courier has one read in flight at most. So with a thread for each database, the couriers of
+   * one shard never wait for each other, and those of many shards add no threads.
+   */
+  final ThreadPoolExecutor fetchers;
+
+  /** Grows as needed, but a shard has one snapshot under way at most. */
   final ExecutorService disk = Executors.newCachedThreadPool(daemons("disk"));
 
   final ScheduledExecutorService scrubber =
       Executors.newSingleThreadScheduledExecutor(daemons("scrubber"));
 
   private final Map<Database, Target> targets = new ConcurrentHashMap<>();
+  private final long backlogRoomBytes;
   private volatile boolean rehearsing;
 
   Surroundings(
-      String nodeName, Settings settings, long diskBudgetBytes, Consumer<ShardLeader> onServing) {
+      String nodeName,
+      Settings settings,
+      int databases,
+      long backlogRoomBytes,
+      Consumer<ShardLeader> onServing) {
     this.nodeName = nodeName;
     this.settings = settings;
-    this.diskBudgetBytes = diskBudgetBytes;
+    this.backlogRoomBytes = backlogRoomBytes;
     this.onServing = onServing;
+    int threads = Math.max(1, databases);
+    fetchers =
+        new ThreadPoolExecutor(
+            threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("fetcher"));
+    fetchers.allowCoreThreadTimeOut(true);
+  }
+
+  /** What the backlogs of one replica may hold. */
+  long diskBudgetBytes() {
+    return backlogRoomBytes / Math.max(1, holdings.all().size());
   }
 
   Target target(Database database) {
@@ -76,12 +101,13 @@ final class Surroundings implements AutoCloseable {
   @Override
   public void close() {
     workers.shutdown();
+    fetchers.shutdown();
     disk.shutdown();
     scrubber.shutdownNow();
     targets.values().forEach(Target::close);
   }
 
-  private static ThreadFactory daemons(String name) {
+  static ThreadFactory daemons(String name) {
     return new ThreadFactoryBuilder().setNameFormat(name + "-%d").setDaemon(true).build();
   }
 }

@@ -17,10 +17,14 @@ final class TokenSkip {
   private final Path note;
   private volatile boolean owed;
 
-  TokenSkip(Path folder) {
-    this.folder = folder;
-    note = folder.resolve("skip-tokens");
+  TokenSkip(ShardFolder folder) {
+    this.folder = folder.root();
+    note = folder.tokenSkip();
     owed = Files.exists(note);
+  }
+
+  boolean isOwed() {
+    return owed;
   }
 
   long tokens() {

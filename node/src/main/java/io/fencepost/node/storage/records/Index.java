@@ -12,8 +12,8 @@ import java.util.concurrent.locks.ReentrantLock;
 /**
  * Each key's {@link Chain}, at 70 to 105 bytes a key and with nothing for the collector to follow.
  * It is many small tables, so that growing one is never a pause. Each has a slice of the shard's
- * range, so that a split hands over whole tables. Any thread may use it. No key of its range is ever
- * removed, because an entity's tokens must outlive its data.
+ * range, so that a split hands over whole tables. Any thread may use it. No key of its range is
+ * ever removed, because an entity's tokens must outlive its data.
  */
 final class Index {
   private static final int TABLE_BITS = 12;

@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * One slice of an {@link Index}, by open addressing. A slot is the fingerprint's halves, the
- * version (never 0), and the places. A key's slot does not depend on its key hash, so keys that were
- * chosen to share one only make this table larger.
+ * version (never 0), and the places. A key's slot does not depend on its key hash, so keys that
+ * were chosen to share one only make this table larger.
  */
 final class IndexTable {
   private static final int VERSION = 2;

@@ -68,11 +68,11 @@ final class Loader {
         (offset, length) -> {
           Fingerprint key = Rows.fingerprint(rows, offset);
           if (index.covers(key)) {
- long place = Place.of(segment.handle, offset, length);
-          lanes
-              .get(index.tableNumber(key) % LANES)
-              .add(new Found(key, Rows.version(rows, offset), Rows.depth(rows, offset), place));
-}
+            long place = Place.of(segment.handle, offset, length);
+            lanes
+                .get(index.tableNumber(key) % LANES)
+                .add(new Found(key, Rows.version(rows, offset), Rows.depth(rows, offset), place));
+          }
         });
     return lanes;
   }

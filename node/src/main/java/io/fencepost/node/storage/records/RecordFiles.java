@@ -260,7 +260,9 @@ public final class RecordFiles implements AutoCloseable {
   }
 
   private boolean isWriterBehind() {
-    return closing || splitsUnderWay.get() > 0 || roomInMemory.availablePermits() < MAX_UNWRITTEN_SEGMENTS - 1;
+    return closing
+        || splitsUnderWay.get() > 0
+        || roomInMemory.availablePermits() < MAX_UNWRITTEN_SEGMENTS - 1;
   }
 
   private void clean() throws IOException {

@@ -125,7 +125,8 @@ class RecordFilesTest {
       for (Path file : files) {
         byte[] good = Files.readAllBytes(file);
         Files.write(file, new byte[good.length]);
-        try (RecordFiles loaded = new RecordFiles(folder("without-" + file.getFileName()), Ranges.ALL)) {
+        try (RecordFiles loaded =
+            new RecordFiles(folder("without-" + file.getFileName()), Ranges.ALL)) {
           assertThatThrownBy(() -> loaded.load(files)).isInstanceOf(DamagedDataException.class);
         }
         Files.write(file, good);
@@ -196,7 +197,8 @@ class RecordFilesTest {
   }
 
   private RecordFiles load(Snapshot snapshot) throws IOException {
-    RecordFiles loaded = new RecordFiles(folder("from-" + snapshot.folder().getFileName()), Ranges.ALL);
+    RecordFiles loaded =
+        new RecordFiles(folder("from-" + snapshot.folder().getFileName()), Ranges.ALL);
     loaded.load(snapshot.names().join().stream().map(snapshot.folder()::resolve).toList());
     return loaded;
   }

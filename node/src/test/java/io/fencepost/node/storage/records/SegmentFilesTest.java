@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,22 @@ class SegmentFilesTest {
     Path third = write("third", 300_001);
     assertThat(inodeOf(third)).isEqualTo(inode);
     assertThat(third).hasBinaryContent(content(300_001));
+  }
+
+  @Test
+  void aFileThatBothHalvesOfASplitHaveRetiredGoesInTheEnd() throws IOException {
+    SegmentFiles ofChild = new SegmentFiles(() -> nowNanos);
+    Path shared = write("shared", 1_000);
+    ofChild.retire(Files.createLink(folder.resolve("inherited"), shared));
+    files.retire(shared);
+
+    for (int minute = 0; minute < 2; minute++) {
+      nowNanos += Duration.ofMinutes(1).toNanos();
+      files.trim();
+      ofChild.trim();
+    }
+
+    assertThat(folder).isEmptyDirectory();
   }
 
   private Path write(String name, int bytes) throws IOException {

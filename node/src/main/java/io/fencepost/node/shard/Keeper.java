@@ -1,0 +1,265 @@
+package io.fencepost.node.shard;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.Fatal;
+import io.fencepost.node.replication.Replication;
+import io.fencepost.node.storage.StateStore;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.Split;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens, founds and deletes this node's replicas while it runs. Any thread may call it. */
+final class Keeper implements Replica.Owner, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+  private static final int PLACEMENT_GROUP = Integer.MAX_VALUE;
+  private static final long REVIEW_MILLIS = 100;
+
+  /** Far longer than a replica that keeps up is behind its leader. */
+  private static final Duration TIME_TO_REPLAY = Duration.ofSeconds(3);
+
+  private interface DiskWork {
+    void run() throws IOException;
+  }
+
+  private final Path data;
+  private final Surroundings node;
+  private final Replication replication;
+  private final Holdings holdings;
+
+  /** The shards that should have a replica here and have none, and since when. */
+  private final Map<Integer, Long> wantedNanos = new ConcurrentHashMap<>();
+
+  /** Those that were opened with nothing, and so have promised nothing that a split could need. */
+  private final Set<Integer> openedEmpty = ConcurrentHashMap.newKeySet();
+
+  private final ScheduledExecutorService reviewing =
+      Executors.newSingleThreadScheduledExecutor(Surroundings.daemons("keeper"));
+
+  /** A replica has one thread here for each split that it has just replayed. */
+  private final ExecutorService founding =
+      Executors.newCachedThreadPool(Surroundings.daemons("founder"));
+
+  private volatile Charter charter;
+
+  Keeper(Charter charter, Path data, Surroundings node, Replication replication) {
+    this.charter = charter;
+    this.data = data;
+    this.node = node;
+    this.replication = replication;
+    holdings = node.holdings;
+  }
+
+  /** Opens whatever the disk holds, whether or not the charter knows of it. */
+  void start(boolean foundingCluster) throws IOException {
+    List<Integer> held = new ArrayList<>(foundingCluster ? namedInCharter() : List.of());
+    for (int shard : ShardFolder.shardsIn(data)) {
+      if (shard == PLACEMENT_GROUP || held.contains(shard)) {
+        continue;
+      }
+      if (replication.recover(shard, folderOf(shard).log())) {
+        held.add(shard);
+      } else {
+        folderOf(shard).deleteState();
+      }
+    }
+    // All of them first, because a parent may replay a split as soon as it is open.
+    held.forEach(holdings::claim);
+    for (int shard : held) {
+      open(shard, foundingCluster);
+    }
+    namedInCharter().forEach(this::want);
+    openWanted();
+    replication.whenWanted(this::want);
+    reviewing.scheduleWithFixedDelay(
+        () -> orStop("A replica cannot be opened", this::openWanted),
+        REVIEW_MILLIS,
+        REVIEW_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  Charter charter() {
+    return charter;
+  }
+
+  synchronized void adopt(Charter newer) {
+    if (newer.getVersion() > charter.getVersion()) {
+      replication.adopt(newer);
+      charter = newer;
+      namedInCharter().forEach(this::want);
+    }
+  }
+
+  /** Section 7 of journal/membership-safety.md. */
+  @Override
+  public CompletableFuture<Void> found(Replica parent, long index, Split split, ShardImage image) {
+    ShardFolder folder = folderOf(split.getChild());
+    if (!claimToFound(split, folder)) {
+      parent.store().dropRecordsFrom(split.getAt());
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Boolean> gap = node.gaps.open(image.getRange());
+    boolean owedTokens = parent.tokenSkip().isOwed();
+    CompletableFuture<Supplier<StateStore>> tables = new CompletableFuture<>();
+    Runnable rest =
+        () -> {
+          Replica child = create(split.getChild(), tables.join().get());
+          if (owedTokens || parent.tokenSkip().isOwed()) {
+            child.tokenSkip().owe();
+          }
+          child.whenLed().thenRun(() -> gap.complete(true));
+          child.start(
+              image, () -> replication.foundChild(parent.log(), index, split, folder.log(), child));
+          LOG.info("Shard {} has split off shard {}", parent.id(), child.id());
+        };
+    try {
+      CompletableFuture<Void> founded =
+          CompletableFuture.runAsync(
+              () -> orStop("Shard " + split.getChild() + " cannot be founded", rest::run),
+              founding);
+      tables.complete(parent.store().split(split.getAt(), folder.state()));
+      return founded;
+    } catch (RejectedExecutionException closing) {
+      // No snapshot may pass the record now, so the next start replays it again.
+      return CompletableFuture.failedFuture(new CancellationException("The node is stopping"));
+    }
+  }
+
+  @Override
+  public void removed(Replica replica) {
+    holdings.remove(replica);
+    replica.close();
+    orStop("Shard " + replica.id() + " cannot be deleted", folderOf(replica.id())::deleteState);
+    openedEmpty.remove(replica.id());
+    wantedNanos.remove(replica.id());
+    holdings.release(replica.id());
+    LOG.info("This node no longer holds shard {}", replica.id());
+  }
+
+  /** No replica opens after this has returned. */
+  @Override
+  public void close() {
+    for (ExecutorService threads : List.of(reviewing, founding)) {
+      threads.shutdown();
+      Uninterruptibles.awaitTerminationUninterruptibly(threads);
+    }
+  }
+
+  private boolean claimToFound(Split split, ShardFolder folder) {
+    boolean listed =
+        split.getVotersList().stream().anyMatch(voter -> voter.getName().equals(node.nodeName));
+    if (!listed || !holdings.claim(split.getChild())) {
+      return false;
+    }
+    if (replication.knows(split.getChild(), folder.log())) {
+      holdings.release(split.getChild());
+      return false;
+    }
+    return true;
+  }
+
+  private void want(int shard) {
+    if (shard != PLACEMENT_GROUP && !holdings.isClaimed(shard)) {
+      wantedNanos.putIfAbsent(shard, System.nanoTime());
+    }
+  }
+
+  private void openWanted() throws IOException {
+    for (int shard : wantedNanos.keySet().stream().sorted().toList()) {
+      if (holdings.isClaimed(shard)) {
+        wantedNanos.remove(shard);
+      } else if (!mayYetBeFounded(shard) && holdings.claim(shard)) {
+        openedEmpty.add(shard);
+        open(shard, false);
+      }
+    }
+  }
+
+  /**
+   * A child's leader often calls before the parent here has replayed the split. An empty replica
+   * would then copy gigabytes that this node has, and count as a lost disk until it had.
+   */
+  private boolean mayYetBeFounded(int shard) {
+    Optional<ShardLayout> layout = layoutOf(shard);
+    if (layout.isPresent()) {
+      long at = layout.get().getRange().getFrom();
+      return holdings.all().stream().anyMatch(replica -> mayYetSplit(replica, at));
+    }
+    long waitedNanos = System.nanoTime() - wantedNanos.getOrDefault(shard, System.nanoTime());
+    return !holdings.all().isEmpty()
+        && (waitedNanos < TIME_TO_REPLAY.toNanos()
+            || !holdings.all().stream().allMatch(Replica::keepsUp));
+  }
+
+  /** Before it has replayed anything, a replica's range is only the charter's latest word. */
+  private boolean mayYetSplit(Replica replica, long at) {
+    return replica.range().getFrom() < at
+        && (replica.hasState()
+            ? at < replica.range().getUntil()
+            : !openedEmpty.contains(replica.id()));
+  }
+
+  private void open(int shard, boolean foundingCluster) throws IOException {
+    ShardFolder folder = folderOf(shard);
+    Replica replica = create(shard, new StateStore(folder.state()));
+    replica.start(
+        () -> replication.open(layoutOrId(shard), folder.log(), foundingCluster, replica));
+  }
+
+  private Replica create(int shard, StateStore store) {
+    Replica replica =
+        new Replica(
+            layoutOrId(shard), charter.getDatabasesList(), folderOf(shard), store, node, this);
+    holdings.add(replica);
+    return replica;
+  }
+
+  private List<Integer> namedInCharter() {
+    return charter.getShardsList().stream()
+        .filter(
+            shard ->
+                shard.getReplicasList().contains(node.nodeName)
+                    || shard.getLearnersList().contains(node.nodeName))
+        .map(ShardLayout::getId)
+        .toList();
+  }
+
+  private Optional<ShardLayout> layoutOf(int shard) {
+    return charter.getShardsList().stream().filter(it -> it.getId() == shard).findAny();
+  }
+
+  private ShardLayout layoutOrId(int shard) {
+    return layoutOf(shard).orElse(ShardLayout.newBuilder().setId(shard).build());
+  }
+
+  private ShardFolder folderOf(int shard) {
+    return ShardFolder.of(data, shard);
+  }
+
+  private static void orStop(String what, DiskWork work) {
+    try {
+      work.run();
+    } catch (IOException | RuntimeException | Error thrown) {
+      throw Fatal.stop(what, thrown);
+    }
+  }
+}

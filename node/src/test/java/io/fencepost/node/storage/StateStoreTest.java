@@ -1,0 +1,108 @@
+package io.fencepost.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.fencepost.core.port.Storage.Table;
+import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ShardImage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StateStoreTest {
+  private static final int KEYS = 200;
+  private static final long MIDDLE = KeyHash.SPACE / 2;
+  private static final HashRange LOWER = HashRange.newBuilder().setUntil(MIDDLE).build();
+  private static final HashRange UPPER =
+      HashRange.newBuilder().setFrom(MIDDLE).setUntil(KeyHash.SPACE).build();
+
+  @TempDir Path root;
+
+  @Test
+  void aChildHasItsOwnRecordsAndTheOtherTablesAsTheyWereAtTheSplit() throws IOException {
+    try (StateStore parent = filled("parent")) {
+      Supplier<StateStore> rest = parent.split(MIDDLE, root.resolve("child"));
+      parent.beginEntry(2);
+      RocksOptions.TABLES.forEach(table -> parent.put(table, key(0), key(1)));
+
+      try (StateStore child = rest.get();
+          StateStore reloaded = new StateStore(root.resolve("reloaded"))) {
+        reloaded.load(snapshot(child, UPPER));
+        for (int key = 0; key < KEYS; key++) {
+          boolean upper = KeyHash.of("patient/" + key) >= MIDDLE;
+          assertThat(parent.get(Table.RECORDS, key(key))).isEqualTo(upper ? null : key(key));
+          for (StateStore store : List.of(child, reloaded)) {
+            assertThat(store.get(Table.RECORDS, key(key))).isEqualTo(upper ? key(key) : null);
+            for (Table table : RocksOptions.TABLES) {
+              assertThat(store.get(table, key(key))).isEqualTo(key(key));
+            }
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aSnapshotOfANewerFormatIsRefusedAndNoFileOfItIsTakenForDamaged() throws IOException {
+    try (StateStore store = filled("live");
+        StateStore older = new StateStore(root.resolve("older"))) {
+      Path snapshot = snapshot(store, LOWER);
+      for (Path file : MoreFiles.listFiles(snapshot)) {
+        Files.delete(file);
+        Files.writeString(file, "as a later version writes it");
+      }
+      Files.writeString(
+          snapshot.resolve(SnapshotFiles.FORMAT_FILE), "" + (SnapshotFiles.FORMAT + 1));
+
+      for (ThrowingCallable reading :
+          List.<ThrowingCallable>of(
+              () -> StateStore.scrubSnapshot(snapshot), () -> older.load(snapshot))) {
+        assertThatThrownBy(reading)
+            .isNotInstanceOf(DamagedDataException.class)
+            .hasMessageContaining("Upgrade this node");
+      }
+    }
+  }
+
+  @Test
+  void aSnapshotFromBeforeFormatsWereNamedIsRead() throws IOException {
+    try (StateStore store = filled("live")) {
+      Path snapshot = snapshot(store, LOWER);
+      Files.delete(snapshot.resolve(SnapshotFiles.FORMAT_FILE));
+
+      assertThat(store.load(snapshot).getRange()).isEqualTo(LOWER);
+    }
+  }
+
+  private StateStore filled(String name) throws IOException {
+    StateStore store = new StateStore(root.resolve(name));
+    store.beginEntry(1);
+    for (int key = 0; key < KEYS; key++) {
+      store.amend(key(key), 0, 1, key(key), joined -> joined);
+      for (Table table : RocksOptions.TABLES) {
+        store.put(table, key(key), key(key));
+      }
+    }
+    return store;
+  }
+
+  private Path snapshot(StateStore store, HashRange range) throws IOException {
+    Path folder = Files.createTempDirectory(root, "snapshot");
+    store.beginSnapshot(() -> ShardImage.newBuilder().setRange(range).build(), folder).run();
+    return folder;
+  }
+
+  private static byte[] key(int key) {
+    return ("patient/" + key).getBytes(UTF_8);
+  }
+}
