@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -133,9 +132,7 @@ class RecordSplitTest {
     for (int key = 0; key < KEYS; key++) {
       byte[] joined = part.records().get(keys.get(key));
       if (owns(part, key) && versions[key] > 0) {
-        assertThat(joined).isNotNull();
-        assertThat(Arrays.copyOfRange(joined, joined.length - VALUE_BYTES, joined.length))
-            .isEqualTo(value(key, versions[key]));
+        assertThat(joined).endsWith(value(key, versions[key]));
       } else {
         assertThat(joined).isNull();
       }
