@@ -2,14 +2,20 @@ package io.fencepost.node.replication;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.alipay.sofa.jraft.util.Endpoint;
 import io.fencepost.protocol.ReplicaCall;
 import io.fencepost.protocol.ReplicaCall.Purpose;
 import io.fencepost.protocol.ReplicaMark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
-/** One replica's calls to the others, at most one open to each. A failed call is simply dropped. */
+/** One replica's calls to other nodes. The first one to a stranger fails, and opens a wire. */
 final class Calls {
   private static final int TIMEOUT_MS = 3_000;
 
@@ -22,27 +28,58 @@ final class Calls {
     this.node = node;
   }
 
-  void send(String recipient, Purpose purpose, Consumer<ReplicaMark> answered) {
-    if (!open.add(recipient)) {
-      return;
+  /** At most one is open to each recipient, and one that fails is simply dropped. */
+  void send(String recipient, Purpose purpose, boolean named, Consumer<ReplicaMark> answered) {
+    if (open.add(recipient)) {
+      call(
+          recipient,
+          purpose,
+          named,
+          answer -> {
+            open.remove(recipient);
+            answer.ifPresent(answered);
+          });
     }
+  }
+
+  /** The marks of those of the members that answer in time. */
+  CompletableFuture<Map<String, ReplicaMark>> askAll(List<String> members) {
+    Map<String, ReplicaMark> answers = new ConcurrentHashMap<>();
+    List<CompletableFuture<?>> ends = new ArrayList<>();
+    for (String member : members) {
+      CompletableFuture<Boolean> ended = new CompletableFuture<>();
+      ends.add(ended);
+      call(
+          member,
+          Purpose.LEARN_MARK,
+          true,
+          answer -> {
+            answer.ifPresent(mark -> answers.put(member, mark));
+            ended.complete(true);
+          });
+    }
+    return CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new))
+        .thenApply(all -> answers);
+  }
+
+  private void call(
+      String recipient, Purpose purpose, boolean named, Consumer<Optional<ReplicaMark>> ended) {
     ReplicaCall call =
         ReplicaCall.newBuilder()
             .setGroup(group.id())
             .setSender(group.self())
             .setPurpose(purpose)
+            .setNamed(named)
             .build();
     var done =
         new RpcResponseClosureAdapter<ReplicaMark>() {
           @Override
           public void run(Status status) {
-            open.remove(recipient);
-            if (status.isOk()) {
-              answered.accept(getResponse());
-            }
+            ended.accept(status.isOk() ? Optional.of(getResponse()) : Optional.empty());
           }
         };
-    node.getRpcService()
-        .invokeWithDone(group.peer(recipient).getEndpoint(), call, done, TIMEOUT_MS);
+    Endpoint address = Group.peer(recipient).getEndpoint();
+    node.client().connectForCalls(address);
+    node.getRpcService().invokeWithDone(address, call, done, TIMEOUT_MS);
   }
 }

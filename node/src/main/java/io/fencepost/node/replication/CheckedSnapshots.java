@@ -54,11 +54,11 @@ final class CheckedSnapshots extends LocalSnapshotStorage {
   }
 
   /**
-   * Checks the latest snapshot before JRaft opens it. Returns its last entry, or the origin.
+   * Checks the latest snapshot before JRaft opens it. Its index is 0 if there is none.
    *
    * @throws DamagedDataException if it is not what was written
    */
-  Mark verifyLatest() throws IOException {
+  SnapshotMeta verifyLatest() throws IOException {
     long latest = 0;
     for (Path each : MoreFiles.listFiles(folder.snapshots())) {
       String name = each.getFileName().toString();
@@ -68,7 +68,7 @@ final class CheckedSnapshots extends LocalSnapshotStorage {
                 latest, Long.parseLong(name.substring(Snapshot.JRAFT_SNAPSHOT_PREFIX.length())));
       }
     }
-    return latest == 0 ? Mark.ORIGIN : verify(folder.snapshot(latest));
+    return latest == 0 ? SnapshotMeta.getDefaultInstance() : verify(folder.snapshot(latest));
   }
 
   /** JRaft opens a snapshot before it sends one, and after it has received one. */
@@ -87,15 +87,15 @@ final class CheckedSnapshots extends LocalSnapshotStorage {
 
   /** How much has arrived, while a snapshot is being received. */
   long copiedBytes() {
-    return bytesIn("temp");
+    return bytesIn(folder.incomingSnapshot());
   }
 
   long latestBytes() {
-    return bytesIn(Snapshot.JRAFT_SNAPSHOT_PREFIX + getLastSnapshotIndex());
+    return bytesIn(folder.snapshot(getLastSnapshotIndex()));
   }
 
-  private long bytesIn(String snapshot) {
-    File[] files = folder.snapshots().resolve(snapshot).toFile().listFiles();
+  private static long bytesIn(Path snapshot) {
+    File[] files = snapshot.toFile().listFiles();
     return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
   }
 
@@ -103,7 +103,7 @@ final class CheckedSnapshots extends LocalSnapshotStorage {
     return new Mark(0, meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
   }
 
-  private Mark verify(Path snapshot) throws IOException {
+  private SnapshotMeta verify(Path snapshot) throws IOException {
     try {
       LocalSnapshotMetaTable table = readTable(snapshot.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE));
       List<String> present =
@@ -121,7 +121,7 @@ final class CheckedSnapshots extends LocalSnapshotStorage {
               name + " of " + snapshot.getFileName() + " is missing or fails its checksum");
         }
       }
-      return endOf(table.getMeta());
+      return table.getMeta();
     } catch (NoSuchFileException e) {
       throw new DamagedDataException("a file of " + snapshot.getFileName() + " is missing", e);
     }

@@ -1,14 +1,15 @@
 package io.fencepost.node.replication;
 
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fencepost.protocol.ReplicaCall;
 import io.fencepost.protocol.ReplicaMark;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,33 +20,26 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It takes none of JRaft's locks on either side, and travels apart from entries.
  */
-final class Confirmation implements InvokeCallback {
+final class Confirmation {
   private static final int TIMEOUT_MS = Engine.ELECTION_TIMEOUT_MS / 2;
 
-  private final long term;
+  private final List<List<String>> sets;
   private final Consumer<Boolean> ended;
-  private final AtomicInteger missingYeses;
-  private final AtomicInteger fatalNoes;
+  private final Map<String, Boolean> answers = new HashMap<>();
+  private boolean over;
 
-  private Confirmation(long term, int others, Consumer<Boolean> ended) {
-    this.term = term;
+  private Confirmation(List<List<String>> sets, Consumer<Boolean> ended) {
+    this.sets = sets;
     this.ended = ended;
-    int needed = (others + 1) / 2;
-    missingYeses = new AtomicInteger(needed);
-    fatalNoes = new AtomicInteger(others - needed + 1);
   }
 
   /**
-   * @param ended hears once whether enough others agreed to make a majority with this replica,
-   *     whose own term it must then check. It must not block.
+   * @param ended hears once whether enough others agreed to make, with this replica, a majority of
+   *     each set. It must then check the replica's own term, and must not block.
    */
-  static void begin(Group group, PeerClient client, long term, Consumer<Boolean> ended) {
-    List<PeerId> others = group.otherPeers();
-    if (others.isEmpty()) {
-      ended.accept(true);
-      return;
-    }
-    Confirmation round = new Confirmation(term, others.size(), ended);
+  static void begin(
+      Group group, Quorums.Sets voters, PeerClient client, long term, Consumer<Boolean> ended) {
+    Confirmation round = new Confirmation(voters.each(), ended);
     ReplicaCall call =
         ReplicaCall.newBuilder()
             .setGroup(group.id())
@@ -53,25 +47,53 @@ final class Confirmation implements InvokeCallback {
             .setPurpose(ReplicaCall.Purpose.CONFIRM)
             .setTerm(term)
             .build();
-    for (PeerId peer : others) {
-      try {
-        client.invokeAsync(peer.getEndpoint(), call, null, round, TIMEOUT_MS);
-      } catch (RemotingException e) {
-        round.complete(null, e);
-      }
+    round.count(group.self(), true);
+    voters.others().forEach((voter, address) -> round.ask(client, voter, address, call));
+  }
+
+  private void ask(PeerClient client, String voter, Endpoint address, ReplicaCall call) {
+    InvokeCallback callback =
+        new InvokeCallback() {
+          @Override
+          public void complete(@Nullable Object answer, @Nullable Throwable error) {
+            count(voter, answer instanceof ReplicaMark mark && mark.getTerm() == call.getTerm());
+          }
+
+          @Override
+          public Executor executor() {
+            return MoreExecutors.directExecutor();
+          }
+        };
+    try {
+      client.invokeAsync(address, call, null, callback, TIMEOUT_MS);
+    } catch (RemotingException e) {
+      count(voter, false);
     }
   }
 
-  @Override
-  public void complete(@Nullable Object answer, @Nullable Throwable error) {
-    boolean yes = answer instanceof ReplicaMark mark && mark.getTerm() == term;
-    if ((yes ? missingYeses : fatalNoes).decrementAndGet() == 0) {
+  private void count(String voter, boolean yes) {
+    if (decides(voter, yes)) {
       ended.accept(yes);
     }
   }
 
-  @Override
-  public Executor executor() {
-    return MoreExecutors.directExecutor();
+  private synchronized boolean decides(String voter, boolean yes) {
+    answers.put(voter, yes);
+    boolean decisive = !over && (yes ? eachSetHasMajority(false) : !eachSetHasMajority(true));
+    over |= decisive;
+    return decisive;
+  }
+
+  private boolean eachSetHasMajority(boolean silenceIsYes) {
+    for (List<String> set : sets) {
+      int yeses = 0;
+      for (String voter : set) {
+        yeses += answers.getOrDefault(voter, silenceIsYes) ? 1 : 0;
+      }
+      if (yeses <= set.size() / 2) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -1,7 +1,5 @@
 package io.fencepost.node.replication;
 
-import io.fencepost.protocol.ReplicaMark;
-
 /** What a replica knows of its own disk. */
 enum Disk {
   /** Made by founding the cluster, and still empty: it has had nothing to lose. */
@@ -9,9 +7,5 @@ enum Disk {
   /** Found empty or damaged at a start, and the replica has not reached its floor since. */
   LOST,
   /** Nothing is known against it. It may still be an old copy. */
-  KEPT;
-
-  static Disk of(ReplicaMark mark) {
-    return mark.getLostDisk() ? LOST : mark.getFounder() ? NEW : KEPT;
-  }
+  KEPT
 }

@@ -1,10 +1,8 @@
 package io.fencepost.node.replication;
 
-import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.SnapshotThrottle;
-import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
 import java.util.Map;
 
@@ -16,8 +14,7 @@ final class Engine {
   static final int STEP_DOWN_MS = 800;
 
   private static final int MIB = 1 << 20;
-  private static final int SNAPSHOT_CHUNK_BYTES = MIB;
-  private static final int SNAPSHOT_BYTES_PER_SECOND = 100 * MIB;
+  static final int SNAPSHOT_CHUNK_BYTES = MIB;
 
   private Engine() {}
 
@@ -41,17 +38,7 @@ final class Engine {
     properties.forEach((key, value) -> System.getProperties().putIfAbsent(key, value.toString()));
   }
 
-  /** Paces by waiting. JRaft's own throttle sends in bursts, and sleeps a second after each. */
-  static SnapshotThrottle newSnapshotThrottle() {
-    RateLimiter limiter = RateLimiter.create(SNAPSHOT_BYTES_PER_SECOND);
-    return wantedBytes -> {
-      int bytes = (int) Math.min(wantedBytes, SNAPSHOT_CHUNK_BYTES);
-      limiter.acquire(bytes);
-      return bytes;
-    };
-  }
-
-  static NodeOptions options(Group group, ReplicaFolder folder, SnapshotThrottle throttle) {
+  static NodeOptions options(ReplicaFolder folder, SnapshotThrottle throttle) {
     NodeOptions options =
         new NodeOptions() {
           @Override
@@ -64,7 +51,8 @@ final class Engine {
             return STEP_DOWN_MS; // No read relies on a lease; JRaft uses it only to step down.
           }
         };
-    options.setInitialConf(new Configuration(group.peers()));
+    // Mover judges whether a learner has caught up. With a margin, JRaft's wait cannot be ended.
+    options.setCatchupMargin(Integer.MAX_VALUE);
     options.setLogUri(folder.log().toString());
     options.setRaftMetaUri(folder.vote().toString());
     options.setSnapshotUri(folder.snapshots().toString());

@@ -31,11 +31,14 @@ final class EntryStore implements LogStorage {
       Executors.newSingleThreadExecutor(new NamedThreadFactory("replication-segments-", true));
   private final SegmentLog log;
   private final List<Long> engineIndexesAtStart;
+  private final Configurations configurations;
+  private volatile Mark end;
 
   /**
    * @throws DamagedDataException if the log is not what was written
    */
-  EntryStore(ReplicaFolder folder) throws IOException {
+  EntryStore(ReplicaFolder folder, Configurations configurations) throws IOException {
+    this.configurations = configurations;
     this.folder = folder;
     LogRecovery found = new LogRecovery(folder.log());
     if (found.live.isEmpty() && Files.exists(folder.vote())) {
@@ -43,6 +46,28 @@ final class EntryStore implements LogStorage {
     }
     engineIndexesAtStart = List.copyOf(found.engineIndexes);
     log = new SegmentLog(folder.log(), found, background);
+    engineIndexesAtStart.forEach(index -> noteConfiguration(requireNonNull(getEntry(index))));
+    end = readEnd();
+  }
+
+  /** The last synced entry, with no term. It touches no file, so it outlives {@link #close}. */
+  Mark end() {
+    return end;
+  }
+
+  private Mark readEnd() {
+    LogEntry last = getEntry(getLastLogIndex());
+    return last == null ? Mark.ORIGIN : endAt(last);
+  }
+
+  private static Mark endAt(LogEntry last) {
+    return new Mark(0, last.getId().getTerm(), last.getId().getIndex());
+  }
+
+  private void noteConfiguration(LogEntry entry) {
+    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+      configurations.add(entry.getId().getIndex(), Lineup.of(entry));
+    }
   }
 
   @Override
@@ -102,7 +127,11 @@ final class EntryStore implements LogStorage {
   @Override
   public int appendEntries(List<LogEntry> entries) {
     try {
+      entries.forEach(this::noteConfiguration);
       log.append(entries.stream().map(EntryStore::toRecord).toList());
+      if (!entries.isEmpty()) {
+        end = endAt(entries.get(entries.size() - 1));
+      }
       return entries.size();
     } catch (IOException | RuntimeException e) {
       throw folder.stop("Could not write the log", e);
@@ -129,6 +158,8 @@ final class EntryStore implements LogStorage {
   private boolean keep(long firstIndex, long nextIndex) {
     try {
       log.keep(firstIndex, nextIndex);
+      end = readEnd();
+      configurations.dropFrom(nextIndex);
       return true;
     } catch (IOException | RuntimeException e) {
       throw folder.stop("Could not cut the log", e);

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,23 +18,28 @@ final class Followers {
   private final Group group;
   private final GuardedNode node;
   private final ReplicatorGroup replicators;
+  private final Configurations configurations;
+  private List<PeerId> connected = List.of();
   private volatile long lastNotLeadingMs = Utils.monotonicMs();
 
-  Followers(Group group, GuardedNode node) {
+  Followers(Group group, GuardedNode node, Configurations configurations) {
     this.group = group;
     this.node = node;
+    this.configurations = configurations;
     this.replicators = node.client().replicators();
   }
 
   /**
-   * Keeps every connection open, so that an election need not wait for one. And after a failed
-   * transfer JRaft forgets the followers that were down, so this takes them up again.
+   * Keeps every member's connection open, so that an election need not wait for one. And JRaft
+   * forgets the followers that were down during a failed transfer, and a learner that it has
+   * promoted, so this takes them up again.
    */
-  void connect() {
+  synchronized void connect() {
     if (!node.isLeader(false)) {
       lastNotLeadingMs = Utils.monotonicMs();
     }
-    for (PeerId peer : group.otherPeers()) {
+    List<PeerId> members = othersAmong(configurations.latest().named());
+    for (PeerId peer : members) {
       node.client().connect(peer.getEndpoint());
       if (node.client().checkConnection(peer.getEndpoint())
           && node.isLeader(false)
@@ -41,33 +47,56 @@ final class Followers {
         node.whileLeading(() -> replicators.addReplicator(peer));
       }
     }
+    for (PeerId peer : connected) {
+      if (!members.contains(peer)) {
+        stopSending(peer);
+      }
+    }
+    connected = members;
+  }
+
+  void stopSending(PeerId peer) {
+    node.whileLeading(() -> replicators.stopReplicator(peer));
+  }
+
+  private List<PeerId> othersAmong(List<String> nodes) {
+    return nodes.stream().filter(each -> !each.equals(group.self())).map(Group::peer).toList();
   }
 
   /** Drops the stream, and its connection, to that follower; it then starts afresh. */
   void restartSending(String follower) {
-    PeerId peer = group.peer(follower);
+    PeerId peer = Group.peer(follower);
     node.whileLeading(
         () -> {
           LOG.warn(
               "Shard {}: {} makes no progress, so sending to it starts afresh",
               group.shard(),
-              follower);
+              group.nameAt(follower));
           replicators.stopReplicator(peer);
           node.client().closeConnection(peer.getEndpoint());
         });
   }
 
+  /** Not in mid-move, when the one who asks may be the one that is leaving. */
   void handTo(String follower) {
-    PeerId peer = group.peer(follower);
-    if (node.isLeader(false) && isAlive(peer)) {
+    PeerId peer = Group.peer(follower);
+    if (node.isLeader(false) && configurations.latest().learners().isEmpty() && isAlive(peer)) {
       node.transferLeadershipTo(peer);
     }
+  }
+
+  /** Hands over to the first of those voters that is alive. */
+  void handToFirstOf(List<String> voters) {
+    othersAmong(voters).stream()
+        .filter(this::isAlive)
+        .findFirst()
+        .ifPresent(node::transferLeadershipTo);
   }
 
   /** Hands over to the live follower with the most log. Says whether a transfer began. */
   boolean handToBest() {
     return node.isLeader(false)
-        && group.otherPeers().stream()
+        && othersAmong(configurations.latest().voters()).stream()
             .filter(this::isAlive)
             .max(Comparator.comparingLong(this::nextIndex))
             .map(peer -> node.transferLeadershipTo(peer).isOk())
@@ -77,7 +106,7 @@ final class Followers {
   /** Whether a follower that has been silent for less than that has yet to get that entry. */
   boolean anyNeeds(long index, Duration silence) {
     return node.isLeader(false)
-        && group.otherPeers().stream()
+        && othersAmong(configurations.latest().named()).stream()
             .anyMatch(peer -> silentMs(peer) < silence.toMillis() && nextIndex(peer) <= index);
   }
 

@@ -3,6 +3,7 @@ package io.fencepost.node.replication;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
 import io.fencepost.protocol.ReplicaCall;
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A message between replicas, as bytes.
@@ -18,17 +21,24 @@ import java.util.zip.CRC32C;
  * <pre>
  *  0  length of the whole frame (4 bytes)
  *  4  CRC-32C of all that follows (4)
- *  8  the number of the call, which its answer repeats (8)
- * 16  type (1)
- * 17  the message, in protobuf
+ *  8  version (1); no version may change it, or what comes before it
+ *  9  the number of the call, which its answer repeats (8)
+ * 17  type (1)
+ * 18  the message, in protobuf
  * </pre>
  */
 final class Frames {
-  static final int HEADER_BYTES = 17;
+  static final int HEADER_BYTES = 18;
+  static final int VERSION_AT = 8;
+  private static final byte VERSION = 1;
   private static final int MOST_BYTES = 64 << 20;
   private static final int CHECKSUM_AT = 4;
-  private static final int CALL_AT = 8;
-  private static final int TYPE_AT = 16;
+  private static final int CALL_AT = 9;
+  private static final int TYPE_AT = 17;
+  private static final Logger LOG = LoggerFactory.getLogger(Frames.class);
+
+  /** The peer connects again ten times a second. */
+  private static final RateLimiter COMPLAINTS = RateLimiter.create(0.1);
 
   /** A type is sent as its place in this list, so new ones go last. Nothing else is ever parsed. */
   private static final List<Message> TYPES =
@@ -61,7 +71,11 @@ final class Frames {
     byte[] bytes = length <= scratch.length ? scratch : new byte[length];
     message.writeTo(CodedOutputStream.newInstance(bytes, HEADER_BYTES, length - HEADER_BYTES));
     ByteBuffer frame = ByteBuffer.wrap(bytes, 0, length);
-    frame.putInt(0, length).putLong(CALL_AT, call).put(TYPE_AT, (byte) type);
+    frame
+        .putInt(0, length)
+        .put(VERSION_AT, VERSION)
+        .putLong(CALL_AT, call)
+        .put(TYPE_AT, (byte) type);
     return frame.putInt(CHECKSUM_AT, checksum(frame));
   }
 
@@ -81,8 +95,12 @@ final class Frames {
   /** The message shares no bytes with the frame. */
   static Message decode(ByteBuffer frame) throws IOException {
     int type = Byte.toUnsignedInt(frame.get(TYPE_AT));
-    if (frame.getInt(CHECKSUM_AT) != checksum(frame) || type >= TYPES.size()) {
-      throw new IOException("A message fails its checksum, or is of an unknown type");
+    if (frame.getInt(CHECKSUM_AT) != checksum(frame)) {
+      throw new IOException("A message fails its checksum");
+    }
+    refuseIfNewer(Byte.toUnsignedInt(frame.get(VERSION_AT)));
+    if (type >= TYPES.size()) {
+      throw new IOException("A message is of an unknown type");
     }
     return TYPES
         .get(type)
@@ -90,9 +108,21 @@ final class Frames {
         .parseFrom(frame.slice(HEADER_BYTES, frame.limit() - HEADER_BYTES));
   }
 
-  private static int checksum(ByteBuffer frame) {
+  private static void refuseIfNewer(int version) throws IOException {
+    if (version > VERSION) {
+      String why =
+          "A peer speaks version %d of replication, and this node only version %d. Upgrade this node."
+              .formatted(version, VERSION);
+      if (COMPLAINTS.tryAcquire()) {
+        LOG.error(why);
+      }
+      throw new IOException(why);
+    }
+  }
+
+  static int checksum(ByteBuffer frame) {
     CRC32C crc = new CRC32C();
-    crc.update(frame.slice(CALL_AT, frame.limit() - CALL_AT));
+    crc.update(frame.slice(VERSION_AT, frame.limit() - VERSION_AT));
     return (int) crc.getValue();
   }
 }

@@ -1,72 +1,43 @@
 package io.fencepost.node.replication;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.entity.PeerId;
-import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ShardLayout;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
-/** One shard's replicas, as seen from one of them. Translates between nodes and JRaft's peers. */
+/**
+ * One group as the charter would have it, seen from one node. Who really votes is in {@link
+ * Configurations}. Inside this package a node is its replication address, as it is in JRaft's log;
+ * names are for people.
+ */
 final class Group {
-  private final int shard;
+  private final Roster roster;
+  private final ShardLayout layoutAtStart;
   private final String id;
   private final String self;
-  private final Map<String, PeerId> peers = new LinkedHashMap<>();
-  private final List<String> others;
-  private final List<PeerId> otherPeers;
 
-  Group(Charter charter, ShardLayout layout, String self) {
-    this.shard = layout.getId();
-    this.id = "cluster-" + escape(charter.getClusterId()) + "-shard-" + shard;
-    this.self = self;
-    for (String node : layout.getReplicasList()) {
-      Member member =
-          charter.getMembersList().stream()
-              .filter(each -> each.getName().equals(node))
-              .findAny()
-              .orElseThrow(
-                  () ->
-                      new IllegalArgumentException(
-                          "Shard " + shard + " names " + node + ", which is no member."));
-      peers.put(node, peerOf(member));
-    }
-    if (!peers.containsKey(self)) {
-      throw new IllegalArgumentException("Shard " + shard + " has no replica on " + self + ".");
-    }
-    others = peers.keySet().stream().filter(node -> !node.equals(self)).toList();
-    otherPeers = others.stream().map(this::peer).toList();
+  /**
+   * @param layoutAtStart counts while the charter does not know the group
+   */
+  Group(Roster roster, ShardLayout layoutAtStart, Member self) {
+    this.roster = roster;
+    this.layoutAtStart = layoutAtStart;
+    this.id = roster.idOf(layoutAtStart.getId());
+    this.self = Roster.addressOf(self);
   }
 
-  static PeerId peerOf(Member member) {
-    PeerId peer = PeerId.parsePeer(member.getReplicationAddress());
-    if (peer == null) {
-      throw new IllegalArgumentException(
-          "The replication address of %s must be host:port, not '%s'."
-              .formatted(member.getName(), member.getReplicationAddress()));
-    }
-    return peer;
-  }
-
-  /** JRaft allows only letters, digits, '-' and '_'. Distinct ids stay distinct. */
-  private static String escape(String clusterId) {
-    StringBuilder escaped = new StringBuilder();
-    for (byte each : clusterId.getBytes(UTF_8)) {
-      boolean plain = each == '-' || (each > 0 && Character.isLetterOrDigit(each));
-      escaped.append(plain ? String.valueOf((char) each) : "_%02x".formatted(each));
-    }
-    return escaped.toString();
+  static PeerId peer(String address) {
+    return requireNonNull(PeerId.parsePeer(address), address);
   }
 
   int shard() {
-    return shard;
+    return layoutAtStart.getId();
   }
 
-  /** Every message carries it, so a node of another cluster is never heard. */
   String id() {
     return id;
   }
@@ -75,37 +46,41 @@ final class Group {
     return self;
   }
 
+  Roster roster() {
+    return roster;
+  }
+
+  /** The address itself, if no charter has named it. */
+  String nameAt(String address) {
+    return roster.nameAt(address).orElse(address);
+  }
+
+  List<String> namesAt(Collection<String> addresses) {
+    return addresses.stream().map(this::nameAt).sorted().toList();
+  }
+
+  /** The first of them should lead. */
+  List<String> wishedVoters() {
+    return addressesOf(layout().getReplicasList());
+  }
+
   boolean shouldLead() {
-    return peers.keySet().iterator().next().equals(self);
+    return wishedVoters().indexOf(self) == 0;
   }
 
-  List<String> others() {
-    return others;
+  boolean shouldLearn() {
+    return addressesOf(layout().getLearnersList()).contains(self);
   }
 
-  List<PeerId> peers() {
-    return List.copyOf(peers.values());
+  boolean shouldHaveReplica() {
+    return wishedVoters().contains(self) || shouldLearn();
   }
 
-  List<PeerId> otherPeers() {
-    return otherPeers;
+  private ShardLayout layout() {
+    return roster.layoutOf(shard()).orElse(layoutAtStart);
   }
 
-  PeerId peer(String node) {
-    PeerId peer = peers.get(node);
-    if (peer == null) {
-      throw new IllegalArgumentException("Shard " + shard + " has no replica on " + node + ".");
-    }
-    return peer;
-  }
-
-  /** How many replicas lie between that one and this, going round the list. */
-  int placesAfter(String node) {
-    List<String> nodes = List.copyOf(peers.keySet());
-    return Math.floorMod(nodes.indexOf(self) - nodes.indexOf(node) - 1, nodes.size());
-  }
-
-  Optional<String> nodeAt(String address) {
-    return peers.keySet().stream().filter(node -> peer(node).toString().equals(address)).findAny();
+  private List<String> addressesOf(List<String> names) {
+    return names.stream().map(roster::addressOf).flatMap(Optional::stream).toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.fencepost.node.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -11,7 +12,9 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.impl.AbstractClientService;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.google.protobuf.Message;
+import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -44,11 +47,50 @@ final class GuardedNode extends NodeImpl {
   private volatile long rewoundNanos = System.nanoTime();
 
   GuardedNode(Group group, RestartGuard guard, ReplicaFolder folder, ReplicaStorage storage) {
-    super(group.id(), group.peer(group.self()));
+    super(group.id(), Group.peer(group.self()));
     this.group = group;
     this.guard = guard;
     this.folder = folder;
     this.storage = storage;
+  }
+
+  /**
+   * JRaft gives a replica that starts as a learner no election timer, not even once it votes. It
+   * may then hold the only log that can win. A timer does a learner no harm.
+   */
+  void startElectionTimer() {
+    try {
+      Field timer = NodeImpl.class.getDeclaredField("electionTimer");
+      timer.setAccessible(true);
+      if (getCurrentConf().getLearners().contains(getServerId())) {
+        ((RepeatedTimer) timer.get(this)).start();
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("This is not the version of JRaft that Fencepost is built for.", e);
+    }
+  }
+
+  /** Stands without waiting for the timer, if it still follows nobody in that term. */
+  void standNow(long term) {
+    TimeoutNowRequest request =
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(group.id())
+            .setServerId(group.self())
+            .setPeerId(group.self())
+            .setTerm(term)
+            .build();
+    handleTimeoutNowRequest(
+        request,
+        new RpcRequestClosure(null, null) {
+          @Override
+          public void sendResponse(Message unheard) {}
+        });
+  }
+
+  /** Also while it hands leadership over. */
+  boolean leadsOrHandsOver() {
+    State state = getNodeState();
+    return state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
   }
 
   PeerClient client() {
@@ -112,7 +154,23 @@ final class GuardedNode extends NodeImpl {
 
   @Override
   public Message handlePreVoteRequest(RequestVoteRequest request) {
-    return guard.mayVoteFor(markOf(request)) ? super.handlePreVoteRequest(request) : noVote();
+    if (!guard.mayVoteFor(markOf(request))) {
+      return noVote();
+    }
+    return storage.configurations().latest().votes(request.getServerId())
+        ? super.handlePreVoteRequest(request)
+        : preVoteForStranger(markOf(request));
+  }
+
+  /** Rule pre_vote_for_strangers. JRaft refuses them, though it may be the one that lags. */
+  private Message preVoteForStranger(Mark candidate) {
+    Mark own = storage.syncedMark();
+    boolean granted =
+        !leadsOrHandsOver()
+            && heardLately().isEmpty()
+            && candidate.term() >= own.term()
+            && !candidate.logIsBehind(own);
+    return RequestVoteResponse.newBuilder().setGranted(granted).setTerm(own.term()).build();
   }
 
   @Override
@@ -178,7 +236,7 @@ final class GuardedNode extends NodeImpl {
     long nowNanos = System.nanoTime();
     if (nowNanos - rewoundNanos >= TimeUnit.MILLISECONDS.toNanos(REWIND_MS)) {
       rewoundNanos = nowNanos;
-      int turn = group.nodeAt(leaderAddress).map(group::placesAfter).orElse(0);
+      int turn = storage.configurations().latest().placesBetween(leaderAddress, group.self());
       resetElectionTimeoutMs(Engine.ELECTION_TIMEOUT_MS + REWIND_MS + turn * TURN_MS);
     }
   }

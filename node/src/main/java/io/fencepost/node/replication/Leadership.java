@@ -30,6 +30,12 @@ final class Leadership {
     return spell != null && spell.term == term ? spell : null;
   }
 
+  /** The term of the present spell, or 0. */
+  long term() {
+    Spell spell = current;
+    return spell == null ? 0 : spell.term;
+  }
+
   boolean isCurrent(Spell spell) {
     return spell == current;
   }

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -27,20 +28,32 @@ final class ListenerMachine extends StateMachineAdapter {
 
   private final LogListener listener;
   private final Leadership leadership;
+  private final Quorums quorums;
   private final ReplicaFolder folder;
   private final ReplicaStorage storage;
   private volatile Phase phase = Phase.STARTING;
   private volatile @Nullable DamagedDataException damageAtStart;
   private volatile boolean loading;
   private volatile long passedIndex;
-  private volatile Mark lastSaved = Mark.ORIGIN;
+  private volatile SnapshotMeta lastSaved = SnapshotMeta.getDefaultInstance();
+  private volatile boolean hasFirstSnapshot;
 
   ListenerMachine(
-      LogListener listener, Leadership leadership, ReplicaFolder folder, ReplicaStorage storage) {
+      LogListener listener,
+      Leadership leadership,
+      Quorums quorums,
+      ReplicaFolder folder,
+      ReplicaStorage storage) {
     this.listener = listener;
     this.leadership = leadership;
+    this.quorums = quorums;
     this.folder = folder;
     this.storage = storage;
+  }
+
+  /** Before the start: the snapshot in the folder was just made from the listener's state. */
+  void skipFirstSnapshot() {
+    hasFirstSnapshot = true;
   }
 
   void started() {
@@ -67,8 +80,8 @@ final class ListenerMachine extends StateMachineAdapter {
     return passedIndex;
   }
 
-  /** The last entry of the latest snapshot that the listener was asked for. */
-  Mark lastSaved() {
+  /** The latest snapshot that the listener was asked for. */
+  SnapshotMeta lastSaved() {
     return lastSaved;
   }
 
@@ -90,7 +103,12 @@ final class ListenerMachine extends StateMachineAdapter {
 
   @Override
   public void onLeaderStart(long term) {
-    runOrFail(() -> leadership.elected(term));
+    runOrFail(
+        () -> {
+          if (quorums.beginTerm(term)) {
+            leadership.elected(term);
+          }
+        });
   }
 
   @Override
@@ -100,7 +118,7 @@ final class ListenerMachine extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    lastSaved = CheckedSnapshots.endOf(writer.getCurrentMeta());
+    lastSaved = writer.getCurrentMeta();
     try {
       listener
           .saveSnapshot(Path.of(writer.getPath()))
@@ -154,7 +172,9 @@ final class ListenerMachine extends StateMachineAdapter {
     if (!storage.isWhole()) {
       throw new DamagedDataException("the snapshot, the log and the vote do not fit together");
     }
-    listener.loadSnapshot(Path.of(reader.getPath()));
+    if (!hasFirstSnapshot) {
+      listener.loadSnapshot(Path.of(reader.getPath()));
+    }
   }
 
   /** JRaft never closes this reader, and so would never delete the snapshot. */
@@ -167,7 +187,7 @@ final class ListenerMachine extends StateMachineAdapter {
       // Before this replica acknowledges anything: damage that came with the copy would later make
       // both it and the leader give up their logs, and the third may not have all that they had.
       listener.checkSnapshot(Path.of(reader.getPath()));
-      storage.snapshotStored(CheckedSnapshots.endOf(reader.load()));
+      storage.snapshotStored(reader.load());
       listener.loadSnapshot(Path.of(reader.getPath()));
     }
   }

@@ -10,14 +10,13 @@ record Mark(long term, long logTerm, long logIndex) {
     return new Mark(mark.getTerm(), mark.getLogTerm(), mark.getLogIndex());
   }
 
-  ReplicaMark toMessage(Disk disk) {
+  ReplicaMark.Builder toMessage(Disk disk) {
     return ReplicaMark.newBuilder()
         .setTerm(term)
         .setLogTerm(logTerm)
         .setLogIndex(logIndex)
         .setFounder(disk == Disk.NEW)
-        .setLostDisk(disk == Disk.LOST)
-        .build();
+        .setLostDisk(disk == Disk.LOST);
   }
 
   /** Raft's order of logs: the later term is the better, and then the longer. */

@@ -22,11 +22,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,14 +48,17 @@ class PeerClient implements RpcClient {
       RequestVoteResponse.newBuilder().setGranted(false).setTerm(0).build();
   private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
   private static final int CONNECT_TIMEOUT_MS = 500;
+  private static final Duration UNWANTED = Duration.ofSeconds(5);
 
   private final Map<Route, OpenCalls> connected = new ConcurrentHashMap<>();
   private final Set<Route> served = ConcurrentHashMap.newKeySet();
+  private final Map<Route, Long> wantedNanos = new ConcurrentHashMap<>();
   private final Set<Endpoint> reached = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new NamedThreadFactory("replication-out-", true));
   private volatile Predicate<RequestVoteRequest> mayStand = request -> false;
   private volatile LongConsumer sendingSnapshot = index -> {};
+  private volatile Consumer<GetFileRequest> fetching = request -> {};
   private volatile @Nullable ReplicatorGroup replicators;
 
   @Override
@@ -68,6 +74,11 @@ class PeerClient implements RpcClient {
   /** The listener gets the index of the snapshot's last entry, and must not block. */
   void whenSendingSnapshot(LongConsumer listener) {
     sendingSnapshot = listener;
+  }
+
+  /** The listener runs before each part of a snapshot is asked for, and may wait. */
+  void whenFetching(Consumer<GetFileRequest> listener) {
+    fetching = listener;
   }
 
   /** JRaft shows them nowhere else. */
@@ -97,11 +108,35 @@ class PeerClient implements RpcClient {
 
   /** Starts to connect in the background, unless that is done or under way. */
   void connect(Endpoint peer) {
-    for (Route route : new Route[] {new Route(peer, true), new Route(peer, false)}) {
-      if (served.add(route)) {
+    connect(new Route(peer, true));
+    connectForCalls(peer);
+  }
+
+  /** Only the wire for small messages. */
+  void connectForCalls(Endpoint peer) {
+    connect(new Route(peer, false));
+  }
+
+  private void connect(Route route) {
+    wantedNanos.put(route, System.nanoTime());
+    if (served.add(route)) {
+      try {
         threads.execute(() -> connectAndServe(route));
+      } catch (RejectedExecutionException closed) {
+        served.remove(route);
       }
     }
+  }
+
+  /** Closes the wires that nobody has asked to connect for some seconds. */
+  void closeUnwanted(long nowNanos) {
+    wantedNanos.values().removeIf(nanos -> nowNanos - nanos > UNWANTED.toNanos());
+    connected.forEach(
+        (route, calls) -> {
+          if (!wantedNanos.containsKey(route)) {
+            calls.wire.close();
+          }
+        });
   }
 
   private void connectAndServe(Route route) {
@@ -183,6 +218,9 @@ class PeerClient implements RpcClient {
     }
     if (request instanceof InstallSnapshotRequest install) {
       sendingSnapshot.accept(install.getMeta().getLastIncludedIndex());
+    }
+    if (request instanceof GetFileRequest part) {
+      fetching.accept(part);
     }
     // The answer to a heartbeat takes the stream's lock, which is held while old entries are read.
     calls.make((Message) request, callback, stream || request instanceof ReplicaCall, timeoutMs);

@@ -23,6 +23,7 @@ import io.fencepost.protocol.ReplicaMark;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -39,12 +40,18 @@ final class PeerRequests implements Wire.Receiver {
   private final Wire wire;
   private final Executor handlers;
   private final Function<ReplicaCall, Optional<ReplicaMark>> answer;
+  private final Consumer<String> leaderHeard;
   private final Appends appends = new Appends();
 
-  PeerRequests(Wire wire, Executor handlers, Function<ReplicaCall, Optional<ReplicaMark>> answer) {
+  PeerRequests(
+      Wire wire,
+      Executor handlers,
+      Function<ReplicaCall, Optional<ReplicaMark>> answer,
+      Consumer<String> leaderHeard) {
     this.wire = wire;
     this.handlers = handlers;
     this.answer = answer;
+    this.leaderHeard = leaderHeard;
   }
 
   @Override
@@ -65,6 +72,9 @@ final class PeerRequests implements Wire.Receiver {
 
   private void handle(Message request, Reply reply) {
     if (request instanceof AppendEntriesRequest append) {
+      if (append.getEntriesCount() == 0) {
+        leaderHeard.accept(append.getGroupId());
+      }
       appends.handleRequest(reply, append);
     } else if (request instanceof ReplicaCall call) {
       reply.sendResponse(answer.apply(call).map(Message.class::cast).orElse(NOT_READY));

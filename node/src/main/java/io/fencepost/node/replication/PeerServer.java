@@ -24,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class PeerServer implements AutoCloseable {
 
   private final Endpoint address;
   private final Function<ReplicaCall, Optional<ReplicaMark>> answer;
+  private final Consumer<String> leaderHeard;
   private final ServerSocketChannel port;
   private final Thread acceptor = new Thread(this::acceptAll, "replication-accept");
   private final Set<Wire> wires = ConcurrentHashMap.newKeySet();
@@ -54,10 +56,17 @@ final class PeerServer implements AutoCloseable {
   private final ScheduledExecutorService beats =
       Executors.newSingleThreadScheduledExecutor(new NamedThreadFactory("replication-beat-", true));
 
+  /**
+   * @param leaderHeard gets the group of each heartbeat, and must not block
+   */
   PeerServer(
-      Endpoint address, String listenHost, Function<ReplicaCall, Optional<ReplicaMark>> answer) {
+      Endpoint address,
+      String listenHost,
+      Function<ReplicaCall, Optional<ReplicaMark>> answer,
+      Consumer<String> leaderHeard) {
     this.address = address;
     this.answer = answer;
+    this.leaderHeard = leaderHeard;
     port = listen(listenHost, address.getPort());
     NodeManager.getInstance().addAddress(address);
     acceptor.setDaemon(true);
@@ -134,7 +143,7 @@ final class PeerServer implements AutoCloseable {
         wire.close();
       }
       beat(wire);
-      wire.serve(new PeerRequests(wire, handlers, answer));
+      wire.serve(new PeerRequests(wire, handlers, answer, leaderHeard));
     } finally {
       wires.remove(wire);
     }

@@ -2,7 +2,6 @@ package io.fencepost.node.replication;
 
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.NodeOptions;
-import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.replication.Leadership.Spell;
 import io.fencepost.protocol.Member;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,46 +41,83 @@ final class Replica implements ReplicatedLog {
   private final PeerClient client;
   private final Followers followers;
   private final Snapshotter snapshotter;
+  private final Quorums quorums;
+  private final Answers answers;
+  private final Inquiry inquiry;
   private final Upkeep upkeep;
+  private final Mover mover;
+  private final boolean startedRebuilding;
+
+  /**
+   * How a replica comes to start.
+   *
+   * @param markBeforeLoss how far it had come in a damaged folder that this one replaces, if known
+   * @param holdsSnapshot the listener has the state of the folder's snapshot already
+   * @param guarded false only if it cannot have promised anything before
+   */
+  record Start(@Nullable Mark markBeforeLoss, boolean holdsSnapshot, boolean guarded) {
+    static final Start USUAL = new Start(null, false, true);
+  }
 
   /**
    * Starts the replica. The listener may hear from it before this returns.
    *
-   * @param markBeforeLoss how far it had come in a damaged folder that this one replaces, if known
+   * @param steps runs the steps of moves, which take JRaft's locks
    * @throws DamagedDataException if its files cannot be trusted; none of them is left open
    */
   Replica(
       Group group,
       ReplicaFolder folder,
       LogListener listener,
-      SnapshotThrottle throttle,
-      @Nullable Mark markBeforeLoss)
+      CopyPace pace,
+      Executor steps,
+      Start start)
       throws IOException {
     this.group = group;
     this.folder = folder;
-    NodeOptions options = Engine.options(group, folder, throttle);
+    NodeOptions options = Engine.options(folder, pace);
+    options.setInitialConf(folder.founders().toConfiguration());
     storage = new ReplicaStorage(folder, options.getRaftOptions());
-    guard = new RestartGuard(group.others());
+    guard = new RestartGuard(group.self(), () -> Tombstone.clear(folder));
     leadership = new Leadership(listener);
-    machine = new ListenerMachine(listener, leadership, folder, storage);
     node = new GuardedNode(group, guard, folder, storage);
+    quorums = new Quorums(group.self(), () -> Lineup.of(node.getCurrentConf()).voters());
+    machine = new ListenerMachine(listener, leadership, quorums, folder, storage);
+    answers = new Answers(group, node, guard, folder, storage);
+    armGuard(start);
     options.setServiceFactory(storage);
     options.setFsm(machine);
     EnginePool.serve(group);
+    if (start.holdsSnapshot()) {
+      machine.skipFirstSnapshot();
+    }
     start(options);
+    startedRebuilding = folder.disk() == Disk.LOST;
     client = node.client();
-    followers = new Followers(group, node);
+    followers = new Followers(group, node, storage.configurations());
     snapshotter = new Snapshotter(node, followers, storage, machine);
-    upkeep = new Upkeep(group, node, guard, folder, storage, machine);
+    inquiry = new Inquiry(group, node, guard, answers);
+    upkeep = new Upkeep(group, node, guard, folder, storage, machine, inquiry);
+    mover = new Mover(group, node, leadership, quorums, followers, storage, steps);
     client.standOnlyIf(upkeep::mayStand);
+    client.whenFetching(pace::beforeFetching);
     SentSnapshots sent =
         new SentSnapshots(snapshot -> machine.runOrFail(() -> listener.checkSnapshot(snapshot)));
     client.whenSendingSnapshot(index -> sent.sending(folder.snapshot(index)));
+  }
+
+  /** Before JRaft starts, which is when a sole voter elects itself. */
+  private void armGuard(Start start) throws IOException {
     folder.judgeDisk(storage.syncedMark().logIndex() == 0);
-    if (markBeforeLoss != null) {
-      guard.recall(markBeforeLoss);
+    storage.voteForSelfOnlyIf(group.self(), guard::mayVoteFor);
+    if (start.markBeforeLoss() != null) {
+      guard.recall(start.markBeforeLoss());
     }
-    guard.hear(group.self(), storage.syncedMark(), folder.disk());
+    if (start.guarded()) {
+      guard.hear(group.self(), answers.fromDisk());
+    } else {
+      guard.waive();
+    }
   }
 
   private void start(NodeOptions options) throws IOException {
@@ -97,6 +134,7 @@ final class Replica implements ReplicatedLog {
       close();
       throw new IOException("The replica will not start; the lines logged before this say why.");
     }
+    node.startElectionTimer();
     machine.started();
   }
 
@@ -130,6 +168,7 @@ final class Replica implements ReplicatedLog {
   private void confirm(Spell spell, long term, Runnable confirmed, int roundsLeft) {
     Confirmation.begin(
         group,
+        quorums.sets(),
         client,
         term,
         agreed -> {
@@ -160,21 +199,35 @@ final class Replica implements ReplicatedLog {
 
   @Override
   public CompletableFuture<ReshapeResponse> moveTowards(List<String> voters) {
-    return CompletableFuture.completedFuture(ReshapeResponse.getDefaultInstance());
+    return mover.moveTowards(voters);
   }
 
   @Override
   public Optional<List<Member>> votersForSplit() {
-    return Optional.empty();
+    return mover.votersForSplit();
+  }
+
+  /** What the child of the split record at that index takes over from this replica. */
+  Child.Parent asParentAt(long recordIndex) {
+    mover.splitReplayed();
+    return new Child.Parent(
+        guard.mayHaveReplayedBefore(recordIndex), startedRebuilding, node.isLeader(false));
+  }
+
+  void standOnceOthersAreFounded() {
+    followers.connect();
+    Child.standEarly(group, node, storage.configurations().latest().voters());
   }
 
   @Override
   public Optional<ShardLeader> leader() {
     if (node.isLeader(false)) {
-      return Optional.of(leader(group.self(), storage.term()));
+      return Optional.of(leader(group.nameAt(group.self()), storage.term()));
     }
     return node.heardLately()
-        .flatMap(heard -> group.nodeAt(heard.address()).map(name -> leader(name, heard.term())));
+        .flatMap(
+            heard ->
+                group.roster().nameAt(heard.address()).map(name -> leader(name, heard.term())));
   }
 
   private ShardLeader leader(String name, long term) {
@@ -199,6 +252,8 @@ final class Replica implements ReplicatedLog {
           followers.connect();
           upkeep.tick(nowNanos);
           snapshotter.tick(nowNanos);
+          mover.tick(nowNanos);
+          client.closeUnwanted(nowNanos);
           if (node.isLeader(false)) {
             leadership.resume(storage.term());
           }
@@ -223,21 +278,41 @@ final class Replica implements ReplicatedLog {
   }
 
   Optional<ReplicaMark> answer(ReplicaCall call) {
-    if (!group.others().contains(call.getSender()) || !node.getNodeState().isActive()) {
+    if (!node.getNodeState().isActive()) {
       return Optional.empty();
     }
     if (call.getPurpose() == ReplicaCall.Purpose.CONFIRM) {
-      return guard.mayFollow(call.getTerm())
-          ? Optional.of(ReplicaMark.newBuilder().setTerm(storage.term()).build())
-          : Optional.empty();
+      return answers.toConfirm(call.getTerm());
     }
     switch (call.getPurpose()) {
       case TAKE_OVER -> followers.handTo(call.getSender());
       case RESUME_SENDING -> followers.restartSending(call.getSender());
       default -> {}
     }
-    Disk disk = folder.disk(); // Read first: it counts as kept only after the log has grown.
-    return node.awaitSyncedMark().map(mark -> mark.toMessage(disk));
+    return answers
+        .coveringMemory()
+        .map(mark -> mark.toBuilder().setKeepingUp(isKeepingUp()).build());
+  }
+
+  boolean isKeepingUp() {
+    return upkeep.isKeepingUp();
+  }
+
+  /** Called by the thread that ticks. Present once this replica has learned that it may go. */
+  Optional<Removal> removal() {
+    return inquiry.removal(System.nanoTime());
+  }
+
+  /** Stops it, and deletes it unless it has been added again meanwhile. Says whether it did. */
+  boolean delete(Removal removal) {
+    try {
+      if (!close()) {
+        throw new IOException("It does not stop");
+      }
+      return removal.carryOut(group.self(), answers.fromDisk(), !guard.isWaiting(), folder);
+    } catch (IOException e) {
+      throw folder.stop("Could not delete a removed replica", e);
+    }
   }
 
   int shard() {
@@ -245,7 +320,8 @@ final class Replica implements ReplicatedLog {
   }
 
   boolean overrideGuard(List<String> unprepared) {
-    return guard.override(unprepared);
+    return guard.override(
+        unprepared.stream().map(group.roster()::addressOf).flatMap(Optional::stream).toList());
   }
 
   /** Stops seeking to lead. Says whether it began to hand leadership over. */
@@ -258,7 +334,8 @@ final class Replica implements ReplicatedLog {
     return node.heardLately().isPresent();
   }
 
-  void close() {
+  /** Says whether it has stopped. */
+  boolean close() {
     machine.closing();
     CountDownLatch closed = new CountDownLatch(1);
     node.shutdown(
@@ -274,5 +351,6 @@ final class Replica implements ReplicatedLog {
     if (!Uninterruptibles.awaitUninterruptibly(closed, SHUTDOWN_WAIT)) {
       LOG.warn("Shard {} did not close within {} s", group.shard(), SHUTDOWN_WAIT.toSeconds());
     }
+    return closed.getCount() == 0;
   }
 }

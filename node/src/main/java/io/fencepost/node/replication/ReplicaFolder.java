@@ -8,6 +8,8 @@ import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fencepost.node.Fatal;
+import io.fencepost.protocol.NamedNode;
+import io.fencepost.protocol.ReplicaMark;
 import io.fencepost.targets.rocks.DurableFolders;
 import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
@@ -15,6 +17,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +53,10 @@ final class ReplicaFolder {
     return snapshots().resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + index);
   }
 
+  Path incomingSnapshot() {
+    return snapshots().resolve("temp");
+  }
+
   void create() throws IOException {
     DurableFolders.create(log());
     DurableFolders.create(snapshots());
@@ -58,14 +66,59 @@ final class ReplicaFolder {
     return Files.exists(root.resolve(FOUNDER));
   }
 
-  void markFounder() throws IOException {
-    mark(FOUNDER);
+  void markFounder(List<String> founders) throws IOException {
+    ReplicaMark.Builder mark = ReplicaMark.newBuilder();
+    founders.forEach(node -> mark.addMembersBuilder().setAddress(node));
+    MarkFile.write(root.resolve(FOUNDER), mark.build());
+  }
+
+  /** Kept here because the charter may have moved on. Nobody, once the log has begun. */
+  Lineup founders() throws IOException {
+    return MarkFile.read(root.resolve(FOUNDER))
+        .map(mark -> Lineup.of(mark.getMembersList().stream().map(NamedNode::getAddress).toList()))
+        .orElse(Lineup.NOBODY);
+  }
+
+  boolean holdsReplica() {
+    return Stream.of(log(), vote(), snapshots()).anyMatch(Files::exists);
+  }
+
+  Path tombstone() {
+    return root.resolve("TOMBSTONE");
+  }
+
+  /** Leaves only the tombstone, if there is one. */
+  void deleteReplica() throws IOException {
+    for (Path each : Files.exists(root) ? MoreFiles.listFiles(root) : List.<Path>of()) {
+      if (!each.equals(tombstone())) {
+        MoreFiles.deleteRecursively(each, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+  }
+
+  /** An empty folder beside this one, in which to prepare {@link #replaceBy}. */
+  ReplicaFolder newDraft() throws IOException {
+    ReplicaFolder draft = new ReplicaFolder(root.resolveSibling(root.getFileName() + ".draft"));
+    draft.deleteReplica();
+    draft.create();
+    return draft;
+  }
+
+  /** All at once, and durably. This folder must hold no replica. */
+  void replaceBy(ReplicaFolder draft) throws IOException {
+    deleteReplica();
+    Files.move(draft.root, root, StandardCopyOption.ATOMIC_MOVE);
+    sync(root.resolve(".."));
+  }
+
+  void markRebuilding() throws IOException {
+    mark(REBUILDING);
   }
 
   /** At a start, before the replica stores anything, since half a copy looks like a whole one. */
   void judgeDisk(boolean logIsEmpty) throws IOException {
     if (logIsEmpty && !isFounder()) {
-      mark(REBUILDING);
+      markRebuilding();
     }
     if (isMarkedRebuilding()) {
       disk = Disk.LOST;

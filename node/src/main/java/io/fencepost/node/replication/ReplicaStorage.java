@@ -1,13 +1,14 @@
 package io.fencepost.node.replication;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
-import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import java.io.IOException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's vote, log and snapshots: checked, and then handed to JRaft. */
@@ -15,6 +16,7 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
   private final VoteFile vote;
   private final EntryStore log;
   private final CheckedSnapshots snapshots;
+  private final Configurations configurations = new Configurations();
   private volatile Mark snapshotEnd;
 
   /**
@@ -26,8 +28,15 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
     }
     vote = new VoteFile(folder);
     snapshots = new CheckedSnapshots(folder, options);
-    snapshotEnd = snapshots.verifyLatest();
-    log = new EntryStore(folder);
+    SnapshotMeta snapshot = snapshots.verifyLatest();
+    snapshotEnd = CheckedSnapshots.endOf(snapshot);
+    configurations.settle(snapshot);
+    configurations.foundedBy(folder.founders());
+    log = new EntryStore(folder, configurations);
+    if (term() == 0 && snapshotEnd.equals(Child.ORIGIN) && log.end().logIndex() == 0) {
+      // Only now, because a vote without a log would pass for damage.
+      vote.setTerm(Child.ORIGIN.logTerm());
+    }
   }
 
   /** How far a damaged replica had come, if its vote and its log are sound and can tell. */
@@ -37,8 +46,8 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
     }
     try {
       long term = new VoteFile(folder).getTerm();
-      EntryStore log = new EntryStore(folder);
-      Mark end = endOf(log);
+      EntryStore log = new EntryStore(folder, new Configurations());
+      Mark end = log.end();
       log.close();
       return end.logIndex() > 0 && end.logTerm() <= term ? end.merge(new Mark(term, 0, 0)) : null;
     } catch (DamagedDataException unreadable) {
@@ -46,11 +55,12 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
     }
   }
 
-  private static Mark endOf(EntryStore log) {
-    LogEntry last = log.getEntry(log.getLastLogIndex());
-    return last == null
-        ? Mark.ORIGIN
-        : new Mark(0, last.getId().getTerm(), last.getId().getIndex());
+  Configurations configurations() {
+    return configurations;
+  }
+
+  void voteForSelfOnlyIf(String self, Predicate<Mark> condition) {
+    vote.voteForSelfOnlyIf(Group.peer(self), () -> condition.test(syncedMark()));
   }
 
   /** Whether the three parts fit together. */
@@ -64,7 +74,7 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
 
   Mark syncedMark() {
     // The term is read last, so that it is never below the log's.
-    return endOf(log).merge(snapshotEnd).merge(new Mark(term(), 0, 0));
+    return log.end().merge(snapshotEnd).merge(new Mark(term(), 0, 0));
   }
 
   long snapshotIndex() {
@@ -72,8 +82,9 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
   }
 
   /** Called once the snapshot is synced. */
-  synchronized void snapshotStored(Mark end) {
-    snapshotEnd = snapshotEnd.merge(end);
+  synchronized void snapshotStored(SnapshotMeta snapshot) {
+    configurations.settle(snapshot);
+    snapshotEnd = snapshotEnd.merge(CheckedSnapshots.endOf(snapshot));
   }
 
   long snapshotBytes() {

@@ -1,9 +1,14 @@
 package io.fencepost.node.replication;
 
-import com.alipay.sofa.jraft.storage.SnapshotThrottle;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.alipay.sofa.jraft.util.NamedThreadFactory;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.replication.Replica.Start;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaCall;
@@ -20,9 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,10 +41,18 @@ public final class Replication implements AutoCloseable {
   private static final long TICK_MS = 100;
   private static final Duration HAND_OVER_WAIT = Duration.ofSeconds(2);
 
-  private volatile Charter charter;
-  private final String self;
+  private final Roster roster;
+  private final Member self;
   private final Map<String, Replica> replicasByGroup = new ConcurrentHashMap<>();
-  private final SnapshotThrottle throttle = Engine.newSnapshotThrottle();
+  private final Map<String, ReplicaMark> tombstonesByGroup = new ConcurrentHashMap<>();
+  private final RateLimiter copyLimit = CopyPace.newLimit();
+
+  /** Deletes replicas and tells their owners, both of which may take long. */
+  private final ExecutorService chores =
+      Executors.newSingleThreadExecutor(new NamedThreadFactory("replication-chore-", true));
+
+  private final Wanted wanted =
+      new Wanted(chores, () -> replicasByGroup.values().stream().allMatch(Replica::isKeepingUp));
   private final ScheduledExecutorService ticker =
       Executors.newScheduledThreadPool(
           2,
@@ -44,9 +60,10 @@ public final class Replication implements AutoCloseable {
   private final PeerServer server;
 
   private Replication(Charter charter, Member self, String listenHost) {
-    this.charter = charter;
-    this.self = self.getName();
-    this.server = new PeerServer(Group.peerOf(self).getEndpoint(), listenHost, this::answer);
+    this.roster = new Roster(charter);
+    this.self = self;
+    Endpoint address = Group.peer(Roster.addressOf(self)).getEndpoint();
+    this.server = new PeerServer(address, listenHost, this::answer, this::wantUnlessOpen);
   }
 
   /**
@@ -65,8 +82,9 @@ public final class Replication implements AutoCloseable {
   }
 
   /**
-   * Starts this node's replica of a shard. The listener's state must be empty, and must be empty
-   * again if its {@code loadSnapshot} throws. It may hear from the replica before this returns.
+   * Starts this node's replica of a group: the one in the folder, or else an empty one, which waits
+   * to be added or filled. The listener's state must be empty, and must be empty again if its
+   * {@code loadSnapshot} throws. It may hear from the replica before this returns.
    *
    * @param folder the replica's alone; if damaged, it is renamed to end in {@code .damaged}
    * @param founding true only on the start that founds the cluster
@@ -74,23 +92,21 @@ public final class Replication implements AutoCloseable {
    */
   public ReplicatedLog open(
       ShardLayout layout, Path folder, boolean founding, LogListener listener) {
-    Group group = new Group(charter, layout, self);
+    Group group = new Group(roster, layout, self);
     try {
-      Replica replica = openOrRebuild(group, new ReplicaFolder(folder), founding, listener);
-      replicasByGroup.put(group.id(), replica);
-      ticker.scheduleWithFixedDelay(replica::tick, 0, TICK_MS, TimeUnit.MILLISECONDS);
-      return replica;
+      return run(
+          group,
+          openOrRebuild(group, unopened(group, folder), founding, listener),
+          folder,
+          listener);
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          "Cannot open shard %d in %s: %s".formatted(layout.getId(), folder, e.getMessage()), e);
+      throw cannotOpen(layout.getId(), folder, e);
     }
   }
 
   /** Takes addresses, whom to ask and who should lead from the charter, unless it is older. */
-  public synchronized void adopt(Charter newer) {
-    if (newer.getVersion() >= charter.getVersion()) {
-      charter = newer;
-    }
+  public void adopt(Charter newer) {
+    roster.adopt(newer);
   }
 
   /**
@@ -99,19 +115,33 @@ public final class Replication implements AutoCloseable {
    * only the id: until then, they wait. Every listener hears of every group, on a thread that may
    * wait.
    */
-  public void whenWanted(IntConsumer listener) {}
+  public void whenWanted(IntConsumer listener) {
+    wanted.tell(listener);
+  }
 
   /**
    * Call it at a start for each group that has a folder. Says whether it holds a replica, to be
    * opened. If not, any tombstone in it answers from now on, and the owner's state is void.
    */
   public boolean recover(int group, Path folder) {
-    return Files.exists(new ReplicaFolder(folder).log());
+    ReplicaFolder files = new ReplicaFolder(folder);
+    try {
+      if (!replicasByGroup.containsKey(roster.idOf(group))) {
+        Tombstone.finishDeletion(files)
+            .ifPresent(mark -> tombstonesByGroup.put(roster.idOf(group), mark));
+      }
+      return files.holdsReplica();
+    } catch (IOException e) {
+      throw cannotOpen(group, folder, e);
+    }
   }
 
   /** Whether this node has a replica or a tombstone of the group. */
   public boolean knows(int group, Path folder) {
-    return Files.exists(new ReplicaFolder(folder).log());
+    ReplicaFolder files = new ReplicaFolder(folder);
+    return replicasByGroup.containsKey(roster.idOf(group))
+        || files.holdsReplica()
+        || Files.exists(files.tombstone());
   }
 
   /**
@@ -123,22 +153,94 @@ public final class Replication implements AutoCloseable {
    */
   public ReplicatedLog foundChild(
       ReplicatedLog parent, long recordIndex, Split split, Path folder, LogListener child) {
-    throw new UnsupportedOperationException("Shards cannot split yet.");
+    checkState(!knows(split.getChild(), folder), "Rule never_found_over_a_replica is broken.");
+    Child.Parent inherited = ((Replica) parent).asParentAt(recordIndex);
+    Group group = new Group(roster, ShardLayout.newBuilder().setId(split.getChild()).build(), self);
+    ReplicaFolder files = new ReplicaFolder(folder);
+    try {
+      Child.found(files, split, inherited, child);
+      Replica replica =
+          start(group, files, child, new Start(null, true, inherited.mayHaveFounded()));
+      if (inherited.leads()) {
+        replica.standOnceOthersAreFounded();
+      }
+      return run(group, replica, folder, child);
+    } catch (IOException e) {
+      throw cannotOpen(split.getChild(), folder, e);
+    }
+  }
+
+  private static UncheckedIOException cannotOpen(int group, Path folder, IOException e) {
+    return new UncheckedIOException(
+        "Cannot open shard %d in %s: %s".formatted(group, folder, e.getMessage()), e);
+  }
+
+  private ReplicaFolder unopened(Group group, Path folder) {
+    checkState(!replicasByGroup.containsKey(group.id()), "%s is open already.", group.id());
+    recover(group.shard(), folder);
+    return new ReplicaFolder(folder);
+  }
+
+  private Replica start(Group group, ReplicaFolder folder, LogListener listener, Start start)
+      throws IOException {
+    // From here on only the replica can tell whether its tombstone still holds.
+    tombstonesByGroup.remove(group.id());
+    return new Replica(
+        group, folder, listener, new CopyPace(copyLimit, group, folder), ticker, start);
+  }
+
+  private Replica run(Group group, Replica replica, Path folder, LogListener listener) {
+    replicasByGroup.put(group.id(), replica);
+    ticker.execute(
+        () -> tick(replica, removal -> remove(group, replica, removal, folder, listener)));
+    return replica;
+  }
+
+  private void tick(Replica replica, Consumer<Removal> remove) {
+    replica.tick();
+    Optional<Removal> removal = replica.removal();
+    try {
+      if (removal.isPresent()) {
+        chores.execute(() -> remove.accept(removal.get()));
+      } else {
+        ticker.schedule(() -> tick(replica, remove), TICK_MS, TimeUnit.MILLISECONDS);
+      }
+    } catch (RejectedExecutionException closing) {
+      LOG.debug("Shard {} is closing", replica.shard(), closing);
+    }
+  }
+
+  private void remove(
+      Group group, Replica replica, Removal removal, Path folder, LogListener listener) {
+    boolean deleted = replica.delete(removal);
+    replicasByGroup.remove(group.id());
+    if (deleted) {
+      LOG.info("Shard {} has no replica on this node any more", group.shard());
+      recover(group.shard(), folder);
+    }
+    listener.removed();
+    if (!deleted) {
+      wanted.now(group.shard());
+    }
   }
 
   private Replica openOrRebuild(
       Group group, ReplicaFolder folder, boolean founding, LogListener listener)
       throws IOException {
-    boolean alone = group.others().isEmpty();
+    boolean alone =
+        group.wishedVoters().equals(List.of(group.self())) && !Files.exists(folder.tombstone());
     folder.create();
     if (founding) {
-      folder.markFounder();
-    } else if (alone && !folder.isFounder() && !Files.exists(folder.vote())) {
+      folder.markFounder(group.wishedVoters());
+    } else if (alone
+        && !folder.isFounder()
+        && !Files.exists(folder.vote())
+        && !Files.exists(folder.snapshot(Child.ORIGIN.logIndex()))) {
       throw new IOException(
           "It is empty, and has no other replica. Mount its disk, or put a copy of its data folder in its place.");
     }
     try {
-      return new Replica(group, folder, listener, throttle, null);
+      return start(group, folder, listener, Start.USUAL);
     } catch (DamagedDataException damage) {
       if (alone) {
         throw new IOException(
@@ -154,13 +256,34 @@ public final class Replication implements AutoCloseable {
           group.shard(),
           aside,
           damage);
-      return new Replica(group, folder, listener, throttle, markBeforeLoss);
+      return start(group, folder, listener, new Start(markBeforeLoss, false, true));
     }
   }
 
+  /**
+   * A node never says that it has nothing, since its owner may just not have opened it yet. It
+   * opens a replica, which answers from the disk.
+   */
   private Optional<ReplicaMark> answer(ReplicaCall call) {
-    return Optional.ofNullable(replicasByGroup.get(call.getGroup()))
-        .flatMap(replica -> replica.answer(call));
+    Replica replica = replicasByGroup.get(call.getGroup());
+    if (replica != null) {
+      return replica.answer(call);
+    }
+    // Rule absent_confirms_nothing.
+    if (call.getPurpose() != ReplicaCall.Purpose.LEARN_MARK) {
+      return Optional.empty();
+    }
+    Optional<ReplicaMark> tombstone = Optional.ofNullable(tombstonesByGroup.get(call.getGroup()));
+    if (tombstone.isEmpty() && call.getNamed()) {
+      wantUnlessOpen(call.getGroup());
+    }
+    return tombstone;
+  }
+
+  private void wantUnlessOpen(String groupId) {
+    if (!replicasByGroup.containsKey(groupId)) {
+      roster.groupWithId(groupId).ifPresent(wanted::again);
+    }
   }
 
   /**
@@ -204,6 +327,7 @@ public final class Replication implements AutoCloseable {
       return;
     }
     MoreExecutors.shutdownAndAwaitTermination(ticker, Duration.ofSeconds(10));
+    MoreExecutors.shutdownAndAwaitTermination(chores, Duration.ofSeconds(30));
     List<Replica> replicas = List.copyOf(replicasByGroup.values());
     replicasByGroup.clear();
     replicas.forEach(Replica::close);

@@ -1,8 +1,9 @@
 package io.fencepost.node.replication;
 
-import java.util.Collections;
-import java.util.LinkedHashSet;
+import com.google.common.collect.Sets;
+import io.fencepost.protocol.ReplicaMark;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -15,44 +16,88 @@ import org.jspecify.annotations.Nullable;
  * bound those promises. That bound is the floor. Until it is known the replica takes no part, and
  * from then on it helps nobody who is below it.
  *
+ * <p>Who the others are is learned from the answers too, since the disk may name old members or
+ * none (journal/membership-safety.md, section 3).
+ *
  * <p>That fails if the others have forgotten too. So a replica that has lost its disk takes no
- * floor while a majority, itself included, say the same of theirs. Any thread may call.
+ * floor while two voters, itself included, say the same of theirs. Any thread may call.
  */
 final class RestartGuard {
-  private final List<String> others;
-  private final Set<String> unheard;
+  private final String self;
+  private final Runnable beforeFloor;
+  private final Survey survey = new Survey();
+  private final Set<String> answered = new TreeSet<>();
   private final Set<String> lostDisks = new TreeSet<>();
-  private boolean ownDiskLost;
+  private final Set<String> idle = new TreeSet<>();
+  private Set<String> idleBefore = Set.of();
+  private Set<String> idleInLastRound = Set.of();
   private @Nullable Mark markBeforeLoss;
+  private long firstFloorIndex = Long.MAX_VALUE;
   private Mark heard = Mark.ORIGIN;
   private boolean shardExists;
   private volatile @Nullable Mark floor;
 
-  RestartGuard(List<String> others) {
-    this.others = List.copyOf(others);
-    this.unheard = new LinkedHashSet<>(others);
+  /**
+   * @param beforeFloor runs once, before the replica can promise anything
+   */
+  RestartGuard(String self, Runnable beforeFloor) {
+    this.self = self;
+    this.beforeFloor = beforeFloor;
   }
 
-  /** Takes a replica's mark, made after this start. The replica's own must come first. */
-  synchronized void hear(String node, Mark mark, Disk disk) {
+  /** Takes any node's answer, made after this start. The replica's own must come first. */
+  synchronized void hear(String node, ReplicaMark answer) {
     if (floor != null) {
       return;
     }
-    unheard.remove(node);
-    heard = heard.merge(mark);
-    shardExists |= disk == Disk.NEW || mark.logIndex() > 0;
-    if (disk == Disk.LOST) {
-      lostDisks.add(node);
-      ownDiskLost |= !others.contains(node);
+    answered.add(node);
+    survey.add(answer);
+    heard = heard.merge(markThatCounts(node, answer));
+    shardExists |= answer.getFounder() || answer.getLogIndex() > 0;
+    note(lostDisks, node, answer.getLostDisk());
+    note(idle, node, answer.getIdle());
+    if (!survey.named().contains(self) || !unheard().isEmpty()) {
+      return;
+    }
+    if (shardExists && !tooManyDisksAreLost()) {
+      firstFloorIndex = heard.logIndex();
+      idleInLastRound = Set.copyOf(idle);
+      take(heard);
     } else {
-      lostDisks.remove(node);
-    }
-    if (unheard.isEmpty() && shardExists && !tooManyDisksAreLost()) {
-      floor = heard;
-    } else if (unheard.isEmpty()) {
       // An unmounted disk may yet come back, and a replica that has its floor may catch up.
-      unheard.addAll(others);
+      answered.retainAll(Set.of(self));
     }
+  }
+
+  /** Rules review_skips_idle_logs and idle_before_the_round. */
+  private Mark markThatCounts(String node, ReplicaMark answer) {
+    return answer.getIdle() && idleBefore.contains(node)
+        ? new Mark(answer.getTerm(), 0, 0)
+        : Mark.of(answer);
+  }
+
+  private static void note(Set<String> nodes, String node, boolean belongs) {
+    if (belongs) {
+      nodes.add(node);
+    } else {
+      nodes.remove(node);
+    }
+  }
+
+  private void take(Mark first) {
+    beforeFloor.run();
+    floor = first;
+  }
+
+  /** Rule first_founding_needs_no_guard: a replica made just now has promised nothing. */
+  synchronized void waive() {
+    firstFloorIndex = 0;
+    take(Mark.ORIGIN);
+  }
+
+  /** Rule guard_when_founding_again: whether an earlier start can have replayed that entry. */
+  synchronized boolean mayHaveReplayedBefore(long index) {
+    return index <= firstFloorIndex;
   }
 
   /** Takes how far this replica had come on a damaged disk, which bounds all that it promised. */
@@ -63,7 +108,11 @@ final class RestartGuard {
 
   private boolean tooManyDisksAreLost() {
     boolean nothingMissing = markBeforeLoss != null && !heard.logIsBehind(markBeforeLoss);
-    return ownDiskLost && !nothingMissing && lostDisks.size() > (others.size() + 1) / 2;
+    return lostDisks.contains(self) && !nothingMissing && lostVoters().size() >= 2;
+  }
+
+  private Set<String> lostVoters() {
+    return Sets.intersection(survey.voters(), lostDisks);
   }
 
   /**
@@ -74,7 +123,8 @@ final class RestartGuard {
    *     be none.
    */
   synchronized boolean override(List<String> unprepared) {
-    boolean allPrepared = Collections.disjoint(others, unprepared);
+    boolean allPrepared =
+        unprepared.stream().noneMatch(node -> !node.equals(self) && survey.named().contains(node));
     if (floor != null) {
       if (allPrepared) {
         // Its floor may be gone with the second disk, so its reviews must accept the loss too.
@@ -82,19 +132,32 @@ final class RestartGuard {
       }
       return false;
     }
-    if (!shardExists || (tooManyDisksAreLost() && !allPrepared)) {
+    if (!shardExists || !survey.named().contains(self) || (tooManyDisksAreLost() && !allPrepared)) {
       return false;
     }
     // Tokens leap when a reign begins, so a leader from before the loss must not carry on.
-    floor = tooManyDisksAreLost() ? heard.merge(new Mark(heard.term() + 1, 0, 0)) : heard;
+    take(tooManyDisksAreLost() ? heard.merge(new Mark(heard.term() + 1, 0, 0)) : heard);
     return true;
   }
 
   /** A guard that has heard nobody yet, with which to learn the floor again. */
   synchronized RestartGuard forReview() {
-    RestartGuard review = new RestartGuard(others);
+    RestartGuard review = new RestartGuard(self, () -> {});
+    review.idleBefore = idleInLastRound;
     review.markBeforeLoss = markBeforeLoss;
     return review;
+  }
+
+  /** Takes note of a review that has heard everyone. */
+  void reviewed(RestartGuard review) {
+    Set<String> idleNow = review.idleInLastRound();
+    synchronized (this) {
+      idleInLastRound = idleNow;
+    }
+  }
+
+  private synchronized Set<String> idleInLastRound() {
+    return idleInLastRound;
   }
 
   /**
@@ -111,12 +174,25 @@ final class RestartGuard {
   }
 
   synchronized List<String> waitingFor() {
-    return floor == null ? List.copyOf(unheard) : List.of();
+    return floor == null ? List.copyOf(unheard()) : List.of();
+  }
+
+  private Set<String> unheard() {
+    return Sets.difference(survey.named(), answered);
+  }
+
+  /** All who must be heard, as far as the answers so far tell. */
+  synchronized Set<String> named() {
+    return survey.named();
+  }
+
+  synchronized Optional<ReplicaMark> proofOfRemoval() {
+    return survey.proofOfRemoval(self);
   }
 
   /** The replicas that have lost their disks, if that is why this one waits. */
   synchronized List<String> lostDisks() {
-    return floor == null && tooManyDisksAreLost() ? List.copyOf(lostDisks) : List.of();
+    return floor == null && tooManyDisksAreLost() ? List.copyOf(lostVoters()) : List.of();
   }
 
   /** Whether a replica with that mark answers for all that this one may have forgotten. */

@@ -40,6 +40,9 @@ final class Snapshotter {
 
   /** Called by one thread. */
   void tick(long nowNanos) {
+    if (storage.configurations().changeUpTo(node.getLastAppliedLogIndex())) {
+      request(); // Only a snapshot releases restarts from asking those who have left.
+    }
     long previousIndex = storage.snapshotIndex();
     if (wanted.get()
         && previousIndex > 0

@@ -6,24 +6,12 @@ import io.fencepost.protocol.ReplicaCall.Purpose;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReplicaReport.Role;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * What a replica does of its own accord: learns its floor, watches itself keep up, seeks to lead.
- */
+/** What a replica does of its own accord: asks around, watches itself keep up, seeks to lead. */
 final class Upkeep {
-  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
-
   /** After a start, the replica that should lead gets the first try, which saves a hand-back. */
   private static final Duration HEAD_START = Duration.ofMillis(1_500);
-
-  private static final Duration REMINDER = Duration.ofSeconds(10);
-
-  /** How often a replica without a leader asks whether its floor still exists. */
-  private static final Duration FLOOR_REVIEW = Duration.ofSeconds(3);
 
   private final Group group;
   private final GuardedNode node;
@@ -32,9 +20,8 @@ final class Upkeep {
   private final ReplicaStorage storage;
   private final ListenerMachine machine;
   private final Calls calls;
+  private final Inquiry inquiry;
   private final Progress progress = new Progress(System.nanoTime());
-  private long remindedNanos = System.nanoTime();
-  private long reviewedNanos = System.nanoTime();
   private volatile long lastWaitingNanos = System.nanoTime();
   private volatile boolean leaving;
   private volatile long committedIndex;
@@ -46,13 +33,15 @@ final class Upkeep {
       RestartGuard guard,
       ReplicaFolder folder,
       ReplicaStorage storage,
-      ListenerMachine machine) {
+      ListenerMachine machine,
+      Inquiry inquiry) {
     this.group = group;
     this.node = node;
     this.guard = guard;
     this.folder = folder;
     this.storage = storage;
     this.machine = machine;
+    this.inquiry = inquiry;
     this.calls = new Calls(group, node);
   }
 
@@ -74,78 +63,29 @@ final class Upkeep {
     committedIndex = node.getLastCommittedIndex();
     Optional<Heard> heard = node.heardLately();
     if (guard.isWaiting()) {
+      lastWaitingNanos = nowNanos;
       progress.leaderless(nowNanos);
-      askForMarks(nowNanos);
+      inquiry.seekFloor(nowNanos);
     } else if (node.isLeader(false)) {
+      inquiry.rest();
       progress.leading(nowNanos);
     } else if (heard.isPresent()) {
+      inquiry.rest();
       follow(nowNanos, heard.get());
     } else {
       progress.leaderless(nowNanos);
-      reviewFloor(nowNanos);
+      inquiry.review(nowNanos);
     }
   }
 
-  /**
-   * The floor may be an entry that was never committed, on a disk that has been lost since. Nobody
-   * could then ever be elected. So a replica below its floor asks all the others again.
-   */
-  private void reviewFloor(long nowNanos) {
-    if (nowNanos - reviewedNanos < FLOOR_REVIEW.toNanos()) {
-      return;
-    }
-    reviewedNanos = nowNanos;
-    Mark own = storage.syncedMark();
-    if (guard.acceptsLogOf(own)) {
-      return;
-    }
-    RestartGuard review = guard.forReview();
-    review.hear(group.self(), own, folder.disk());
-    for (String other : group.others()) {
-      calls.send(
-          other,
-          Purpose.LEARN_MARK,
-          mark -> {
-            review.hear(other, Mark.of(mark), Disk.of(mark));
-            if (guard.lowerTo(review.floor())) {
-              LOG.warn(
-                  "Shard {}: a replica has lost the end of its log, which no other has. The shard"
-                      + " goes on from entry {}. Nothing acknowledged is lost, unless two disks were.",
-                  group.shard(),
-                  review.floor().logIndex());
-            }
-          });
-    }
-  }
-
-  private void askForMarks(long nowNanos) {
-    lastWaitingNanos = nowNanos;
-    for (String other : guard.waitingFor()) {
-      calls.send(
-          other, Purpose.LEARN_MARK, mark -> guard.hear(other, Mark.of(mark), Disk.of(mark)));
-    }
-    if (nowNanos - remindedNanos > REMINDER.toNanos()) {
-      remindedNanos = nowNanos;
-      sayWhyItWaits();
-    }
-  }
-
-  private void sayWhyItWaits() {
-    List<String> lostDisks = guard.lostDisks();
-    if (lostDisks.isEmpty()) {
-      LOG.warn(
-          "Shard {} waits for {}. It takes no part until all its replicas have answered, and one of them has its data.",
-          group.shard(),
-          guard.waitingFor());
-    } else {
-      LOG.warn(
-          "Shard {} waits, because {} have lost their disks. `fencepost status` says what to do.",
-          group.shard(),
-          lostDisks);
-    }
+  /** Whether it leads, or replays without delay what a leader commits. */
+  boolean isKeepingUp() {
+    return progress.isKeepingUp() && (node.isLeader(false) || node.heardLately().isPresent());
   }
 
   private void follow(long nowNanos, Heard leader) {
+    // Its log may not name the leader yet, and it fetches snapshots from there.
+    node.client().connect(Group.peer(leader.address()).getEndpoint());
     if (node.isReceivingSnapshot()) {
       copiedBytes = storage.copiedBytes();
     } else if (progress.isKeepingUp()) {
@@ -165,27 +105,34 @@ final class Upkeep {
 
   /** A leader that cannot reach a peer leaves it behind, and the shard one fault from stopping. */
   private boolean wantsToLead() {
+    Lineup lineup = storage.configurations().latest();
     return group.shouldLead()
         && !leaving
         && machine.isReadyToLead()
-        && group.otherPeers().stream()
-            .allMatch(peer -> node.client().checkConnection(peer.getEndpoint()));
+        && lineup.voters().contains(group.self())
+        && lineup.learners().isEmpty()
+        && lineup.voters().stream()
+            .filter(voter -> !voter.equals(group.self()))
+            .allMatch(voter -> node.client().checkConnection(Group.peer(voter).getEndpoint()));
   }
 
   private void call(Heard leader, Purpose purpose) {
-    group.nodeAt(leader.address()).ifPresent(name -> calls.send(name, purpose, mark -> {}));
+    calls.send(leader.address(), purpose, false, mark -> {});
   }
 
   /** The role and its details. It takes none of JRaft's locks. */
   ReplicaReport.Builder report() {
+    Lineup lineup = storage.configurations().latest();
     ReplicaReport.Builder report =
         ReplicaReport.newBuilder()
+            .addAllVoters(group.namesAt(lineup.allVoters()))
+            .addAllLearners(group.namesAt(lineup.learners()))
             .setCommittedIndex(Math.max(committedIndex, machine.passedIndex()));
     if (guard.isWaiting()) {
       return report
           .setRole(Role.WAITING)
-          .addAllWaitingFor(guard.waitingFor())
-          .addAllLostDisks(guard.lostDisks());
+          .addAllWaitingFor(inquiry.waitingFor())
+          .addAllLostDisks(group.namesAt(guard.lostDisks()));
     }
     if (node.isLeader(false)) {
       return report.setRole(Role.LEADER).setSnapshotBytes(storage.snapshotBytes());

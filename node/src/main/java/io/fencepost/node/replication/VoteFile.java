@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -25,6 +27,7 @@ final class VoteFile implements RaftMetaStorage {
   private final ReplicaFolder folder;
   private volatile long term;
   private volatile PeerId votedFor = PeerId.emptyPeer();
+  private volatile Predicate<PeerId> counts = vote -> true;
 
   /**
    * @throws DamagedDataException if the file is not what was written
@@ -34,6 +37,14 @@ final class VoteFile implements RaftMetaStorage {
     if (Files.exists(folder.vote())) {
       decode(Files.readAllBytes(folder.vote()));
     }
+  }
+
+  /**
+   * A sole voter elects itself without sending anything that the guard could hold back. So it is
+   * told that its vote could not be stored, and steps down.
+   */
+  void voteForSelfOnlyIf(PeerId self, BooleanSupplier condition) {
+    counts = vote -> !vote.equals(self) || condition.getAsBoolean();
   }
 
   private void decode(byte[] bytes) throws IOException {
@@ -82,7 +93,7 @@ final class VoteFile implements RaftMetaStorage {
     }
     term = newTerm;
     votedFor = vote.copy();
-    return true;
+    return counts.test(vote);
   }
 
   @Override

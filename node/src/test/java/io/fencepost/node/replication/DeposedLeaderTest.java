@@ -3,11 +3,7 @@ package io.fencepost.node.replication;
 import static io.fencepost.node.replication.Sites.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.util.RepeatedTimer;
 import io.fencepost.protocol.ReplicaReport.Role;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -29,7 +25,7 @@ class DeposedLeaderTest {
       await().until(() -> b.report().getRole() == Role.FOLLOWER && a.leads());
 
       long oldTerm = a.state().term;
-      stopTheClockOf(a, sites);
+      a.stopClock();
       sites.cutOff(a);
       await()
           .until(
@@ -61,14 +57,5 @@ class DeposedLeaderTest {
       sites.heal();
       sites.awaitEverywhere("first", "x");
     }
-  }
-
-  /** A leader whose clock stands still never notices that it has lost its majority. */
-  private static void stopTheClockOf(Site site, Sites sites) throws ReflectiveOperationException {
-    Group group = new Group(sites.charter, sites.charter.getShards(0), site.member.getName());
-    Field timer = NodeImpl.class.getDeclaredField("stepDownTimer");
-    timer.setAccessible(true);
-    ((RepeatedTimer) timer.get(NodeManager.getInstance().get(group.id(), group.peer(group.self()))))
-        .stop();
   }
 }

@@ -29,7 +29,10 @@ class PeerClientTest {
     try (ClaimedPorts ports = new ClaimedPorts();
         PeerServer unused =
             new PeerServer(
-                new Endpoint("127.0.0.1", ports.get(0)), "127.0.0.1", call -> Optional.empty());
+                new Endpoint("127.0.0.1", ports.get(0)),
+                "127.0.0.1",
+                call -> Optional.empty(),
+                group -> {});
         DeadeningProxy proxy = new DeadeningProxy(ports.get(0))) {
       Endpoint peer = new Endpoint("127.0.0.1", proxy.port());
       await().until(() -> connect(peer) && proxy.connections() >= 2);

@@ -2,13 +2,16 @@ package io.fencepost.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.protocol.NamedNode;
+import io.fencepost.protocol.ReplicaMark;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RestartGuardTest {
   private static final Mark FAR_AHEAD = new Mark(99, 99, 99);
 
-  private final RestartGuard guard = new RestartGuard(List.of("a", "c", "d", "e"));
+  private final RestartGuard guard = new RestartGuard("b", () -> {});
 
   @Test
   void aMajorityOfTheOthersIsNotEnough() {
@@ -60,7 +63,7 @@ class RestartGuardTest {
   @Test
   void oneFounderMakesEmptyDisksANewShard() {
     hear(Mark.ORIGIN, "b", "a", "c", "d");
-    guard.hear("e", Mark.ORIGIN, Disk.NEW);
+    guard.hear("e", answer(Mark.ORIGIN, Disk.NEW));
     assertThat(guard.mayVoteFor(new Mark(1, 0, 0))).isTrue();
   }
 
@@ -74,13 +77,15 @@ class RestartGuardTest {
   }
 
   @Test
-  void aMajorityOfLostDisksIsAskedAgainUntilOneHasCaughtUp() {
+  void lostDisksAreAskedAgainUntilAllButOneHaveCaughtUp() {
     loseDisks("b", "a", "c");
     hear(new Mark(2, 2, 5), "d", "e");
     assertThat(guard.lostDisks()).containsExactly("a", "b", "c");
     assertThat(guard.waitingFor()).containsExactly("a", "c", "d", "e");
     loseDisks("c");
     hear(new Mark(2, 2, 6), "a", "d", "e");
+    assertThat(guard.lostDisks()).containsExactly("b", "c");
+    hear(new Mark(2, 2, 6), "a", "c", "d", "e");
     assertThat(guard.floor()).isEqualTo(new Mark(2, 2, 6));
   }
 
@@ -104,15 +109,79 @@ class RestartGuardTest {
     assertThat(guard.floor()).isEqualTo(new Mark(4, 2, 6));
   }
 
+  @Test
+  void whomItMustHearFollowsTheAnswers() {
+    guard.hear("b", settledAt(0, voter("a", 1), voter("b", 1), voter("c", 1)).build());
+    guard.hear("c", settledAt(0, voter("a", 7), voter("c", 7), learner("d", 7)).build());
+    assertThat(guard.waitingFor()).containsExactly("a", "d");
+    guard.hear("d", settledAt(9, voter("b", 9), voter("c", 9), voter("d", 9)).build());
+    assertThat(guard.isWaiting()).as("a snapshot has released it from a").isFalse();
+  }
+
+  @Test
+  void onlyASnapshotProvesARemovalAndAnyLaterMentionUndoesIt() {
+    guard.hear("b", settledAt(0, voter("a", 8), voter("b", 7), voter("c", 8)).build());
+    assertThat(guard.proofOfRemoval()).isEmpty();
+    guard.hear("a", settledAt(8, voter("a", 8), voter("c", 8)).build());
+    assertThat(guard.proofOfRemoval()).isPresent();
+    guard.hear("c", settledAt(8, voter("a", 9), voter("c", 9), learner("b", 9)).build());
+    assertThat(guard.proofOfRemoval()).isEmpty();
+  }
+
+  @Test
+  void aLearnersEmptyDiskIsNoSecondLostDisk() {
+    NamedNode[] members = {voter("a", 7), voter("b", 7), learner("d", 7)};
+    guard.hear("b", settledAt(0).setLogIndex(0).setLostDisk(true).build());
+    guard.hear("d", settledAt(0).setLogIndex(0).setLostDisk(true).build());
+    guard.hear("a", settledAt(0, members).build());
+    assertThat(guard.isWaiting()).isFalse();
+  }
+
+  @Test
+  void aReviewSkipsALogOnlyIfItWasIdleInTheRoundBefore() {
+    ReplicaMark usual = settledAt(0, voter("b", 7), learner("d", 7)).build();
+    ReplicaMark ahead = usual.toBuilder().setLogIndex(30).build();
+    guard.hear("b", usual);
+    guard.hear("d", ahead);
+    for (long expected : new long[] {30, usual.getLogIndex()}) {
+      RestartGuard review = guard.forReview();
+      review.hear("b", usual);
+      review.hear("d", ahead.toBuilder().setIdle(true).build());
+      guard.reviewed(review);
+      assertThat(review.floor().logIndex()).isEqualTo(expected);
+    }
+  }
+
+  private static ReplicaMark.Builder settledAt(long index, NamedNode... members) {
+    return new Mark(2, 2, 20)
+        .toMessage(Disk.KEPT)
+        .setSettledIndex(index)
+        .addAllMembers(List.of(members));
+  }
+
+  private static NamedNode voter(String node, long index) {
+    return learner(node, index).toBuilder().setVoterAt(index).build();
+  }
+
+  private static NamedNode learner(String node, long index) {
+    return NamedNode.newBuilder().setAddress(node).setNamedAt(index).build();
+  }
+
+  private static ReplicaMark answer(Mark mark, Disk disk) {
+    ReplicaMark.Builder answer = mark.toMessage(disk);
+    Stream.of("a", "b", "c", "d", "e").forEach(node -> answer.addMembers(voter(node, 1)));
+    return answer.build();
+  }
+
   private void loseDisks(String... nodes) {
     for (String node : nodes) {
-      guard.hear(node, Mark.ORIGIN, Disk.LOST);
+      guard.hear(node, answer(Mark.ORIGIN, Disk.LOST));
     }
   }
 
   private void hear(Mark mark, String... nodes) {
     for (String node : nodes) {
-      guard.hear(node, mark, Disk.KEPT);
+      guard.hear(node, answer(mark, Disk.KEPT));
     }
   }
 }

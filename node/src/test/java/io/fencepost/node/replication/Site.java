@@ -3,16 +3,22 @@ package io.fencepost.node.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ShardLayout;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +27,13 @@ final class Site {
   final Member member;
   final Path folder;
   private final Charter charter;
-  private @Nullable Replication replication;
-  private @Nullable ReplicatedLog log;
-  private Values state = new Values();
+
+  /** Gets each new state before it hears anything. */
+  Consumer<Values> onStart = fresh -> {};
+
+  private volatile @Nullable Replication replication;
+  private volatile @Nullable ReplicatedLog log;
+  private volatile Values state = new Values();
 
   Site(Charter charter, Member member, Path folder) {
     this.charter = charter;
@@ -40,9 +50,54 @@ final class Site {
   }
 
   void start(Charter as, boolean founding) {
-    state = new Values();
     replication = Replication.start(as, member, "127.0.0.1");
-    log = replication.open(as.getShards(0), folder, founding, state);
+    open(as.getShards(0), founding);
+  }
+
+  /** Starts as a node does, with no hint of whether it should have a replica. */
+  void boot() {
+    ShardLayout layout = charter.getShards(0);
+    state = new Values();
+    log = null;
+    Replication started = Replication.start(charter, member, "127.0.0.1");
+    replication = started;
+    if (started.recover(layout.getId(), folder)) {
+      open(layout, false);
+    }
+    started.whenWanted(
+        group -> {
+          if (group == layout.getId() && !hasReplica()) {
+            open(layout, false);
+          }
+        });
+  }
+
+  private void open(ShardLayout layout, boolean founding) {
+    Values fresh = new Values();
+    onStart.accept(fresh);
+    state = fresh;
+    log = replication().open(layout, folder, founding, fresh);
+  }
+
+  boolean isUp() {
+    return replication != null;
+  }
+
+  boolean hasReplica() {
+    return isUp() && log != null && !state.removed;
+  }
+
+  boolean hasTombstoneOnly() throws IOException {
+    return MoreFiles.listFiles(folder).equals(List.of(folder.resolve("TOMBSTONE")));
+  }
+
+  /** A leader whose clock stands still never notices that it has lost its majority. */
+  void stopClock() throws ReflectiveOperationException {
+    Group group = new Group(new Roster(charter), charter.getShards(0), member);
+    Field timer = NodeImpl.class.getDeclaredField("stepDownTimer");
+    timer.setAccessible(true);
+    ((RepeatedTimer) timer.get(NodeManager.getInstance().get(group.id(), Group.peer(group.self()))))
+        .stop();
   }
 
   void stop() {

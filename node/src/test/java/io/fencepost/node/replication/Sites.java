@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
+import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.ShardLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,13 +29,20 @@ final class Sites implements AutoCloseable {
   private final ClaimedPorts ports = new ClaimedPorts();
 
   Sites(Path folder, int count) throws IOException {
+    this(folder, count, count);
+  }
+
+  /** The first of them found the shard, and the others are only members of the cluster. */
+  Sites(Path folder, int founders, int count) throws IOException {
     Charter.Builder draft = Charter.newBuilder().setClusterId("St. Olav's 1");
     ShardLayout.Builder layout = ShardLayout.newBuilder().setId(7);
     for (int i = 0; i < count; i++) {
       String name = String.valueOf((char) ('a' + i));
       draft.addMembers(
           Member.newBuilder().setName(name).setReplicationAddress("127.0.0.1:" + ports.get(i)));
-      layout.addReplicas(name);
+      if (i < founders) {
+        layout.addReplicas(name);
+      }
     }
     charter = draft.addShards(layout).build();
     for (Member member : charter.getMembersList()) {
@@ -52,10 +60,27 @@ final class Sites implements AutoCloseable {
 
   /** Founds the shard, and waits until a leads and all hold the value "first". */
   void found() {
-    all.forEach(Site::found);
+    List<Site> founders = all.subList(0, charter.getShards(0).getReplicasCount());
+    founders.forEach(Site::found);
+    all.subList(founders.size(), all.size()).forEach(Site::boot);
     await().until(all.get(0)::leads);
     write("first");
-    awaitEverywhere("first");
+    awaitAt(founders, "first");
+  }
+
+  /** One letter for each. */
+  List<Site> named(String names) {
+    return names.chars().mapToObj(name -> all.get(name - 'a')).toList();
+  }
+
+  /** Asks whoever leads for the next step, as placement does. */
+  ReshapeResponse stepTowards(String voters) {
+    List<String> names = named(voters).stream().map(site -> site.member.getName()).toList();
+    return leader().log().moveTowards(names).join();
+  }
+
+  void moveTo(String voters) {
+    await().untilAsserted(() -> assertThat(stepTowards(voters)).matches(ReshapeResponse::getDone));
   }
 
   Site get(int index) {
@@ -83,12 +108,16 @@ final class Sites implements AutoCloseable {
   }
 
   void awaitEverywhere(String... values) {
+    awaitAt(all, values);
+  }
+
+  static void awaitAt(List<Site> sites, String... values) {
     await()
         .untilAsserted(
             () -> {
-              for (Site site : all) {
+              for (Site site : sites) {
                 assertThat(site.values().stream().distinct()).containsExactly(values);
-                assertThat(site.values()).isEqualTo(all.get(0).values());
+                assertThat(site.values()).isEqualTo(sites.get(0).values());
               }
             });
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 
 /** The smallest state: the first line of each entry, in order. */
 final class Values implements LogListener {
@@ -27,10 +28,19 @@ final class Values implements LogListener {
   volatile long term;
 
   volatile boolean readyToLead = true;
+  volatile boolean removed;
+  volatile BiConsumer<Long, String> onValue = (index, value) -> {};
 
   @Override
   public void committed(long index, ByteBuffer entry) {
-    values.add(UTF_8.decode(entry).toString().lines().findFirst().orElse(""));
+    String value = UTF_8.decode(entry).toString().lines().findFirst().orElse("");
+    values.add(value);
+    onValue.accept(index, value);
+  }
+
+  @Override
+  public void removed() {
+    removed = true;
   }
 
   @Override

@@ -90,6 +90,16 @@ class WireTest {
     assertThat(receiver.send(1, ofBytes(0))).isFalse();
   }
 
+  @Test
+  void aFrameOfANewerVersionIsRefusedWithTheReason() throws IOException {
+    ByteBuffer frame = Frames.encode(1, ofBytes(100), new byte[0]).put(Frames.VERSION_AT, (byte) 2);
+    near.write(frame.putInt(Integer.BYTES, Frames.checksum(frame)));
+    assertThatThrownBy(() -> receiver.serve((call, message) -> received.add(message)))
+        .hasMessageContaining("version 2")
+        .hasMessageContaining("Upgrade this node");
+    assertThat(received).isEmpty();
+  }
+
   private void serve(Wire wire) {
     Future<?> unused =
         threads.submit(

@@ -1,0 +1,229 @@
+package io.fencepost.node.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.FormatMethod;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.ReplicaMark;
+import io.fencepost.protocol.ReshapeResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out a leader's {@link MovePlan}, one change of configuration at a time, and keeps moves
+ * and splits apart. It decides under JRaft's lock, so its leadership and configuration hold still.
+ */
+final class Mover {
+  private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+  private static final Duration GONE = Duration.ofSeconds(5);
+  private static final Duration SPLIT_HOLD = Duration.ofSeconds(10);
+  private static final Duration PROMOTION_WAIT = Duration.ofSeconds(1);
+
+  private record Underway(Lineup from, Lineup to, long beganNanos) {}
+
+  private final Group group;
+  private final GuardedNode node;
+  private final Leadership leadership;
+  private final Quorums quorums;
+  private final Followers followers;
+  private final ReplicaStorage storage;
+  private final Executor steps;
+  private final Calls calls;
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private long silenceTerm;
+  private volatile List<String> latestGoal = List.of();
+  private volatile @Nullable Underway underway;
+  private volatile long heldUntilNanos = System.nanoTime();
+
+  Mover(
+      Group group,
+      GuardedNode node,
+      Leadership leadership,
+      Quorums quorums,
+      Followers followers,
+      ReplicaStorage storage,
+      Executor steps) {
+    this.group = group;
+    this.node = node;
+    this.leadership = leadership;
+    this.quorums = quorums;
+    this.followers = followers;
+    this.storage = storage;
+    this.steps = steps;
+    this.calls = new Calls(group, node);
+  }
+
+  CompletableFuture<ReshapeResponse> moveTowards(List<String> names) {
+    List<String> goal =
+        names.stream().distinct().map(group.roster()::addressOf).flatMap(Optional::stream).toList();
+    if (goal.isEmpty() || goal.size() < names.size()) {
+      return CompletableFuture.completedFuture(
+          waiting("a charter in which %s are distinct members", names));
+    }
+    if (leadership.term() == 0) {
+      return CompletableFuture.completedFuture(waiting("a leader"));
+    }
+    latestGoal = goal;
+    List<String> others =
+        storage.configurations().latest().named().stream()
+            .filter(member -> !member.equals(group.self()))
+            .toList();
+    return calls.askAll(others).thenApplyAsync(answers -> step(goal, others, answers), steps);
+  }
+
+  private ReshapeResponse step(
+      List<String> goal, List<String> asked, Map<String, ReplicaMark> answers) {
+    AtomicReference<ReshapeResponse> outcome = new AtomicReference<>(waiting("a leader"));
+    node.whileLeading(
+        () -> {
+          if (leadership.term() != storage.term()) {
+            return;
+          }
+          Lineup present = Lineup.of(node.getCurrentConf());
+          Set<String> gone = goneAmong(asked, answers);
+          outcome.set(
+              isCalm(present) && goal.equals(latestGoal)
+                  ? take(
+                      new MovePlan(
+                          group.self(), node.getLastLogIndex(), present, goal, answers, gone))
+                  : waiting("a change of members to be committed"));
+        });
+    return requireNonNull(outcome.get());
+  }
+
+  /** A leader that was elected in mid-change finishes it unasked. */
+  private boolean isCalm(Lineup present) {
+    return underway == null
+        && present.equals(storage.configurations().latest())
+        && storage.configurations().isInForceAt(node.getLastAppliedLogIndex());
+  }
+
+  private Set<String> goneAmong(List<String> asked, Map<String, ReplicaMark> answers) {
+    long nowNanos = System.nanoTime();
+    if (silenceTerm != storage.term()) {
+      silenceTerm = storage.term();
+      silentSinceNanos.clear();
+    }
+    asked.forEach(member -> silentSinceNanos.putIfAbsent(member, nowNanos));
+    silentSinceNanos
+        .keySet()
+        .removeIf(member -> answers.containsKey(member) || !asked.contains(member));
+    return Set.copyOf(
+        Maps.filterValues(silentSinceNanos, since -> nowNanos - since >= GONE.toNanos()).keySet());
+  }
+
+  private ReshapeResponse take(MovePlan plan) {
+    MovePlan.Step step = plan.next();
+    if (step instanceof MovePlan.Change change) {
+      return change(plan.present(), change.next());
+    }
+    if (step instanceof MovePlan.HandOver handOver) {
+      followers.handToFirstOf(handOver.candidates());
+      return waiting("one of %s to take over as leader", group.namesAt(handOver.candidates()));
+    }
+    if (step instanceof MovePlan.AwaitLearner await) {
+      List<String> silent =
+          plan.present().named().stream().filter(silentSinceNanos::containsKey).toList();
+      return silent.isEmpty()
+          ? waiting("%s to catch up", group.nameAt(await.learner()))
+          : waiting("%s to answer", group.namesAt(silent));
+    }
+    List<String> unsettled =
+        storage.configurations().changeUpTo(Long.MAX_VALUE)
+            ? List.of(group.self())
+            : plan.unsettled(storage.configurations().settled());
+    return unsettled.isEmpty()
+        ? ReshapeResponse.newBuilder().setDone(true).build()
+        : waiting("%s to take a snapshot with the new members", group.namesAt(unsettled));
+  }
+
+  private ReshapeResponse change(Lineup from, Lineup to) {
+    long term = storage.term();
+    Underway change = new Underway(from, to, System.nanoTime());
+    synchronized (this) {
+      if (change.beganNanos() - heldUntilNanos < 0) {
+        return waiting("a split");
+      }
+      underway = change;
+    }
+    LOG.info(
+        "Shard {} changes to voters {} and learners {}",
+        group.shard(),
+        group.namesAt(to.voters()),
+        group.namesAt(to.learners()));
+    quorums.beginChange(term, from.voters(), to.voters());
+    // JRaft would keep a learner's stream, whose acknowledgements it never counts.
+    promotedBy(change).forEach(followers::stopSending);
+    node.changePeers(to.toConfiguration(), status -> ended(term, change, status));
+    return waiting("a change of members to be committed");
+  }
+
+  /** After any other failure it has stepped down, and the next term counts its sets afresh. */
+  private void ended(long term, Underway change, Status status) {
+    if (status.isOk()) {
+      quorums.endChange(term, change.to().voters());
+    } else if (status.getRaftError() == RaftError.ECATCHUP
+        || status.getRaftError() == RaftError.EBUSY) {
+      quorums.endChange(term, change.from().voters());
+    }
+    underway = null;
+    followers.connect();
+  }
+
+  /**
+   * JRaft waits for a word from the learner before it writes the change, and in a quiet group can
+   * miss the only one. Ending the stream ends that wait, and the next step tries again.
+   */
+  void tick(long nowNanos) {
+    Underway change = underway;
+    if (change != null && nowNanos - change.beganNanos() > PROMOTION_WAIT.toNanos()) {
+      node.whileLeading(
+          () -> {
+            if (change.equals(underway) && Lineup.of(node.getCurrentConf()).equals(change.from())) {
+              promotedBy(change).forEach(followers::stopSending);
+            }
+          });
+    }
+  }
+
+  private static List<PeerId> promotedBy(Underway change) {
+    return change.from().learners().stream().filter(change.to()::votes).map(Group::peer).toList();
+  }
+
+  synchronized Optional<List<Member>> votersForSplit() {
+    Lineup latest = storage.configurations().latest();
+    List<Member> voters =
+        latest.voters().stream().map(group.roster()::memberAt).flatMap(Optional::stream).toList();
+    if (leadership.term() == 0
+        || underway != null
+        || !latest.equals(Lineup.of(latest.voters()))
+        || voters.size() < latest.voters().size()) {
+      return Optional.empty();
+    }
+    heldUntilNanos = System.nanoTime() + SPLIT_HOLD.toNanos();
+    return Optional.of(voters);
+  }
+
+  void splitReplayed() {
+    heldUntilNanos = System.nanoTime();
+  }
+
+  @FormatMethod
+  private static ReshapeResponse waiting(String what, Object... details) {
+    return ReshapeResponse.newBuilder().setWaiting(String.format(what, details)).build();
+  }
+}

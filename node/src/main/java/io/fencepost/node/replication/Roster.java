@@ -1,0 +1,103 @@
+package io.fencepost.node.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.google.common.primitives.Ints;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.ShardLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * What the charters say: the nodes' names and addresses, and where replicas should be. It may be
+ * old, so nothing that is safe or unsafe rests on it. Any thread may call.
+ */
+final class Roster {
+  private final String groupPrefix;
+
+  /** It keeps those who have left, because a log may still name them. */
+  private final Map<String, String> namesByAddress = new ConcurrentHashMap<>();
+
+  private volatile Charter charter;
+
+  Roster(Charter first) {
+    groupPrefix = "cluster-" + escape(first.getClusterId()) + "-shard-";
+    charter = first;
+    first.getMembersList().forEach(this::learn);
+  }
+
+  synchronized void adopt(Charter newer) {
+    if (newer.getVersion() >= charter.getVersion()) {
+      newer.getMembersList().forEach(this::learn);
+      charter = newer;
+    }
+  }
+
+  private void learn(Member member) {
+    namesByAddress.put(addressOf(member), member.getName());
+  }
+
+  static String addressOf(Member member) {
+    PeerId peer = PeerId.parsePeer(member.getReplicationAddress());
+    if (peer == null) {
+      throw new IllegalArgumentException(
+          "The replication address of %s must be host:port, not '%s'."
+              .formatted(member.getName(), member.getReplicationAddress()));
+    }
+    return peer.toString();
+  }
+
+  Optional<String> addressOf(String name) {
+    return charter.getMembersList().stream()
+        .filter(member -> member.getName().equals(name))
+        .map(Roster::addressOf)
+        .findAny();
+  }
+
+  List<String> addresses() {
+    return charter.getMembersList().stream().map(Roster::addressOf).toList();
+  }
+
+  Optional<String> nameAt(String address) {
+    return Optional.ofNullable(namesByAddress.get(address));
+  }
+
+  Optional<Member> memberAt(String address) {
+    return charter.getMembersList().stream()
+        .filter(member -> addressOf(member).equals(address))
+        .findAny();
+  }
+
+  Optional<ShardLayout> layoutOf(int group) {
+    Charter latest = charter;
+    return latest.hasPlacement() && latest.getPlacement().getId() == group
+        ? Optional.of(latest.getPlacement())
+        : latest.getShardsList().stream().filter(shard -> shard.getId() == group).findAny();
+  }
+
+  /** Every message carries it, so a node of another cluster is never heard. */
+  String idOf(int group) {
+    return groupPrefix + group;
+  }
+
+  /** Empty for a group of another cluster. */
+  Optional<Integer> groupWithId(String id) {
+    return id.startsWith(groupPrefix)
+        ? Optional.ofNullable(Ints.tryParse(id.substring(groupPrefix.length())))
+        : Optional.empty();
+  }
+
+  /** JRaft allows only letters, digits, '-' and '_'. Distinct ids stay distinct. */
+  private static String escape(String clusterId) {
+    StringBuilder escaped = new StringBuilder();
+    for (byte each : clusterId.getBytes(UTF_8)) {
+      boolean plain = each == '-' || (each > 0 && Character.isLetterOrDigit(each));
+      escaped.append(plain ? String.valueOf((char) each) : "_%02x".formatted(each));
+    }
+    return escaped.toString();
+  }
+}

@@ -1,0 +1,201 @@
+package io.fencepost.node.replication;
+
+import static io.fencepost.node.replication.Sites.await;
+import static io.fencepost.node.replication.Sites.awaitAt;
+import static io.fencepost.node.replication.Sites.forAWhile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReplicaReport.Role;
+import io.fencepost.protocol.ReshapeResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Moves that placement would ask for. The shard begins on a, b and c, and a leads. */
+class MoveTest {
+  @TempDir Path folder;
+
+  @Test
+  void everyReplicaMovesUnderWritesAndNoneIsLost() throws Exception {
+    try (Sites sites = new Sites(folder, 3, 6)) {
+      sites.found();
+      AtomicBoolean moved = new AtomicBoolean();
+      CompletableFuture<List<String>> written =
+          CompletableFuture.supplyAsync(() -> writeUntil(moved, sites));
+      try {
+        for (String voters : List.of("dbc", "dec", "def")) {
+          sites.moveTo(voters);
+        }
+      } finally {
+        moved.set(true);
+      }
+      awaitAt(sites.named("def"), written.get().toArray(String[]::new));
+      assertThat(sites.leader().report().getVotersList()).containsExactly("d", "e", "f");
+      for (Site left : sites.named("abc")) {
+        await().until(() -> left.state().removed);
+        assertThat(left.hasTombstoneOnly()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aMoveIsAbandonedAndItsLearnerDeletesItself() throws IOException {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      Site d = sites.get(3);
+      assertThat(sites.stepTowards("abd").getDone()).isFalse();
+      awaitAt(List.of(d), "first");
+      assertThat(sites.leader().report().getLearnersList()).containsExactly("d");
+      assertThat(sites.leader().log().votersForSplit()).isEmpty();
+
+      sites.moveTo("abc");
+      await().until(() -> d.state().removed);
+      sites.write("second");
+
+      // Its tombstone gives way to a new replica, which must then survive a start.
+      sites.moveTo("abd");
+      d.stop();
+      d.boot();
+      assertThat(d.hasReplica()).isTrue();
+      awaitAt(sites.named("abd"), "first", "second");
+    }
+  }
+
+  @Test
+  void aMoveGoesOnWhenEveryNodeStopsAfterEachStep() throws IOException {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      Set<String> stoppedAt = new HashSet<>();
+      List<String> written = new ArrayList<>(List.of("first"));
+      await()
+          .until(
+              () -> {
+                Site leader = sites.leader();
+                ReplicaReport before = leader.report();
+                ReshapeResponse step = sites.stepTowards("dbc");
+                if (stoppedAt.add(
+                    step.getWaiting() + before.getVotersList() + before.getLearnersList())) {
+                  sites.all.forEach(Site::stop);
+                  sites.all.forEach(Site::boot);
+                  written.add("after stop " + stoppedAt.size());
+                  sites.write("after stop " + stoppedAt.size());
+                }
+                return step.getDone();
+              });
+      assertThat(stoppedAt).hasSizeGreaterThan(3);
+      awaitAt(sites.named("dbc"), written.toArray(String[]::new));
+    }
+  }
+
+  @Test
+  void aDeadVoterIsReplacedAndRestartsNoLongerWaitForIt() throws IOException {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      sites.get(2).stop();
+      sites.moveTo("abd");
+      sites.named("abd").forEach(Site::stop);
+      sites.named("abd").forEach(Site::boot);
+      sites.write("second");
+      awaitAt(sites.named("abd"), "first", "second");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "b"})
+  void aSoleVoterIsJoinedOrReplaced(String voters) throws IOException {
+    try (Sites sites = new Sites(folder, 1, 3)) {
+      sites.found();
+      sites.moveTo(voters);
+      sites.get(0).stop();
+      sites.write("second");
+      awaitAt(sites.named(voters.replace("a", "")), "first", "second");
+    }
+  }
+
+  @Test
+  void aNodeThatStartedAsALearnerIsElectedWhenOnlyItsLogCanWin() throws IOException {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      Site a = sites.get(0);
+      Site d = sites.get(3);
+      sites.stepTowards("abd");
+      awaitAt(List.of(d), "first");
+      await().until(() -> d.report().getLearnersList().contains("d"));
+      d.stop();
+      d.boot();
+      // b never hears that d votes, so to b it is a stranger.
+      a.cutTo(sites.get(1), AppendEntriesRequest.class);
+      await()
+          .until(
+              () -> {
+                sites.stepTowards("abd");
+                return d.report().getVotersList().equals(List.of("a", "b", "d"));
+              });
+      sites.write("x");
+      a.stop();
+      await().until(d::leads);
+      awaitAt(sites.named("bd"), "first", "x");
+    }
+  }
+
+  @Test
+  void aLearnerCopiesASnapshotAndLeadsIfTheCharterSaysSo() throws IOException {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      Site d = sites.get(3);
+      Sites.snapshot(sites.leader());
+      sites.write("second");
+      Sites.snapshot(sites.leader());
+      Charter.Builder charter = sites.charter.toBuilder().setVersion(1);
+      charter.getShardsBuilder(0).addLearners("d");
+      d.stop();
+      d.start(charter.build(), false);
+      forAWhile(() -> d.hasReplica() && d.report().getRole() == Role.WAITING);
+
+      sites.moveTo("dab");
+      assertThat(d.state().loads).hasValue(1);
+      charter
+          .setVersion(2)
+          .getShardsBuilder(0)
+          .clearLearners()
+          .setReplicas(2, "a")
+          .setReplicas(0, "d");
+      sites.all.forEach(site -> site.replication().adopt(charter.build()));
+      await().until(d::leads);
+      awaitAt(sites.named("dab"), "first", "second");
+    }
+  }
+
+  @Test
+  void noMoveBeginsWhileASplitIsBeingProposed() throws IOException {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      assertThat(sites.get(0).log().votersForSplit())
+          .contains(sites.charter.getMembersList().subList(0, 3));
+      assertThat(sites.get(1).log().votersForSplit()).isEmpty();
+      assertThat(sites.stepTowards("abd").getWaiting()).isEqualTo("a split");
+    }
+  }
+
+  private static List<String> writeUntil(AtomicBoolean stop, Sites sites) {
+    List<String> written = new ArrayList<>(List.of("first"));
+    while (!stop.get()) {
+      String value = "value " + written.size();
+      sites.write(value + "\n" + "x".repeat(20_000));
+      written.add(value);
+    }
+    return written;
+  }
+}
