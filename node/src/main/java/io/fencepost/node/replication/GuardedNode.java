@@ -12,9 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.impl.AbstractClientService;
-import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.google.protobuf.Message;
-import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -52,22 +50,6 @@ final class GuardedNode extends NodeImpl {
     this.guard = guard;
     this.folder = folder;
     this.storage = storage;
-  }
-
-  /**
-   * JRaft gives a replica that starts as a learner no election timer, not even once it votes. It
-   * may then hold the only log that can win. A timer does a learner no harm.
-   */
-  void startElectionTimer() {
-    try {
-      Field timer = NodeImpl.class.getDeclaredField("electionTimer");
-      timer.setAccessible(true);
-      if (getCurrentConf().getLearners().contains(getServerId())) {
-        ((RepeatedTimer) timer.get(this)).start();
-      }
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("This is not the version of JRaft that Fencepost is built for.", e);
-    }
   }
 
   /** Stands without waiting for the timer, if it still follows nobody in that term. */

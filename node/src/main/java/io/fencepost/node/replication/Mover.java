@@ -2,6 +2,7 @@ package io.fencepost.node.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -166,9 +167,14 @@ final class Mover {
         group.namesAt(to.voters()),
         group.namesAt(to.learners()));
     quorums.beginChange(term, from.voters(), to.voters());
-    // JRaft would keep a learner's stream, whose acknowledgements it never counts.
-    promotedBy(change).forEach(followers::stopSending);
-    node.changePeers(to.toConfiguration(), status -> ended(term, change, status));
+    Closure done = status -> ended(term, change, status);
+    if (promotedBy(change).isEmpty()) {
+      node.changePeers(to.toConfiguration(), done);
+    } else {
+      // JRaft would keep the learner's stream, whose acknowledgements it never counts.
+      promotedBy(change).forEach(followers::stopSending);
+      EngineFields.promoteLearner(node, to.toConfiguration(), done);
+    }
     return waiting("a change of members to be committed");
   }
 
@@ -181,7 +187,6 @@ final class Mover {
       quorums.endChange(term, change.from().voters());
     }
     underway = null;
-    followers.connect();
   }
 
   /**

@@ -134,7 +134,7 @@ final class Replica implements ReplicatedLog {
       close();
       throw new IOException("The replica will not start; the lines logged before this say why.");
     }
-    node.startElectionTimer();
+    EngineFields.startElectionTimerIfLearner(node);
     machine.started();
   }
 

@@ -7,17 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import io.fencepost.protocol.Charter;
-import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReplicaReport.Role;
-import io.fencepost.protocol.ReshapeResponse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,28 +71,30 @@ class MoveTest {
   }
 
   @Test
-  void aMoveGoesOnWhenEveryNodeStopsAfterEachStep() throws IOException {
+  void aMoveGoesOnWhenEveryNodeStopsAfterEachStep() throws Exception {
     try (Sites sites = new Sites(folder, 3, 4)) {
       sites.found();
-      Set<String> stoppedAt = new HashSet<>();
-      List<String> written = new ArrayList<>(List.of("first"));
-      await()
-          .until(
-              () -> {
-                Site leader = sites.leader();
-                ReplicaReport before = leader.report();
-                ReshapeResponse step = sites.stepTowards("dbc");
-                if (stoppedAt.add(
-                    step.getWaiting() + before.getVotersList() + before.getLearnersList())) {
-                  sites.all.forEach(Site::stop);
-                  sites.all.forEach(Site::boot);
-                  written.add("after stop " + stoppedAt.size());
-                  sites.write("after stop " + stoppedAt.size());
-                }
-                return step.getDone();
-              });
-      assertThat(stoppedAt).hasSizeGreaterThan(3);
-      awaitAt(sites.named("dbc"), written.toArray(String[]::new));
+      Site d = sites.get(3);
+      stepUntil(sites, "abd", () -> sites.leader().report().getLearnersCount() == 1);
+      restartAllAndWrite(sites, "added");
+      await().until(() -> d.values().contains("added"));
+      restartAllAndWrite(sites, "filled");
+
+      Site leader = sites.leader();
+      String name = leader.member.getName();
+      String voters = name + (name.equals("b") ? "c" : "b") + "d";
+      sites.holdUpChangesOf(leader);
+      stepUntil(sites, voters, () -> leader.report().getVotersCount() == 4);
+      restartAllAndWrite(sites, "joint");
+
+      stepUntil(
+          sites,
+          voters,
+          () -> d.report().getVotersCount() == 3 && d.report().getLearnersCount() == 0);
+      restartAllAndWrite(sites, "changed");
+      sites.moveTo(voters);
+      restartAllAndWrite(sites, "settled");
+      awaitAt(sites.named(voters), "first", "added", "filled", "joint", "changed", "settled");
     }
   }
 
@@ -137,12 +136,7 @@ class MoveTest {
       d.boot();
       // b never hears that d votes, so to b it is a stranger.
       a.cutTo(sites.get(1), AppendEntriesRequest.class);
-      await()
-          .until(
-              () -> {
-                sites.stepTowards("abd");
-                return d.report().getVotersList().equals(List.of("a", "b", "d"));
-              });
+      stepUntil(sites, "abd", () -> d.report().getVotersList().equals(List.of("a", "b", "d")));
       sites.write("x");
       a.stop();
       await().until(d::leads);
@@ -187,6 +181,22 @@ class MoveTest {
       assertThat(sites.get(1).log().votersForSplit()).isEmpty();
       assertThat(sites.stepTowards("abd").getWaiting()).isEqualTo("a split");
     }
+  }
+
+  private static void stepUntil(Sites sites, String voters, BooleanSupplier reached) {
+    await()
+        .until(
+            () -> {
+              sites.stepTowards(voters);
+              return reached.getAsBoolean();
+            });
+  }
+
+  private static void restartAllAndWrite(Sites sites, String value) {
+    sites.all.forEach(Site::stop);
+    sites.heal();
+    sites.all.forEach(Site::boot);
+    sites.write(value);
   }
 
   private static List<String> writeUntil(AtomicBoolean stop, Sites sites) {

@@ -5,8 +5,6 @@ import static io.fencepost.node.replication.Sites.awaitAt;
 import static io.fencepost.node.replication.Sites.forAWhile;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.fencepost.protocol.ReplicaReport.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -166,11 +164,7 @@ class MovedGuardTest {
       sites.stepTowards("abd");
       awaitAt(sites.named("d"), "first");
       long term = a.state().term;
-      a.stopClock();
-      for (Site voter : sites.named("bc")) {
-        a.cutTo(voter, AppendEntriesRequest.class);
-        sites.all.forEach(other -> voter.cutTo(other, RequestVoteRequest.class));
-      }
+      sites.holdUpChangesOf(a);
       await()
           .until(
               () -> {

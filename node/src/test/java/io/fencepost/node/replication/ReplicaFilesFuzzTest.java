@@ -73,7 +73,9 @@ class ReplicaFilesFuzzTest {
   void aSnapshotsListOfFilesTellsTheTruthOrIsCalledDamaged(byte[] input) throws IOException {
     Files.write(fileList(), input);
     try {
-      assertThat(new CheckedSnapshots(folder(), new RaftOptions()).verifyLatest())
+      assertThat(
+              CheckedSnapshots.endOf(
+                  new CheckedSnapshots(folder(), new RaftOptions()).verifyLatest()))
           .isEqualTo(new Mark(0, TERM, INDEX));
     } catch (DamagedDataException damaged) {
       assertThat(damaged).hasMessageContaining("snapshot");

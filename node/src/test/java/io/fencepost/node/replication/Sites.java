@@ -2,6 +2,8 @@ package io.fencepost.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReshapeResponse;
@@ -145,6 +147,15 @@ final class Sites implements AutoCloseable {
       return folders.map(each -> each.getFileName().toString()).toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** It stays leader, but its entries reach only nodes that did not found the shard. */
+  void holdUpChangesOf(Site leader) throws ReflectiveOperationException {
+    leader.stopClock();
+    for (Site voter : all.subList(0, charter.getShards(0).getReplicasCount())) {
+      all.forEach(other -> voter.cutTo(other, RequestVoteRequest.class));
+      leader.cutTo(voter, AppendEntriesRequest.class);
     }
   }
 

@@ -1,0 +1,73 @@
+package io.fencepost.node.replication;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
+import java.lang.reflect.Field;
+
+/** The two things that moves need of JRaft's private fields. Its version is pinned. */
+final class EngineFields {
+  private static final Field ELECTION_TIMER = field("electionTimer");
+  private static final Field CONFIGURATION = field("conf");
+
+  private EngineFields() {}
+
+  /**
+   * JRaft gives a replica that starts as a learner no election timer, not even once it votes. It
+   * may then hold the only log that can win. A timer does a learner no harm.
+   */
+  static void startElectionTimerIfLearner(NodeImpl node) {
+    if (node.getCurrentConf().getLearners().contains(node.getServerId())) {
+      ((RepeatedTimer) read(ELECTION_TIMER, node)).start();
+    }
+  }
+
+  /**
+   * JRaft refuses to make a learner a voter, and removing it first would break rule learner_first.
+   * So it does not see the learners while it takes the request. What it then writes to the log is
+   * the usual joint configuration. Call it under the replica's lock.
+   */
+  static void promoteLearner(NodeImpl node, Configuration next, Closure done) {
+    ConfigurationEntry present = (ConfigurationEntry) read(CONFIGURATION, node);
+    Configuration voters = new Configuration(present.getConf().listPeers());
+    write(node, new ConfigurationEntry(present.getId(), voters, present.getOldConf()));
+    try {
+      // It writes nothing yet: it first waits for a word from the new voter, and for this lock.
+      node.changePeers(next, done);
+    } finally {
+      write(node, present);
+    }
+  }
+
+  private static Field field(String name) {
+    try {
+      Field field = NodeImpl.class.getDeclaredField(name);
+      field.setAccessible(true);
+      return field;
+    } catch (NoSuchFieldException e) {
+      throw otherVersion(e);
+    }
+  }
+
+  private static Object read(Field field, NodeImpl node) {
+    try {
+      return field.get(node);
+    } catch (IllegalAccessException e) {
+      throw otherVersion(e);
+    }
+  }
+
+  private static void write(NodeImpl node, ConfigurationEntry configuration) {
+    try {
+      CONFIGURATION.set(node, configuration);
+    } catch (IllegalAccessException e) {
+      throw otherVersion(e);
+    }
+  }
+
+  private static LinkageError otherVersion(ReflectiveOperationException cause) {
+    return new LinkageError("This is not the version of JRaft that Fencepost is built for.", cause);
+  }
+}
