@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.impl.AbstractClientService;
 import com.google.protobuf.Message;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -50,6 +51,17 @@ final class GuardedNode extends NodeImpl {
     this.guard = guard;
     this.folder = folder;
     this.storage = storage;
+  }
+
+  /**
+   * A sole voter needs no pre-vote, so each try that its guard turns down would use up a term, and
+   * keep the voters that it has forgotten from being elected. Call it more often than the timer.
+   */
+  void holdBackIfSoleVoterBelowFloor() {
+    if (storage.configurations().latest().allVoters().equals(List.of(group.self()))
+        && !guard.acceptsLogOf(storage.syncedMark())) {
+      resetElectionTimeoutMs(Engine.ELECTION_TIMEOUT_MS);
+    }
   }
 
   /** Stands without waiting for the timer, if it still follows nobody in that term. */

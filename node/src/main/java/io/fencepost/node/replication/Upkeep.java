@@ -61,6 +61,7 @@ final class Upkeep {
   /** Called by one thread. */
   void tick(long nowNanos) {
     committedIndex = node.getLastCommittedIndex();
+    node.holdBackIfSoleVoterBelowFloor();
     Optional<Heard> heard = node.heardLately();
     if (guard.isWaiting()) {
       lastWaitingNanos = nowNanos;
