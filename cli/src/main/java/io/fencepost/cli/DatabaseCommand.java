@@ -1,17 +1,15 @@
 package io.fencepost.cli;
 
 import io.fencepost.node.status.ClusterStatus;
-import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ControlRequest;
-import io.fencepost.protocol.Database;
-import io.fencepost.protocol.Member;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.QueueControl;
-import io.fencepost.protocol.ShardLayout;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +25,7 @@ import picocli.CommandLine.Parameters;
       "  fencepost database resume pharmacy"
     })
 final class DatabaseCommand {
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long PAUSE_MILLIS = 200;
 
   @Command(name = "list", description = "Shows each database's state and lag.")
@@ -40,14 +38,14 @@ final class DatabaseCommand {
       description = "Holds all deliveries to a database. Its updates are kept.")
   void pause(@Mixin Endpoints endpoints, @Parameters(paramLabel = "NAME") String name)
       throws InterruptedException {
-    control(endpoints, name, charter -> QueueControl.newBuilder().setPaused(true));
+    control(endpoints, name, shard -> QueueControl.newBuilder().setPaused(true));
     System.err.println(name + " is paused.");
   }
 
   @Command(name = "resume", description = "Lets deliveries to a paused database go on.")
   void resume(@Mixin Endpoints endpoints, @Parameters(paramLabel = "NAME") String name)
       throws InterruptedException {
-    control(endpoints, name, charter -> QueueControl.newBuilder().setPaused(false));
+    control(endpoints, name, shard -> QueueControl.newBuilder().setPaused(false));
     System.err.println(name + " is no longer paused.");
   }
 
@@ -57,7 +55,7 @@ final class DatabaseCommand {
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(
               paramLabel = "RATE",
-              description = "Updates a second, shared evenly by the shards. 0 lifts the cap.")
+              description = "Updates a second, shared by the shards. 0 lifts the cap.")
           int rate)
       throws InterruptedException {
     if (rate < 0) {
@@ -66,9 +64,7 @@ final class DatabaseCommand {
     control(
         endpoints,
         name,
-        charter ->
-            QueueControl.newBuilder()
-                .setCatchUpCap(rate == 0 ? 0 : Math.max(1, rate / charter.getShardsCount())));
+        shard -> QueueControl.newBuilder().setCatchUpCap(rate == 0 ? 0 : shareOf(rate, shard)));
     System.err.println(
         name + (rate == 0 ? " has no cap." : " is capped at " + rate + " a second."));
   }
@@ -105,7 +101,7 @@ final class DatabaseCommand {
   @Command(name = "retry", description = "Offers a database its parked updates again.")
   void retry(@Mixin Endpoints endpoints, @Parameters(paramLabel = "NAME") String name)
       throws InterruptedException {
-    control(endpoints, name, charter -> QueueControl.newBuilder().setRetryParked(true));
+    control(endpoints, name, shard -> QueueControl.newBuilder().setRetryParked(true));
     System.err.println("The parked updates of " + name + " are offered again.");
   }
 
@@ -118,49 +114,61 @@ final class DatabaseCommand {
     return names.indexOf(name);
   }
 
-  /** Each shard logs the wish by itself. Doing so twice is harmless. */
+  private static int shareOf(int rate, ClusterStatus.Shard shard) {
+    double width = (double) (shard.range().until() - shard.range().from());
+    return (int) Math.max(1, Math.round(rate * width / KeyHash.SPACE));
+  }
+
+  /**
+   * Each shard logs the wish by itself, and a child that is split off later inherits it. One that
+   * was split off meanwhile shows in the next status, so this goes on until that has no new shard.
+   */
   private static void control(
-      Endpoints endpoints, String name, Function<Charter, QueueControl.Builder> wish)
+      Endpoints endpoints, String name, Function<ClusterStatus.Shard, QueueControl.Builder> wish)
       throws InterruptedException {
-    try (NodeLinks links = new NodeLinks()) {
-      Charter charter = links.charter(endpoints.addresses());
-      indexOf(name, charter.getDatabasesList().stream().map(Database::getName).toList());
-      QueueControl control = wish.apply(charter).setDatabase(name).build();
-      List<Integer> missed = new ArrayList<>();
-      for (ShardLayout shard : charter.getShardsList()) {
-        List<Member> replicas =
-            charter.getMembersList().stream()
-                .filter(it -> shard.getReplicasList().contains(it.getName()))
-                .toList();
-        ControlRequest request =
-            ControlRequest.newBuilder().setShard(shard.getId()).setControl(control).build();
-        if (!tellLeader(links, replicas, request)) {
-          missed.add(shard.getId());
-        }
-      }
-      if (!missed.isEmpty()) {
-        throw new IllegalStateException(
-            "Shards %s have no leader, and may not have taken this up. Run the command again."
-                .formatted(missed));
-      }
-    }
-  }
-
-  private static boolean tellLeader(NodeLinks links, List<Member> replicas, ControlRequest request)
-      throws InterruptedException {
+    StatusSource source = new StatusSource(endpoints);
+    ClusterStatus status = source.fetch();
+    indexOf(name, status.databases().stream().map(ClusterStatus.Database::name).toList());
+    Set<ClusterStatus.Range> told = new HashSet<>();
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (replicas.stream().noneMatch(replica -> tell(links, replica, request))) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        return false;
+    try (NodeLinks links = new NodeLinks()) {
+      while (true) {
+        for (ClusterStatus.Shard shard : untold(status, told)) {
+          QueueControl control = wish.apply(shard).setDatabase(name).build();
+          if (tellLeader(links, status, shard, control)) {
+            told.add(shard.range());
+          }
+        }
+        status = source.fetch();
+        if (status.complete() && untold(status, told).isEmpty()) {
+          return;
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IllegalStateException(
+              "Some shards have no leader, and may not have taken this up. See `fencepost status`, and run the command again.");
+        }
+        Thread.sleep(PAUSE_MILLIS);
       }
-      Thread.sleep(PAUSE_MILLIS);
     }
-    return true;
   }
 
-  private static boolean tell(NodeLinks links, Member replica, ControlRequest request) {
+  private static List<ClusterStatus.Shard> untold(
+      ClusterStatus status, Set<ClusterStatus.Range> told) {
+    return status.shards().stream().filter(shard -> !told.contains(shard.range())).toList();
+  }
+
+  private static boolean tellLeader(
+      NodeLinks links, ClusterStatus status, ClusterStatus.Shard shard, QueueControl control) {
+    ControlRequest request =
+        ControlRequest.newBuilder().setShard(shard.id()).setControl(control).build();
+    return status.nodes().stream()
+        .filter(node -> node.name().equals(shard.leader()))
+        .anyMatch(leader -> tell(links, leader.address(), request));
+  }
+
+  private static boolean tell(NodeLinks links, String address, ControlRequest request) {
     try {
-      links.admin(replica.getAddress()).control(request);
+      links.admin(address).control(request);
       return true;
     } catch (StatusRuntimeException failed) {
       if (failed.getStatus().getCode() == Status.Code.INVALID_ARGUMENT) {

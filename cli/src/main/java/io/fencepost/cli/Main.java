@@ -38,6 +38,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       DatabaseCommand.class,
       NodesCommand.class,
+      ShardsCommand.class,
       StoreCommand.class,
       BenchCommand.class,
       PeerCommand.class,

@@ -5,11 +5,14 @@ import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.Identity;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.PlacementGrpc;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,10 +22,24 @@ import java.util.concurrent.TimeUnit;
 final class NodeLinks implements AutoCloseable {
   private static final long TIMEOUT_SECONDS = 5;
 
+  /** Before it answers, the placement group may itself wait for a silent node. */
+  private static final long PLACEMENT_TIMEOUT_SECONDS = 10;
+
   private final Map<String, ManagedChannel> channels = new HashMap<>();
 
   /** Good for one call. */
   AdminGrpc.AdminBlockingStub admin(String address) {
+    return AdminGrpc.newBlockingStub(channel(address))
+        .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Good for one call. */
+  PlacementGrpc.PlacementBlockingStub placement(String address) {
+    return PlacementGrpc.newBlockingStub(channel(address))
+        .withDeadlineAfter(PLACEMENT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private ManagedChannel channel(String address) {
     ManagedChannel channel =
         channels.computeIfAbsent(
             address,
@@ -31,7 +48,7 @@ final class NodeLinks implements AutoCloseable {
                     .build());
     // Commands pace their own tries.
     channel.resetConnectBackoff();
-    return AdminGrpc.newBlockingStub(channel).withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    return channel;
   }
 
   /** Empty if the node does not answer. */
@@ -54,6 +71,33 @@ final class NodeLinks implements AutoCloseable {
     throw new IllegalStateException(
         "No member of a cluster answers at %s. Check --endpoints or --dir."
             .formatted(String.join(", ", addresses)));
+  }
+
+  /**
+   * The members of the newest charter that any of them has, each with whether it answers. The first
+   * node that is asked may have been cut off while nodes were added.
+   */
+  Map<Member, Boolean> roll(List<String> addresses) {
+    Map<String, Optional<Identity>> answers = new HashMap<>();
+    Charter newest = charter(addresses);
+    Map<Member, Boolean> roll = new LinkedHashMap<>();
+    for (long version = -1; version < newest.getVersion(); ) {
+      version = newest.getVersion();
+      roll.clear();
+      for (Member member : newest.getMembersList()) {
+        Optional<Identity> answer =
+            answers
+                .computeIfAbsent(member.getAddress(), this::identify)
+                .filter(Identity::getFounded);
+        roll.put(member, answer.isPresent());
+        Charter theirs = answer.map(Identity::getCharter).orElse(newest);
+        if (theirs.getVersion() > newest.getVersion()
+            && theirs.getClusterId().equals(newest.getClusterId())) {
+          newest = theirs;
+        }
+      }
+    }
+    return roll;
   }
 
   static String explain(StatusRuntimeException failure) {

@@ -1,85 +1,133 @@
 package io.fencepost.cli;
 
-import io.fencepost.protocol.Identity;
-import io.fencepost.protocol.Member;
-import io.fencepost.protocol.OverrideGuardRequest;
-import io.grpc.StatusRuntimeException;
+import io.fencepost.cli.Rearrangement.Wish;
+import io.fencepost.node.Charters;
+import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.protocol.PlacementChange;
+import io.fencepost.protocol.Replacement;
+import java.io.IOException;
 import java.util.List;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "nodes", description = "Operates on the cluster's nodes.")
+@Command(
+    name = "nodes",
+    description = "Lists, adds, drains, removes and replaces nodes while the cluster serves.",
+    subcommands = OverrideGuardCommand.class,
+    footerHeading = NodesCommand.EXAMPLES,
+    footer = {
+      "  fencepost nodes add host-d:7400 --wait",
+      "  fencepost nodes replace node-1 host-e:7400 --wait"
+    })
 final class NodesCommand {
-  private static final String RISK =
-      "A restarted node cannot tell an old disk from a good one, so it waits to hear from every"
-          + " other replica before it votes. This lets it go on without those that do not answer."
-          + " If its disk is old or empty, ACKNOWLEDGED UPDATES THAT ONLY THE SILENT NODES HOLD ARE"
-          + " LOST FOR GOOD, and databases that already have them are reported as ahead. Start the"
-          + " silent nodes instead if you can. If you cannot, make sure that they are really stopped."
-          + " It also lets a shard that has lost most of its disks go on from what is left, if all"
-          + " its nodes answer. WHAT ONLY THE LOST DISKS HELD IS LOST FOR GOOD.";
+  static final String EXAMPLES = "%nExamples:%n";
 
   @Command(
-      name = "override-guard",
-      description = {
-        "Lets restarted nodes stop waiting for nodes or disks that are gone.",
-        "",
-        RISK
-      },
-      footerHeading = "%nExample:%n",
-      footer = "  fencepost nodes override-guard --yes")
-  int overrideGuard(
+      name = "list",
+      description = "Shows each node's state and zone, and its share of the keys.",
+      footerHeading = EXAMPLES,
+      footer = "  fencepost nodes list --json | jq '.[] | {name, state, standing}'")
+  void list(
       @Mixin Endpoints endpoints,
-      @Option(names = "--yes", description = "Accepts the risk.") boolean yes) {
-    try (NodeLinks links = new NodeLinks()) {
-      List<Member> members = links.charter(endpoints.addresses()).getMembersList();
-      List<Member> answering =
-          members.stream()
-              .filter(
-                  it -> links.identify(it.getAddress()).filter(Identity::getFounded).isPresent())
-              .toList();
-      List<Member> silent = members.stream().filter(it -> !answering.contains(it)).toList();
-      System.err.printf(
-          "%s%n%nAnswering: %s. Silent: %s.%n", RISK, names(answering), names(silent));
-      if (!yes) {
-        System.err.println("Nothing was changed. To accept the risk, run this again with --yes.");
-        return ExitCode.SOFTWARE;
-      }
-      // Any of them may come to lead, so all must know to skip tokens before any goes on.
-      OverrideGuardRequest prepare = OverrideGuardRequest.newBuilder().setPrepareOnly(true).build();
-      answering.forEach(member -> override(links, member, prepare));
-      OverrideGuardRequest goOn =
-          OverrideGuardRequest.newBuilder()
-              .addAllUnprepared(silent.stream().map(Member::getName).toList())
-              .build();
-      for (Member member : answering) {
-        List<Integer> shards = override(links, member, goOn);
-        System.out.println(
-            member.getName()
-                + (shards.isEmpty() ? " is unchanged." : " goes on in shards " + shards + "."));
-      }
-      return ExitCode.OK;
-    }
+      @Option(names = "--json", description = "Prints the `nodes` of /v1/status, on one line.")
+          boolean json)
+      throws InterruptedException {
+    ClusterStatus status = new StatusSource(endpoints).fetch();
+    System.out.print(
+        json
+            ? ClusterStatus.toJson(status.nodes())
+            : StatusText.nodes(status) + "\n" + StatusText.placement(status.placement()));
   }
 
-  private static List<Integer> override(
-      NodeLinks links, Member member, OverrideGuardRequest request) {
-    try {
-      return links.admin(member.getAddress()).overrideGuard(request).getShardsList();
-    } catch (StatusRuntimeException failed) {
-      throw new IllegalStateException(
-          "%s failed (%s). Run the command again."
-              .formatted(member.getName(), NodeLinks.explain(failed)),
-          failed);
-    }
+  @Command(
+      name = "add",
+      description = {
+        "Makes waiting nodes members, and gives them their share of the keys.",
+        "",
+        "First start each with `fencepost node`, on an empty folder, with a member in its `peers`."
+      },
+      footerHeading = EXAMPLES,
+      footer = "  fencepost nodes add host-d:7400 host-e:7400 host-f:7400 --wait")
+  void add(
+      @Mixin Rearrangement rearrangement,
+      @Parameters(paramLabel = "ADDRESS", arity = "1..*") List<String> addresses)
+      throws InterruptedException {
+    rearrangement.request(
+        addresses.stream()
+            .map(address -> new Wish(change().setAdd(checked(address)), address + " is a member."))
+            .toList());
   }
 
-  private static String names(List<Member> members) {
-    return members.isEmpty()
-        ? "none"
-        : members.stream().map(Member::getName).collect(Collectors.joining(", "));
+  @Command(
+      name = "drain",
+      description = "Moves a node's replicas to the other nodes. It stays a member.",
+      footerHeading = EXAMPLES,
+      footer = {"  fencepost nodes drain node-4 --wait", "  fencepost nodes drain node-4 --undo"})
+  void drain(
+      @Mixin Rearrangement rearrangement,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--undo", description = "Lets it hold replicas again.") boolean undo)
+      throws InterruptedException {
+    rearrangement.request(
+        undo
+            ? new Wish(change().setUndrain(name), name + " may hold replicas again.")
+            : new Wish(change().setDrain(name), name + " is being drained."));
+  }
+
+  @Command(
+      name = "remove",
+      description = "Takes a drained node, or one that is lost for good, out of the cluster.",
+      footerHeading = EXAMPLES,
+      footer = {"  fencepost nodes remove node-4", "  fencepost nodes remove node-2 --gone --wait"})
+  void remove(
+      @Mixin Rearrangement rearrangement,
+      @Mixin Question question,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--gone",
+              description = "It is dead and will not return. Its replicas are made anew elsewhere.")
+          boolean gone)
+      throws IOException, InterruptedException {
+    question.confirm(
+        gone
+            ? "What %s holds will be given up, and it can never return.".formatted(name)
+            : "%s will stop, and its name can never be used again.".formatted(name));
+    rearrangement.request(
+        gone
+            ? new Wish(change().setDeclareGone(name), name + " is declared gone.")
+            : new Wish(change().setRemove(name), name + " is removed."));
+  }
+
+  @Command(
+      name = "replace",
+      description = {
+        "Adds a waiting node, and removes an old one, live or dead, once nothing depends on it.",
+        "",
+        "Start the new node as for `nodes add`. It needs a name of its own."
+      },
+      footerHeading = EXAMPLES,
+      footer = "  fencepost nodes replace node-1 host-d:7400 --wait")
+  void replace(
+      @Mixin Rearrangement rearrangement,
+      @Mixin Question question,
+      @Parameters(paramLabel = "OLD") String name,
+      @Parameters(paramLabel = "NEW-ADDRESS") String address)
+      throws IOException, InterruptedException {
+    Replacement.Builder replacement =
+        Replacement.newBuilder().setOldName(name).setNewAddress(checked(address));
+    question.confirm(
+        "%s will be removed for good. If it does not answer, it is declared gone.".formatted(name));
+    rearrangement.request(
+        new Wish(change().setReplace(replacement), address + " is taking over from " + name + "."));
+  }
+
+  private static PlacementChange.Builder change() {
+    return PlacementChange.newBuilder();
+  }
+
+  private static String checked(String address) {
+    return Charters.checkAddress("The node's address", address);
   }
 }

@@ -36,7 +36,7 @@ final class StatusSource {
     Optional<ClusterStatus> partial = Optional.empty();
     for (int tried = 0; tried < addresses.size(); tried++) {
       Optional<ClusterStatus> status = ask(addresses.get(0));
-      if (status.filter(ClusterStatus::complete).isPresent()) {
+      if (status.filter(StatusSource::isEnough).isPresent()) {
         return status;
       }
       if (nodesSeen(status) > nodesSeen(partial)) {
@@ -50,6 +50,11 @@ final class StatusSource {
   String silence() {
     return "No member of a cluster answers at %s. Check --endpoints or --dir, and that `fencepost init` has run."
         .formatted(String.join(", ", addresses));
+  }
+
+  /** Among many nodes, asking them all about one shard without a leader would take minutes. */
+  private static boolean isEnough(ClusterStatus status) {
+    return status.complete() || status.unanswered().size() * 2 < status.nodes().size();
   }
 
   private static long nodesSeen(Optional<ClusterStatus> status) {

@@ -1,11 +1,13 @@
 package io.fencepost.cli;
 
 import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.protocol.KeyHash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A status, laid out for a person. */
 final class StatusText {
@@ -18,6 +20,7 @@ final class StatusText {
     sections.add("Cluster " + status.clusterId() + "\n");
     sections.add(nodes(status));
     sections.add(shards(status));
+    sections.add(placement(status.placement()));
     sections.add(databases(status));
     sections.add(busiest(status));
     sections.add(findings(status));
@@ -76,14 +79,29 @@ final class StatusText {
             cap);
   }
 
-  private static String nodes(ClusterStatus status) {
-    TextTable table = new TextTable("NODE", "STATE", "ADDRESS", "HEAP>", "DISK FREE>", "RECOVERY");
+  static String nodes(ClusterStatus status) {
+    TextTable table =
+        new TextTable(
+            "NODE",
+            "STATE",
+            "STANDING",
+            "ZONE",
+            "ADDRESS",
+            "LEADS>",
+            "HOLDS>",
+            "HEAP>",
+            "DISK FREE>",
+            "RECOVERY");
     for (ClusterStatus.Node node : status.nodes()) {
       boolean answered = !node.state().equals("unreachable");
       table.add(
           node.name(),
           node.state().replace('_', ' '),
+          node.standing(),
+          node.zone().isEmpty() ? "-" : node.zone(),
           node.address(),
+          share(status.shards().stream().filter(it -> node.name().equals(it.leader()))),
+          share(status.shards().stream().filter(it -> it.voters().contains(node.name()))),
           answered ? bytes(node.heapUsedBytes()) : "-",
           answered ? bytes(node.diskFreeBytes()) : "-",
           node.replicas().stream()
@@ -129,18 +147,55 @@ final class StatusText {
     return ", " + bytes(replica.copiedBytes()) + whole + " copied";
   }
 
-  private static String shards(ClusterStatus status) {
-    TextTable table = new TextTable("SHARD", "LEADER", "TERM>", "LOCKED>", "WAITING>", "REPLICAS");
+  static String shards(ClusterStatus status) {
+    TextTable table =
+        new TextTable(
+            "SHARD",
+            "RANGE",
+            "KEYS>",
+            "LEADER",
+            "TERM>",
+            "LOCKED>",
+            "WAITING>",
+            "VOTERS",
+            "LEARNERS");
     for (ClusterStatus.Shard shard : status.shards()) {
       table.add(
           shard.id(),
+          "%08x-%08x".formatted(shard.range().from(), shard.range().until() - 1),
+          share(Stream.of(shard)),
           Objects.requireNonNullElse(shard.leader(), "none"),
           shard.term(),
           shard.lockedEntities(),
           shard.waiters(),
-          String.join(", ", shard.replicas()));
+          String.join(", ", shard.voters()),
+          String.join(", ", shard.learners()));
     }
     return table.toString();
+  }
+
+  /** Of all keys. */
+  private static String share(Stream<ClusterStatus.Shard> shards) {
+    long width = shards.mapToLong(it -> it.range().until() - it.range().from()).sum();
+    return String.format(Locale.ROOT, "%.1f%%", 100.0 * width / KeyHash.SPACE);
+  }
+
+  static String placement(ClusterStatus.Placement placement) {
+    StringBuilder lines = new StringBuilder("Placement group: ");
+    lines.append(String.join(", ", placement.voters()));
+    if (placement.leader() == null) {
+      lines.append(". It has no leader.\n");
+    } else {
+      lines.append(". Led by ").append(placement.leader());
+      lines.append(placement.balanced() ? ". Balanced.\n" : ". Not balanced yet.\n");
+    }
+    placement.steps().forEach(step -> lines.append("  ").append(step(step)).append('\n'));
+    return lines.toString();
+  }
+
+  static String step(ClusterStatus.Step step) {
+    return TextTable.printable(
+        step.description() + (step.waitingFor().isEmpty() ? "." : ": " + step.waitingFor()));
   }
 
   private static String busiest(ClusterStatus status) {

@@ -11,17 +11,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The document at {@code /v1/status}.
  *
- * @param complete whether every shard's leader answered. If not, the true lag may be higher
+ * @param complete whether a leader answered for every key. If not, the true lag may be higher
+ * @param unanswered the nodes that did not answer
  * @param alarms what needs an operator now
  * @param warnings what will, if it goes on
  */
 public record ClusterStatus(
     String clusterId,
     boolean complete,
+    List<String> unanswered,
     List<String> alarms,
     List<String> warnings,
     List<Node> nodes,
     List<Shard> shards,
+    Placement placement,
     List<Database> databases,
     List<BusyEntity> busiest) {
 
@@ -31,10 +34,16 @@ public record ClusterStatus(
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .build();
 
-  /** Its state is up, waiting, catching_up or unreachable. */
+  /**
+   * @param state up, waiting, catching_up or unreachable
+   * @param standing active, draining, drained, leaving or gone
+   * @param zone empty if it names none
+   */
   public record Node(
       String name,
       String state,
+      String standing,
+      String zone,
       String address,
       long heapUsedBytes,
       long diskFreeBytes,
@@ -58,14 +67,45 @@ public record ClusterStatus(
       long copiedBytes,
       long snapshotBytes) {}
 
-  /** It has a leader only if that node itself answered that it serves. */
+  /**
+   * It has a leader only if that node itself answered that it serves.
+   *
+   * @param replicas where the charter has it, starting with the node that should lead
+   * @param voters by the shard's own log. During a move they are four for a moment
+   */
   public record Shard(
       int id,
       @Nullable String leader,
       List<String> replicas,
+      List<String> voters,
+      List<String> learners,
+      Range range,
       long term,
       long lockedEntities,
       long waiters) {}
+
+  /** The keys whose hash is at least {@code from} and below {@code until}. */
+  public record Range(long from, long until) {}
+
+  /**
+   * The placement group. While it has no leader, this is what the answering node last heard.
+   *
+   * @param balanced whether nothing is under way or called for. False without a leader
+   */
+  public record Placement(
+      @Nullable String leader,
+      List<String> voters,
+      List<String> learners,
+      long charterVersion,
+      boolean balanced,
+      List<Step> steps) {}
+
+  /**
+   * @param shard absent for the placement group itself
+   * @param kind move or split
+   * @param waitingFor empty if that is not known
+   */
+  public record Step(@Nullable Integer shard, String kind, String description, String waitingFor) {}
 
   /**
    * One database's apply queues, summed over the shards.
@@ -108,6 +148,11 @@ public record ClusterStatus(
   }
 
   public String toJson() {
-    return JSON.valueToTree(this).toString() + "\n";
+    return toJson(this);
+  }
+
+  /** A status or any part of one, on one line. */
+  public static String toJson(Object part) {
+    return JSON.valueToTree(part).toString() + "\n";
   }
 }

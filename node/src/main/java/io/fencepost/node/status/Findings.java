@@ -17,10 +17,12 @@ final class Findings {
   Findings(
       List<ClusterStatus.Node> nodes,
       List<ClusterStatus.Shard> shards,
+      ClusterStatus.Placement placement,
       List<ClusterStatus.Database> databases) {
     nodes.forEach(this::checkNode);
     checkShards(shards);
     checkLostDisks(nodes, shards);
+    checkPlacement(placement);
     for (ClusterStatus.Database database : databases) {
       checkState(database);
       checkBudget(database);
@@ -37,8 +39,10 @@ final class Findings {
   }
 
   private void checkNode(ClusterStatus.Node node) {
-    if (node.state().equals("unreachable")) {
-      warnings.add("%s did not answer. Start it, or check the network.".formatted(node.name()));
+    if (node.state().equals("unreachable") && !node.standing().equals("gone")) {
+      warnings.add(
+          "%s did not answer. Start it, or check the network. If it is lost for good, see `fencepost nodes replace --help`."
+              .formatted(node.name()));
     }
     List<String> awaited =
         node.replicas().stream()
@@ -61,6 +65,14 @@ final class Findings {
       alarms.add(
           "No leader answered for shards %s. Their updates are not counted here, so the true lag may be higher."
               .formatted(leaderless));
+    }
+  }
+
+  private void checkPlacement(ClusterStatus.Placement placement) {
+    if (placement.leader() == null && !placement.voters().isEmpty()) {
+      warnings.add(
+          "The placement group has no leader. Shards serve as usual, but none can move or split until most of %s answer."
+              .formatted(String.join(", ", placement.voters())));
     }
   }
 

@@ -1,7 +1,9 @@
 package io.fencepost.node.status;
 
 import io.fencepost.node.routing.Router;
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.NodeReport;
+import io.fencepost.protocol.PlacementView;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,8 +30,10 @@ public final class StatusGatherer {
   }
 
   public CompletableFuture<ClusterStatus> gather() {
-    return reports()
-        .thenApply(reports -> StatusSummary.of(router.charter(), reports))
+    Charter charter = router.charter();
+    return placement(charter)
+        .thenCombine(
+            reports(charter), (placement, reports) -> summarize(charter, placement, reports))
         .thenCompose(
             status ->
                 status.complete() || System.nanoTime() - giveUpAtNanos > 0
@@ -38,9 +42,28 @@ public final class StatusGatherer {
                         .thenCompose(later -> later));
   }
 
-  private CompletableFuture<List<NodeReport>> reports() {
+  /** A node that has joined since the others were asked would seem silent, so it is left out. */
+  private static ClusterStatus summarize(
+      Charter asked, PlacementView placement, List<NodeReport> reports) {
+    PlacementView.Builder view = placement.toBuilder();
+    view.getCharterBuilder()
+        .clearMembers()
+        .addAllMembers(
+            placement.getCharter().getMembersList().stream()
+                .filter(asked.getMembersList()::contains)
+                .toList());
+    return StatusSummary.of(view.build(), reports);
+  }
+
+  private CompletableFuture<PlacementView> placement(Charter charter) {
+    return router
+        .placementView(REPORT_TIMEOUT)
+        .exceptionally(noLeader -> PlacementSummary.viewOf(charter));
+  }
+
+  private CompletableFuture<List<NodeReport>> reports(Charter charter) {
     List<CompletableFuture<Optional<NodeReport>>> answers =
-        router.charter().getMembersList().stream()
+        charter.getMembersList().stream()
             .map(member -> router.reportOf(member.getName(), REPORT_TIMEOUT))
             .map(answer -> answer.handle((report, silent) -> Optional.ofNullable(report)))
             .toList();

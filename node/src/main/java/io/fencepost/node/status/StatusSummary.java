@@ -4,60 +4,55 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
+import io.fencepost.protocol.PlacementView;
 import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.ReplicaReport;
-import io.fencepost.protocol.ShardLayout;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Puts together the reports of those nodes that answered. */
 final class StatusSummary {
   private static final int BUSIEST = 10;
 
-  private record Leader(String node, LeaderReport report) {}
-
+  private final PlacementView placement;
   private final Map<String, NodeReport> reports = new HashMap<>();
-  private final Map<Integer, Long> highestTerms = new HashMap<>();
-  private final Map<Integer, Leader> leaders = new TreeMap<>();
+  private final List<ShardReports.Leader> leaders;
 
-  private StatusSummary(List<NodeReport> answers) {
-    for (NodeReport node : answers) {
-      reports.put(node.getName(), node);
-      node.getReplicasList()
-          .forEach(it -> highestTerms.merge(it.getShard(), it.getTerm(), Math::max));
-    }
-    // A leader of a lower term is deposed, and its figures miss what its successor took on.
-    for (NodeReport node : answers) {
-      for (ReplicaReport replica : node.getReplicasList()) {
-        if (replica.hasLeading() && replica.getTerm() == termOf(replica.getShard())) {
-          leaders.put(replica.getShard(), new Leader(node.getName(), replica.getLeading()));
-        }
-      }
-    }
+  private StatusSummary(
+      PlacementView placement, List<NodeReport> answers, List<ShardReports.Leader> leaders) {
+    this.placement = placement;
+    this.leaders = leaders;
+    answers.forEach(node -> reports.put(node.getName(), node));
   }
 
-  static ClusterStatus of(Charter charter, List<NodeReport> answers) {
-    StatusSummary summary = new StatusSummary(answers);
-    boolean complete = summary.leaders.size() == charter.getShardsCount();
+  static ClusterStatus of(PlacementView placement, List<NodeReport> answers) {
+    Charter charter = placement.getCharter();
+    ShardReports shardReports = new ShardReports(charter, answers);
+    StatusSummary summary = new StatusSummary(placement, answers, shardReports.counted());
+    boolean complete = shardReports.isComplete();
     List<ClusterStatus.Node> nodes = charter.getMembersList().stream().map(summary::node).toList();
-    List<ClusterStatus.Shard> shards =
-        charter.getShardsList().stream().map(summary::shard).toList();
+    List<ClusterStatus.Shard> shards = shardReports.shards();
     List<ClusterStatus.Database> databases =
         charter.getDatabasesList().stream()
             .map(it -> new QueueSum(summary.queuesOf(it.getName())).status(it.getName(), complete))
             .toList();
-    Findings findings = new Findings(nodes, shards, databases);
+    ClusterStatus.Placement group = PlacementSummary.of(placement);
+    Findings findings = new Findings(nodes, shards, group, databases);
     return new ClusterStatus(
         charter.getClusterId(),
         complete,
+        nodes.stream()
+            .map(ClusterStatus.Node::name)
+            .filter(name -> !summary.reports.containsKey(name))
+            .toList(),
         findings.alarms(),
         findings.warnings(),
         nodes,
         shards,
+        group,
         databases,
         summary.busiest());
   }
@@ -66,15 +61,13 @@ final class StatusSummary {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
-  private long termOf(int shard) {
-    return highestTerms.getOrDefault(shard, 0L);
-  }
-
   private ClusterStatus.Node node(Member member) {
     NodeReport report = reports.getOrDefault(member.getName(), NodeReport.getDefaultInstance());
     return new ClusterStatus.Node(
         member.getName(),
         reports.containsKey(member.getName()) ? stateOf(report) : "unreachable",
+        PlacementSummary.standingOf(member.getName(), placement),
+        member.getZone(),
         member.getAddress(),
         report.getHeapUsedBytes(),
         report.getDiskFreeBytes(),
@@ -104,28 +97,16 @@ final class StatusSummary {
         report.getSnapshotBytes());
   }
 
-  private ClusterStatus.Shard shard(ShardLayout layout) {
-    Leader leader = leaders.get(layout.getId());
-    LeaderReport report = leader == null ? LeaderReport.getDefaultInstance() : leader.report;
-    return new ClusterStatus.Shard(
-        layout.getId(),
-        leader == null ? null : leader.node,
-        layout.getReplicasList(),
-        termOf(layout.getId()),
-        report.getLockedEntities(),
-        report.getWaiters());
-  }
-
   private List<QueueReport> queuesOf(String database) {
-    return leaders.values().stream()
-        .flatMap(leader -> leader.report.getQueuesList().stream())
+    return leaders.stream()
+        .flatMap(leader -> leader.report().getQueuesList().stream())
         .filter(queue -> queue.getDatabase().equals(database))
         .toList();
   }
 
   private List<ClusterStatus.BusyEntity> busiest() {
-    return leaders.entrySet().stream()
-        .flatMap(shard -> busiestOf(shard.getKey(), shard.getValue().report).stream())
+    return leaders.stream()
+        .flatMap(leader -> busiestOf(leader.shard(), leader.report()).stream())
         .sorted(Comparator.comparingLong(ClusterStatus.BusyEntity::waiters).reversed())
         .limit(BUSIEST)
         .toList();

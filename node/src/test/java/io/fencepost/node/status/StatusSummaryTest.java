@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.node.Charters;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
@@ -48,6 +50,7 @@ class StatusSummaryTest {
     assertThat(records.secondsToGo()).isEqualTo(10);
     assertThat(records.progress()).isEqualTo(0.75);
     assertThat(status.warnings()).singleElement().asString().startsWith("c did not answer");
+    assertThat(status.unanswered()).containsExactly("c");
     assertThat(ClusterStatus.fromJson(status.toJson())).isEqualTo(status);
   }
 
@@ -77,8 +80,38 @@ class StatusSummaryTest {
     assertThat(status.alarms()).singleElement().asString().contains("went back in time");
   }
 
+  @Test
+  void countsABacklogOnceWhileAParentsReportIsFromBeforeItsSplit() {
+    ClusterStatus status =
+        summary(
+            node("a", owning(0, 0, 2, 100), owning(2, 1, 2, 40)), node("b", owning(1, 2, 4, 5)));
+
+    assertThat(status.databases().get(0).pending()).isEqualTo(105);
+    assertThat(status.complete()).isFalse();
+  }
+
+  @Test
+  void isCompleteAfterASplitOnlyWithTheChildThoughTheCharterLacksIt() {
+    NodeReport other = node("b", owning(1, 2, 4, 5));
+    assertThat(summary(node("a", owning(0, 0, 1, 60)), other).complete()).isFalse();
+
+    ClusterStatus status = summary(node("a", owning(0, 0, 1, 60), owning(2, 1, 2, 40)), other);
+    assertThat(status.complete()).isTrue();
+    assertThat(status.databases().get(0).pending()).isEqualTo(105);
+    assertThat(status.shards()).extracting(ClusterStatus.Shard::id).containsExactly(0, 2, 1);
+  }
+
+  private static ReplicaReport owning(int shard, int fromQuarter, int untilQuarter, long pending) {
+    long quarter = KeyHash.SPACE / 4;
+    return leading(shard, 1, queue(pending)).toBuilder()
+        .setRange(
+            HashRange.newBuilder().setFrom(fromQuarter * quarter).setUntil(untilQuarter * quarter))
+        .build();
+  }
+
   private static ClusterStatus summary(NodeReport... reports) {
-    return StatusSummary.of(TWO_SHARDS, List.of(reports));
+    return StatusSummary.of(
+        PlacementSummary.viewOf(TWO_SHARDS).toBuilder().setLeader("a").build(), List.of(reports));
   }
 
   private static NodeReport node(String name, ReplicaReport... replicas) {

@@ -1,0 +1,87 @@
+package io.fencepost.cli;
+
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.OverrideGuardRequest;
+import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "override-guard",
+    description = {
+      "Lets restarted nodes stop waiting for nodes or disks that are gone.",
+      "",
+      OverrideGuardCommand.RISK
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  fencepost nodes override-guard --yes")
+final class OverrideGuardCommand implements Callable<Integer> {
+  static final String RISK =
+      "A restarted node cannot tell an old disk from a good one, so it waits to hear from every"
+          + " other replica before it votes. This lets it go on without those that do not answer."
+          + " If its disk is old or empty, ACKNOWLEDGED UPDATES THAT ONLY THE SILENT NODES HOLD ARE"
+          + " LOST FOR GOOD, and databases that already have them are reported as ahead. Start the"
+          + " silent nodes instead if you can. If you cannot, make sure that they are really stopped."
+          + " It also lets a shard that has lost most of its disks go on from what is left, if all"
+          + " its nodes answer. WHAT ONLY THE LOST DISKS HELD IS LOST FOR GOOD.";
+
+  @Mixin private Endpoints endpoints;
+
+  @Option(names = "--yes", description = "Accepts the risk.")
+  private boolean yes;
+
+  @Override
+  public Integer call() {
+    try (NodeLinks links = new NodeLinks()) {
+      List<Member> answering = new ArrayList<>();
+      List<Member> silent = new ArrayList<>();
+      links
+          .roll(endpoints.addresses())
+          .forEach((member, answers) -> (answers ? answering : silent).add(member));
+      System.err.printf(
+          "%s%n%nAnswering: %s. Silent: %s.%n", RISK, names(answering), names(silent));
+      if (!yes) {
+        System.err.println("Nothing was changed. To accept the risk, run this again with --yes.");
+        return ExitCode.SOFTWARE;
+      }
+      // Any of them may come to lead, so all must know to skip tokens before any goes on.
+      OverrideGuardRequest prepare = OverrideGuardRequest.newBuilder().setPrepareOnly(true).build();
+      answering.forEach(member -> override(links, member, prepare));
+      OverrideGuardRequest goOn =
+          OverrideGuardRequest.newBuilder()
+              .addAllUnprepared(silent.stream().map(Member::getName).toList())
+              .build();
+      for (Member member : answering) {
+        List<Integer> shards = override(links, member, goOn);
+        System.out.println(
+            member.getName()
+                + (shards.isEmpty() ? " is unchanged." : " goes on in shards " + shards + "."));
+      }
+      return ExitCode.OK;
+    }
+  }
+
+  private static List<Integer> override(
+      NodeLinks links, Member member, OverrideGuardRequest request) {
+    try {
+      return links.admin(member.getAddress()).overrideGuard(request).getShardsList();
+    } catch (StatusRuntimeException failed) {
+      throw new IllegalStateException(
+          "%s failed (%s). Run the command again."
+              .formatted(member.getName(), NodeLinks.explain(failed)),
+          failed);
+    }
+  }
+
+  private static String names(List<Member> members) {
+    return members.isEmpty()
+        ? "none"
+        : members.stream().map(Member::getName).collect(Collectors.joining(", "));
+  }
+}

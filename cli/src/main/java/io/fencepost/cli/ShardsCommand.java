@@ -1,0 +1,66 @@
+package io.fencepost.cli;
+
+import io.fencepost.cli.Rearrangement.Wish;
+import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.protocol.PlacementChange;
+import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.SplitWish;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "shards",
+    description = "Lists and splits shards.",
+    footerHeading = NodesCommand.EXAMPLES,
+    footer = {"  fencepost shards list", "  fencepost shards split 2 --wait"})
+final class ShardsCommand {
+  @Command(
+      name = "list",
+      description = "Shows each shard's range, leader, voters and learners.",
+      footerHeading = NodesCommand.EXAMPLES,
+      footer = "  fencepost shards list --json | jq '.[] | {id, leader, range}'")
+  void list(
+      @Mixin Endpoints endpoints,
+      @Option(names = "--json", description = "Prints the `shards` of /v1/status, on one line.")
+          boolean json)
+      throws InterruptedException {
+    ClusterStatus status = new StatusSource(endpoints).fetch();
+    System.out.print(
+        json
+            ? ClusterStatus.toJson(status.shards())
+            : StatusText.shards(status) + "\n" + StatusText.placement(status.placement()));
+  }
+
+  @Command(
+      name = "split",
+      description = {
+        "Gives the upper half of a shard's range to a new shard.",
+        "",
+        "Shards split by themselves as nodes are added. Use this when one shard's thread is full."
+      },
+      footerHeading = NodesCommand.EXAMPLES,
+      footer = "  fencepost shards split 2 --wait")
+  void split(
+      @Mixin Rearrangement rearrangement,
+      @Mixin Question question,
+      @Parameters(paramLabel = "SHARD") int id)
+      throws IOException, InterruptedException {
+    ShardLayout shard =
+        rearrangement.describe().getCharter().getShardsList().stream()
+            .filter(it -> it.getId() == id)
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "There is no shard %d. See `fencepost shards list`.".formatted(id)));
+    question.confirm("Shard %d will be halved, and shards never merge again.".formatted(id));
+    // With the range as it was seen, a call that has to be repeated does not split twice.
+    SplitWish.Builder split =
+        SplitWish.newBuilder().setShard(id).setUntil(shard.getRange().getUntil());
+    rearrangement.request(
+        new Wish(PlacementChange.newBuilder().setSplit(split), "Shard " + id + " is splitting."));
+  }
+}
