@@ -75,16 +75,20 @@ final class InitCommand implements Callable<Integer> {
       if (!alreadyFounded) {
         nodes.forEach(address -> found(links, address, charter));
       }
-      awaitAll(
-          links,
-          identity -> identity.getFounded() && identity.getCharter().equals(charter),
-          "has not joined. See its log, and check that it reaches its peers");
+      Charter present =
+          awaitAll(
+                  links,
+                  identity ->
+                      identity.getFounded() && Charters.stemsFrom(identity.getCharter(), charter),
+                  "has not joined. See its log, and check that it reaches its peers")
+              .get(0)
+              .getCharter();
       System.out.printf(
           "%s cluster %s: %s, %s, %s.%n",
           alreadyFounded ? "Already founded" : "Founded",
           charter.getClusterId(),
-          Words.count(charter.getMembersCount(), "node"),
-          Words.count(charter.getShardsCount(), "shard"),
+          Words.count(present.getMembersCount(), "node"),
+          Words.count(present.getShardsCount(), "shard"),
           Words.count(charter.getDatabasesCount(), "database"));
     }
     return ExitCode.OK;
@@ -122,7 +126,7 @@ final class InitCommand implements Callable<Integer> {
 
   private static void refuseOtherClusters(List<Identity> identities, Charter charter) {
     for (Identity identity : identities) {
-      if (identity.hasCharter() && !identity.getCharter().equals(charter)) {
+      if (identity.hasCharter() && !Charters.stemsFrom(identity.getCharter(), charter)) {
         throw new IllegalStateException(
             "%s already belongs to cluster %s, which was founded with other arguments. Nothing was changed. Repeat those, or start the nodes on empty data folders."
                 .formatted(identity.getMember().getName(), identity.getCharter().getClusterId()));

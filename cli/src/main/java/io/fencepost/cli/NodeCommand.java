@@ -5,6 +5,7 @@ import io.fencepost.node.Charters;
 import io.fencepost.node.Node;
 import io.fencepost.node.NodeConfig;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +19,8 @@ import picocli.CommandLine.Option;
     name = "node",
     description = {
       "Runs one coordinator node in the foreground.",
-      "On SIGTERM it hands its shards to other nodes, and then stops."
+      "On SIGTERM it hands its shards to other nodes, and then stops.",
+      "It also stops once it has been removed from its cluster."
     },
     footerHeading = "%nExample:%n",
     footer = {
@@ -60,7 +62,8 @@ final class NodeCommand implements Runnable {
         required = true,
         split = ",",
         paramLabel = "HOST:PORT",
-        description = "The other nodes. This one may be among them.")
+        description =
+            "The other nodes. This one may be among them. To join a cluster, one member will do.")
     private List<String> peers;
 
     @Option(names = "--data", required = true, paramLabel = "FOLDER")
@@ -69,22 +72,34 @@ final class NodeCommand implements Runnable {
     @Option(names = "--listen", paramLabel = "HOST", description = "Default: the address's host.")
     private @Nullable String listenHost;
 
+    @Option(
+        names = "--zone",
+        paramLabel = "NAME",
+        description =
+            "What may fail with this node. A shard's replicas are kept in different ones.")
+    private @Nullable String zone;
+
     NodeConfig config() {
       HostAndPort api = HostAndPort.fromString(Charters.checkAddress("The address", address));
-      return NodeConfig.of(
-          Map.of(
-              "name",
-              api.getHost() + "-" + api.getPort(),
-              "data",
-              data.toAbsolutePath().toString(),
-              "address",
-              address,
-              "replication_address",
-              HostAndPort.fromParts(api.getHost(), api.getPort() + 1).toString(),
-              "peers",
-              peers,
-              "listen",
-              listenHost != null ? listenHost : api.getHost()));
+      Map<String, Object> keys =
+          new HashMap<>(
+              Map.of(
+                  "name",
+                  api.getHost() + "-" + api.getPort(),
+                  "data",
+                  data.toAbsolutePath().toString(),
+                  "address",
+                  address,
+                  "replication_address",
+                  HostAndPort.fromParts(api.getHost(), api.getPort() + 1).toString(),
+                  "peers",
+                  peers,
+                  "listen",
+                  listenHost != null ? listenHost : api.getHost()));
+      if (zone != null) {
+        keys.put("zone", zone);
+      }
+      return NodeConfig.of(keys);
     }
   }
 

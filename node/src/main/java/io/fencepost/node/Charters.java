@@ -1,6 +1,7 @@
 package io.fencepost.node;
 
 import com.google.common.net.HostAndPort;
+import io.fencepost.node.placement.Placement;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
@@ -16,27 +17,31 @@ import java.util.regex.Pattern;
 
 /** Draws up and checks charters. What is wrong is thrown as {@link IllegalArgumentException}. */
 public final class Charters {
-  private static final int REPLICAS = 3;
-  private static final int MAX_SHARDS = 1024;
+  public static final int REPLICAS = 3;
+  public static final int MAX_SHARDS = 1024;
+  public static final long FOUNDING_VERSION = 1;
+
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
   private Charters() {}
 
-  /** Equal hash ranges, each on consecutive members, so that the members take turns to lead. */
+  /** Equal hash ranges, which the members take turns to lead. */
   public static Charter draft(
       String clusterId, List<Member> members, int shards, Map<String, String> databaseAddresses) {
+    require(!members.isEmpty(), "A cluster needs at least one node.");
     require(shards >= 1 && shards <= MAX_SHARDS, "A cluster has 1 to " + MAX_SHARDS + " shards.");
     Charter.Builder charter = Charter.newBuilder().setClusterId(clusterId).addAllMembers(members);
+    Founders founders = new Founders(members);
     for (int id = 0; id < shards; id++) {
       ShardLayout.Builder shard = charter.addShardsBuilder().setId(id);
       shard.setRange(
           HashRange.newBuilder()
               .setFrom(KeyHash.SPACE * id / shards)
               .setUntil(KeyHash.SPACE * (id + 1) / shards));
-      for (int i = 0; i < Math.min(REPLICAS, members.size()); i++) {
-        shard.addReplicas(members.get((id + i) % members.size()).getName());
-      }
+      shard.addAllReplicas(founders.pick(id));
     }
+    charter.setVersion(FOUNDING_VERSION);
+    charter.getPlacementBuilder().setId(Placement.GROUP).addAllReplicas(founders.pick(shards));
     databaseAddresses.forEach(
         (name, address) ->
             charter.addDatabases(
@@ -47,9 +52,21 @@ public final class Charters {
     return checked(charter.build());
   }
 
-  static Charter checked(Charter charter) {
+  /** Whether the charter is that founding one, or a later version of it. */
+  public static boolean stemsFrom(Charter charter, Charter founding) {
+    return charter.equals(founding)
+        || (charter.getVersion() > FOUNDING_VERSION
+            && charter.getClusterId().equals(founding.getClusterId())
+            && charter.getDatabasesList().equals(founding.getDatabasesList()));
+  }
+
+  public static Charter checked(Charter charter) {
     checkName("The cluster id", charter.getClusterId());
-    checkShards(charter.getShardsList(), checkMembers(charter.getMembersList()));
+    Set<String> members = checkMembers(charter.getMembersList());
+    checkShards(charter.getShardsList(), members);
+    require(
+        charter.getPlacement().getId() == Placement.GROUP, "A cluster needs a placement group.");
+    checkReplicas(charter.getPlacement(), members);
     checkDatabases(charter.getDatabasesList());
     return charter;
   }
@@ -99,19 +116,24 @@ public final class Charters {
     Set<Integer> ids = new HashSet<>();
     long covered = 0;
     for (ShardLayout shard : shards) {
-      Set<String> replicas = Set.copyOf(shard.getReplicasList());
       require(ids.add(shard.getId()), "Two shards have the same id.");
-      require(
-          !replicas.isEmpty()
-              && replicas.size() == shard.getReplicasCount()
-              && members.containsAll(replicas),
-          "A shard's replicas must be different members of the cluster.");
+      checkReplicas(shard, members);
       require(
           shard.getRange().getFrom() == covered && shard.getRange().getUntil() > covered,
           "Each shard's range must begin where the one before ends.");
       covered = shard.getRange().getUntil();
     }
     require(covered == KeyHash.SPACE, "The shards must cover every key.");
+  }
+
+  private static void checkReplicas(ShardLayout group, Set<String> members) {
+    Set<String> nodes = new HashSet<>(group.getReplicasList());
+    nodes.addAll(group.getLearnersList());
+    require(
+        group.getReplicasCount() > 0
+            && nodes.size() == group.getReplicasCount() + group.getLearnersCount()
+            && members.containsAll(nodes),
+        "A group's replicas must be different members of the cluster.");
   }
 
   private static void checkDatabases(List<Database> databases) {

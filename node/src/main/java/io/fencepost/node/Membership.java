@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
  * <p>Founding has two steps, so that empty disks are never taken for a new cluster, nor a founder
  * for a node that lost its disk. First {@code init} gives every member the charter. Then each sees
  * that all have it, and calls the cluster <em>founded</em>. Only a founded cluster can hold data,
- * and only from a founded cluster does a node take the charter by itself.
+ * and only from a founded cluster does a node take the charter by itself. A node that is added
+ * later takes it in that same way, as if it had lost its disk.
  */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -38,7 +39,15 @@ final class Membership {
         StartChecks.peersAgree(config, stamp.get(), peers.identify(config.peers()));
       }
     }
-    identity = stamp.orElse(Identity.newBuilder().setMember(config.member()).build());
+    identity = stamp.orElseGet(this::stranger);
+  }
+
+  private Identity stranger() {
+    return Identity.newBuilder()
+        .setMember(config.member())
+        .setRequiredClusterId(config.clusterId().orElse(""))
+        .setHoldsUnknownData(folder.hasShards())
+        .build();
   }
 
   Identity identity() {
@@ -65,13 +74,17 @@ final class Membership {
     }
     if (!isMeantForThisNode(Charters.checked(charter))) {
       throw new IllegalArgumentException(
-          "The charter does not match this node's name, addresses and cluster_id. Compare them with its config file.");
+          "The charter does not match this node's name, addresses, zone and cluster_id. Compare them with its config file.");
     }
-    stamp(identity.toBuilder().setCharter(charter).build());
+    stamp(charter, false);
     return identity;
   }
 
-  /** Asks the peers once, if need be, and says whether the shards may now be opened. */
+  /**
+   * Asks the peers once, if need be, and says whether the shards may now be opened.
+   *
+   * @throws StartException if they say that this node has been removed
+   */
   boolean tryToJoin() {
     Identity known = identity;
     if (known.getFounded()) {
@@ -80,16 +93,46 @@ final class Membership {
     if (known.hasCharter()) {
       return allHave(known.getCharter());
     }
-    return peers.identify(config.peers()).stream()
-        .filter(peer -> peer.getFounded() && isMeantForThisNode(peer.getCharter()))
-        .findFirst()
-        .map(peer -> adopt(peer.getCharter()))
-        .orElse(false);
+    List<Charter> offered =
+        peers.identify(config.peers()).stream()
+            .filter(peer -> peer.getFounded() && mayBelongTo(peer.getCharter()))
+            .map(Identity::getCharter)
+            .toList();
+    offered.forEach(charter -> StartChecks.notRemoved(config, charter));
+    offered.forEach(this::learn);
+    return identity.getFounded();
+  }
+
+  /**
+   * Stores a founded cluster's charter if it is news to this node, and says whether it was. A
+   * founder takes none before it has opened its shards, since it founds them from the first.
+   */
+  synchronized boolean learn(Charter charter) {
+    if (!isNews(charter)) {
+      return false;
+    }
+    if (!identity.hasCharter()) {
+      setUnknownDataAside();
+      LOG.info(
+          "Joining cluster {}, and copying its replicas from the peers", charter.getClusterId());
+    }
+    stamp(charter, true);
+    return true;
+  }
+
+  boolean isNews(Charter charter) {
+    Identity known = identity;
+    if (!known.hasCharter()) {
+      return isMeantForThisNode(charter);
+    }
+    return known.getFounded()
+        && charter.getClusterId().equals(known.getCharter().getClusterId())
+        && charter.getVersion() > known.getCharter().getVersion();
   }
 
   /** Called once the shards exist, so that a founder that dies before then is still a founder. */
   synchronized void markFounded() {
-    stamp(identity.toBuilder().setFounded(true).build());
+    stamp(identity.getCharter(), true);
   }
 
   private boolean allHave(Charter charter) {
@@ -99,30 +142,35 @@ final class Membership {
             .map(Member::getAddress)
             .toList();
     List<Identity> agreeing =
-        peers.identify(others).stream().filter(peer -> peer.getCharter().equals(charter)).toList();
+        peers.identify(others).stream()
+            .filter(peer -> Charters.stemsFrom(peer.getCharter(), charter))
+            .toList();
     return agreeing.size() == others.size() || agreeing.stream().anyMatch(Identity::getFounded);
   }
 
-  private synchronized boolean adopt(Charter charter) {
-    if (identity.hasCharter()) {
-      return false;
-    }
+  private void setUnknownDataAside() {
     if (folder.hasShards()) {
       LOG.warn(
           "The stamp is damaged, so nothing shows whose shards these are. They are now in {}. Delete that once this node has caught up.",
           folder.setShardsAside());
     }
-    LOG.info("Rejoining cluster {}, and rebuilding from the peers", charter.getClusterId());
-    stamp(identity.toBuilder().setCharter(charter).setFounded(true).build());
-    return true;
   }
 
   private boolean isMeantForThisNode(Charter charter) {
-    return charter.getMembersList().contains(config.member())
-        && config.clusterId().map(charter.getClusterId()::equals).orElse(true);
+    return charter.getMembersList().contains(config.member()) && mayBelongTo(charter);
   }
 
-  private void stamp(Identity next) {
+  private boolean mayBelongTo(Charter charter) {
+    return config.clusterId().map(charter.getClusterId()::equals).orElse(true);
+  }
+
+  private void stamp(Charter charter, boolean founded) {
+    Identity next =
+        Identity.newBuilder()
+            .setMember(config.member())
+            .setCharter(charter)
+            .setFounded(founded)
+            .build();
     folder.writeStamp(next);
     identity = next;
   }

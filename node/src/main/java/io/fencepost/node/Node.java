@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.node.api.ApiServer;
 import io.fencepost.node.api.Host;
+import io.fencepost.node.placement.Placement;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.node.routing.Router;
 import io.fencepost.node.shard.Shards;
@@ -17,8 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,17 +37,24 @@ public final class Node implements Host, AutoCloseable {
   private final Membership membership;
   private final ApiServer server;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private final ScheduledExecutorService joiner =
-      Executors.newSingleThreadScheduledExecutor(
-          new ThreadFactoryBuilder().setNameFormat("join").setDaemon(true).build());
+
+  /** Joins, and then takes in each newer charter: the stamp first, and then those who go by it. */
+  private final ScheduledThreadPoolExecutor keeper =
+      new ScheduledThreadPoolExecutor(
+          1,
+          new ThreadFactoryBuilder().setNameFormat("membership").setDaemon(true).build(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   private volatile @Nullable Router router;
+  private volatile @Nullable Placement placement;
+  private boolean closed;
 
   private Node(NodeConfig config, DataFolder folder, Peers peers) {
     this.config = config;
     this.folder = folder;
     this.peers = peers;
     this.membership = new Membership(config, folder, peers);
+    keeper.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     this.server =
         new ApiServer(this, StartChecks.listenAddress(config, config.member().getAddress()));
   }
@@ -79,21 +87,36 @@ public final class Node implements Host, AutoCloseable {
     server.start();
     LOG.info("{} listens on {}", config.member().getName(), config.member().getAddress());
     if (!identity().getFounded()) {
-      LOG.info("Waiting for `fencepost init`, or for a peer that knows this node's cluster");
+      LOG.info(
+          "Waiting for `fencepost init`, for `fencepost nodes add`, or for a peer that knows this node");
     }
-    joiner.scheduleWithFixedDelay(this::tryToJoin, 0, JOIN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    keeper.execute(orEnd(this::tryToJoin));
   }
 
   private void tryToJoin() {
-    try {
-      if (membership.tryToJoin()) {
-        openShards();
-        joiner.shutdown();
-      }
-    } catch (RuntimeException | Error failed) {
-      ended.completeExceptionally(failed);
-      joiner.shutdown();
+    if (membership.tryToJoin()) {
+      openShards();
+      Gossip gossip = new Gossip(config, peers, this::heard);
+      long intervalMillis = Gossip.INTERVAL.toMillis();
+      keeper.scheduleWithFixedDelay(
+          orEnd(() -> gossip.swap(identity().getCharter())),
+          intervalMillis,
+          intervalMillis,
+          TimeUnit.MILLISECONDS);
+    } else {
+      keeper.schedule(orEnd(this::tryToJoin), JOIN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
+  }
+
+  private Runnable orEnd(Runnable work) {
+    return () -> {
+      try {
+        work.run();
+      } catch (RuntimeException | Error failed) {
+        ended.completeExceptionally(failed);
+        keeper.shutdown();
+      }
+    };
   }
 
   private void openShards() {
@@ -108,14 +131,46 @@ public final class Node implements Host, AutoCloseable {
             founding,
             config.settings(),
             this::beganServing);
+    Router started = Router.start(charter, config.member(), shards, peers);
+    Placement placing =
+        new Placement(
+            config.member().getName(),
+            folder.shards().resolve("placement"),
+            started,
+            peers,
+            this::heard);
+    placing.start(founding);
     if (founding) {
       membership.markFounded();
     }
-    router = Router.start(charter, config.member(), shards, peers);
-    router.whenMembersChange(server::announceMembers);
+    placement = placing;
+    router = started;
+    started.whenNewerCharter(this::heard);
+    started.whenMembersChange(server::announceMembers);
     // Streams that opened meanwhile have been told of no leader.
     shards.leaders().forEach(server::announce);
     LOG.info("{} is a member of cluster {}", config.member().getName(), charter.getClusterId());
+  }
+
+  private void heard(Charter charter) {
+    if (membership.isNews(charter)) {
+      keeper.execute(orEnd(() -> learn(charter)));
+    }
+  }
+
+  private void learn(Charter charter) {
+    if (!membership.learn(charter)) {
+      return;
+    }
+    if (charter.getRemovedList().contains(config.member().getName())) {
+      LOG.warn("This node stops: {}", StartChecks.removal(config, charter));
+      keeper.shutdown();
+      new Thread(this::close, "removed").start();
+      return;
+    }
+    router().ifPresent(open -> open.adopt(charter));
+    router().ifPresent(open -> open.shards().adopt(charter));
+    placement().ifPresent(Placement::charterChanged);
   }
 
   private void beganServing(ShardLeader leader) {
@@ -124,7 +179,9 @@ public final class Node implements Host, AutoCloseable {
     }
   }
 
-  /** Completes when the node is closed, or fails if it cannot open its shards. */
+  /**
+   * Completes when the node is closed or removed, or fails if it cannot join or open its shards.
+   */
   public CompletableFuture<Void> whenEnded() {
     return ended.copy();
   }
@@ -137,6 +194,19 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public Identity found(Charter charter) {
     return membership.accept(charter);
+  }
+
+  @Override
+  public CompletableFuture<Identity> share(Charter charter) {
+    return CompletableFuture.completedFuture(charter)
+        .thenApply(Charters::checked)
+        .thenRunAsync(orEnd(() -> learn(charter)), keeper)
+        .thenApply(learned -> identity());
+  }
+
+  @Override
+  public Optional<Placement> placement() {
+    return Optional.ofNullable(placement);
   }
 
   @Override
@@ -156,13 +226,19 @@ public final class Node implements Host, AutoCloseable {
             .setName(config.member().getName())
             .setHeapUsedBytes(runtime.totalMemory() - runtime.freeMemory())
             .setDiskFreeBytes(folder.freeBytes());
+    placement().flatMap(Placement::report).ifPresent(report::setPlacement);
     return replicas.thenApply(all -> report.addAllReplicas(all).build());
   }
 
   /** The shards go first, so that clients hear of the hand-over while their streams are open. */
   @Override
-  public void close() {
-    MoreExecutors.shutdownAndAwaitTermination(joiner, JOIN_STOP_TIMEOUT);
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    MoreExecutors.shutdownAndAwaitTermination(keeper, JOIN_STOP_TIMEOUT);
+    placement().ifPresent(Placement::close);
     router().ifPresent(open -> open.shards().close());
     server.close();
     router().ifPresent(Router::close);

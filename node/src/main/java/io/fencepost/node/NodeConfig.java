@@ -20,7 +20,7 @@ import java.util.Optional;
 /**
  * What one node is told in its own file. All that nodes must agree on is in the charter instead.
  *
- * @param peers the API addresses of other nodes, where a node that lost its disk finds the charter
+ * @param peers the API addresses of other nodes, where a node without a charter finds one
  * @param listenHost the interface that both ports are bound to
  * @param clusterId if present, the only cluster that this node may belong to
  */
@@ -39,6 +39,7 @@ public record NodeConfig(
           "address",
           "replication_address",
           "peers",
+          "zone",
           "listen",
           "cluster_id",
           "settings");
@@ -87,6 +88,11 @@ public record NodeConfig(
             .setReplicationAddress(
                 Charters.checkAddress(
                     "The replication_address", config.text("replication_address")))
+            .setZone(
+                config
+                    .optionalText("zone")
+                    .map(it -> Charters.checkName("The zone", it))
+                    .orElse(""))
             .build();
     if (member.getAddress().equals(member.getReplicationAddress())) {
       throw new IllegalArgumentException("Give address and replication_address different ports.");

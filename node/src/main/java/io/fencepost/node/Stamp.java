@@ -8,7 +8,7 @@ import java.util.zip.CRC32C;
 
 /** Says whose a data folder is: a CRC-32C of the rest, a format number, then an Identity. */
 final class Stamp {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private Stamp() {}

@@ -1,6 +1,7 @@
 package io.fencepost.node;
 
 import com.google.common.net.HostAndPort;
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.Member;
 import java.io.IOException;
@@ -46,6 +47,15 @@ final class StartChecks {
       throw foreignFolder(
           config, "cluster %s, not %s".formatted(cluster, config.clusterId().get()));
     }
+    notRemoved(config, stamp.getCharter());
+    if (!owner.getZone().equals(config.member().getZone())) {
+      throw new StartException(
+          "Cluster %s knows %s %s. Put that back in the config file. To change zones, replace the node."
+              .formatted(
+                  cluster,
+                  owner.getName(),
+                  owner.getZone().isEmpty() ? "without a zone" : "in zone " + owner.getZone()));
+    }
     if (!owner.equals(config.member())) {
       throw new StartException(
           "The data folder %s belongs to cluster %s, which knows %s at %s and %s. Use those addresses, or another folder."
@@ -56,6 +66,17 @@ final class StartChecks {
                   owner.getAddress(),
                   owner.getReplicationAddress()));
     }
+  }
+
+  static void notRemoved(NodeConfig config, Charter charter) {
+    if (charter.getRemovedList().contains(config.member().getName())) {
+      throw new StartException(removal(config, charter));
+    }
+  }
+
+  static String removal(NodeConfig config, Charter charter) {
+    return "%s has been removed from cluster %s, and no name is used twice. To use this machine again, start it under a new name on an empty folder, and add it."
+        .formatted(config.member().getName(), charter.getClusterId());
   }
 
   /** Only a majority can show that the stranger is this folder rather than a peer's. */

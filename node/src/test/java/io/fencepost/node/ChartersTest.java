@@ -26,6 +26,26 @@ class ChartersTest {
   }
 
   @Test
+  void keepsTheReplicasOfEachGroupInDifferentZones() {
+    List<Member> members =
+        members("a1", "a2", "b1", "b2", "c1", "c2").stream()
+            .map(it -> it.toBuilder().setZone(it.getName().substring(0, 1)).build())
+            .toList();
+    Charter charter = Charters.draft("c", members, 6, DATABASES);
+
+    assertThat(Stream.concat(charter.getShardsList().stream(), Stream.of(charter.getPlacement())))
+        .allMatch(
+            it -> it.getReplicasList().stream().map(n -> n.charAt(0)).distinct().count() == 3);
+    assertThat(members)
+        .allMatch(
+            member ->
+                charter.getShardsList().stream()
+                        .filter(it -> it.getReplicasList().contains(member.getName()))
+                        .count()
+                    == 3);
+  }
+
+  @Test
   void refusesWhatCouldNotWork() {
     assertThatThrownBy(() -> Charters.draft("c", members("a", "a"), 1, DATABASES))
         .hasMessageContaining("Two nodes are called a");

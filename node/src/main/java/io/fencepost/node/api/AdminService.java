@@ -13,6 +13,8 @@ import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.OverrideGuardResponse;
 import io.fencepost.protocol.ReportRequest;
+import io.fencepost.protocol.ReshapeRequest;
+import io.fencepost.protocol.ReshapeResponse;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -43,6 +45,17 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     } catch (IllegalArgumentException refused) {
       throw Status.FAILED_PRECONDITION.withDescription(refused.getMessage()).asRuntimeException();
     }
+  }
+
+  @Override
+  public void share(Charter charter, StreamObserver<Identity> observer) {
+    reply(observer, host.share(charter));
+  }
+
+  @Override
+  public void reshape(ReshapeRequest request, StreamObserver<ReshapeResponse> observer) {
+    Shards shards = shards();
+    reply(observer, offTheEventLoop(() -> shards.reshape(request)).thenCompose(answer -> answer));
   }
 
   @Override
@@ -98,7 +111,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         work, ServiceRequestContext.current().blockingTaskExecutor());
   }
 
-  private static <T> void reply(StreamObserver<T> observer, CompletableFuture<T> answer) {
+  static <T> void reply(StreamObserver<T> observer, CompletableFuture<T> answer) {
     answer.whenCompleteAsync(
         (value, failure) -> {
           if (failure == null) {

@@ -59,6 +59,7 @@ public final class ApiServer implements AutoCloseable {
         GrpcService.builder()
             .addService(new CoordinatorService(host, admission).definition())
             .addService(new AdminService(host))
+            .addService(new PlacementService(host))
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)
             .build(),

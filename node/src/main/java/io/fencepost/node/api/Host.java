@@ -1,5 +1,6 @@
 package io.fencepost.node.api;
 
+import io.fencepost.node.placement.Placement;
 import io.fencepost.node.routing.Router;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
@@ -22,8 +23,14 @@ public interface Host {
    */
   Identity found(Charter charter);
 
+  /** Completes once a peer's charter has been stored and adopted, or turned down. */
+  CompletableFuture<Identity> share(Charter charter);
+
   /** Empty until the shards are open. */
   Optional<Router> router();
+
+  /** Empty until the shards are open. */
+  Optional<Placement> placement();
 
   CompletableFuture<NodeReport> report();
 }

@@ -86,9 +86,19 @@ public final class Peers implements AutoCloseable {
 
   /** Waits briefly for all these nodes, and returns what those that answered said. */
   public List<Identity> identify(List<String> addresses) {
-    List<CompletableFuture<Optional<Identity>>> answers =
-        addresses.stream().map(this::identify).toList();
-    return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+    return List.copyOf(identifyEach(addresses).join().values());
+  }
+
+  /** Completes shortly, with what those that answered said, by address. */
+  public CompletableFuture<Map<String, Identity>> identifyEach(List<String> addresses) {
+    Map<String, Identity> answers = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            addresses.stream()
+                .map(
+                    at ->
+                        identify(at).thenAccept(said -> said.ifPresent(it -> answers.put(at, it))))
+                .toArray(CompletableFuture[]::new))
+        .thenApply(all -> answers);
   }
 
   private CompletableFuture<Optional<Identity>> identify(String address) {

@@ -23,6 +23,7 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -100,6 +101,16 @@ public final class Router implements AutoCloseable {
 
   public Shards shards() {
     return shards;
+  }
+
+  /** Only ever a hint. */
+  public Optional<String> leaderOf(int shard) {
+    return Optional.ofNullable(directory.view().leaders().get(shard)).map(ShardLeader::getNode);
+  }
+
+  /** Whether that member has answered lately. */
+  public boolean reaches(String node) {
+    return directory.view().reachable().contains(node);
   }
 
   /** The shards for which this node can reach no leader. */

@@ -3,6 +3,7 @@ package io.fencepost.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.fencepost.node.placement.Placement;
 import io.fencepost.node.routing.Router;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
@@ -82,6 +83,16 @@ class WireExchangeFuzzTest {
 
   /** Answers every request at once, with NOT_LEADER. */
   private static final class UnfoundedNode implements Host {
+    @Override
+    public CompletableFuture<Identity> share(Charter charter) {
+      return CompletableFuture.completedFuture(identity());
+    }
+
+    @Override
+    public Optional<Placement> placement() {
+      return Optional.empty();
+    }
+
     @Override
     public Optional<Router> router() {
       return Optional.empty();

@@ -1,0 +1,181 @@
+package io.fencepost.node.placement;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.node.Charters;
+import io.fencepost.node.placement.StepCalls.Outcome;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.NodeStanding.State;
+import io.fencepost.protocol.PlacementStep;
+import io.fencepost.protocol.PlacementView;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the placement group's leader does: logs wishes and plans, and sees each step through. A step
+ * is committed before it is tried, and all that the driver needs is in the charter, so any leader
+ * can resume it. One thread does everything, and sleeps while there is nothing to do.
+ */
+final class Driver implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
+  private static final long ROUND_MILLIS = 100;
+
+  /** Nodes are often added in a row, and a plan for all of them moves less. */
+  private static final Duration AFTER_AN_ADDITION = Duration.ofSeconds(2);
+
+  private final String self;
+  private final Supplier<Charter> newestHeard;
+  private final StepCalls calls;
+  private final ScheduledThreadPoolExecutor thread =
+      new ScheduledThreadPoolExecutor(
+          1, new ThreadFactoryBuilder().setNameFormat("placement").setDaemon(true).build());
+
+  private final AtomicBoolean roundIsDue = new AtomicBoolean();
+  private final Set<PlacementStep> beingTried = new HashSet<>();
+  private final Map<PlacementStep, Outcome> outcomes = new HashMap<>();
+  private long planAfterNanos = System.nanoTime();
+  private long plannedVersion;
+
+  Driver(String self, Supplier<Charter> newestHeard, StepCalls calls) {
+    this.self = self;
+    this.newestHeard = newestHeard;
+    this.calls = calls;
+    thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    thread.setRejectedExecutionHandler(new ScheduledThreadPoolExecutor.DiscardPolicy());
+  }
+
+  /** Any thread may call it. Rounds then follow each other for as long as there is work. */
+  void wake(Voter voter) {
+    if (voter.leads() && !roundIsDue.getAndSet(true)) {
+      thread.schedule(() -> round(voter), ROUND_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Applies the change to the latest charter, and commits the result if that differs. */
+  CompletableFuture<PlacementView> change(Voter voter, UnaryOperator<Charter> change) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          voter.confirm();
+          Charter before = latest(voter);
+          Charter after = commit(voter, before, change.apply(before));
+          if (after.getMembersCount() > before.getMembersCount()) {
+            planAfterNanos = System.nanoTime() + AFTER_AN_ADDITION.toNanos();
+          }
+          return view(after);
+        },
+        thread);
+  }
+
+  private void round(Voter voter) {
+    roundIsDue.set(false);
+    try {
+      if (voter.leads() && !advance(voter)) {
+        wake(voter);
+      }
+    } catch (StatusRuntimeException unknown) {
+      LOG.debug("A change of the charter may not have been committed", unknown);
+      wake(voter);
+    } catch (RuntimeException bug) {
+      LOG.error("Placement cannot go on until its charter or its leader changes", bug);
+    }
+  }
+
+  /** Says whether all is done. */
+  private boolean advance(Voter voter) {
+    Charter before = latest(voter);
+    Charter next = withResults(before);
+    boolean plans = System.nanoTime() - planAfterNanos >= 0;
+    if (plans && (!next.equals(before) || plannedVersion != before.getVersion())) {
+      next = Planner.plan(next);
+    }
+    Charter charter = commit(voter, before, next);
+    plannedVersion = plans ? charter.getVersion() : 0;
+    outcomes.keySet().retainAll(charter.getStepsList());
+    for (PlacementStep step : charter.getStepsList()) {
+      if (beingTried.add(step)) {
+        calls.attempt(charter, step, voter.log()).thenAcceptAsync(it -> tried(step, it), thread);
+      }
+    }
+    return plans && charter.getStepsCount() == 0;
+  }
+
+  private void tried(PlacementStep step, Outcome outcome) {
+    beingTried.remove(step);
+    outcomes.put(step, outcome);
+  }
+
+  private Charter withResults(Charter charter) {
+    Charter next = charter;
+    for (PlacementStep step : charter.getStepsList()) {
+      next = outcomeOf(step).result().orElse(UnaryOperator.identity()).apply(next);
+    }
+    return next;
+  }
+
+  private Outcome outcomeOf(PlacementStep step) {
+    return outcomes.getOrDefault(step, Outcome.waiting("its first try"));
+  }
+
+  /**
+   * A node's charter is newer than its leading replica's only if the group has just been founded,
+   * or has lost entries and was overridden. Either way, that charter is where the group starts.
+   */
+  private Charter latest(Voter voter) {
+    Charter heard = newestHeard.get();
+    if (heard.getVersion() > voter.charter().getVersion()) {
+      voter.commit(heard);
+    }
+    return voter.charter();
+  }
+
+  private static Charter commit(Voter voter, Charter before, Charter changed) {
+    if (changed.equals(before)) {
+      return before;
+    }
+    Charter next =
+        Charters.checked(changed.toBuilder().setVersion(before.getVersion() + 1).build());
+    voter.commit(next);
+    for (PlacementStep step :
+        Layouts.except(before.getStepsList(), next.getStepsList()::contains)) {
+      LOG.info("Charter {}: no longer {}", next.getVersion(), Steps.describe(step));
+    }
+    for (PlacementStep step :
+        Layouts.except(next.getStepsList(), before.getStepsList()::contains)) {
+      LOG.info("Charter {}: {}", next.getVersion(), Steps.describe(step));
+    }
+    return next;
+  }
+
+  private PlacementView view(Charter charter) {
+    PlacementView.Builder view = PlacementView.newBuilder().setCharter(charter).setLeader(self);
+    for (Member member : charter.getMembersList()) {
+      State state = Layouts.standing(charter, member.getName());
+      boolean drained = state == State.DRAINING && Layouts.holdsNothing(charter, member.getName());
+      view.addNodesBuilder().setName(member.getName()).setState(drained ? State.DRAINED : state);
+    }
+    for (PlacementStep step : charter.getStepsList()) {
+      view.addSteps(step.toBuilder().setWaiting(outcomeOf(step).waiting()));
+    }
+    return view.setBalanced(charter.getStepsCount() == 0 && Planner.plan(charter).equals(charter))
+        .build();
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    MoreExecutors.shutdownAndAwaitTermination(thread, Duration.ofSeconds(5));
+  }
+}

@@ -1,0 +1,135 @@
+package io.fencepost.node.placement;
+
+import io.fencepost.node.Charters;
+import io.fencepost.node.placement.Outlook.Group;
+import io.fencepost.protocol.MoveStep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** For each of the planner's aims, the moves that serve it best, whether or not they can begin. */
+final class Moves {
+  /** Ranges that were meant to be equal differ by a hash or so. Loads this close count as equal. */
+  private static final long ROUNDING = 1 << 12;
+
+  record Move(Group group, MoveStep step) {
+    static Move of(Group group, String from, String to) {
+      return new Move(group, MoveStep.newBuilder().setFrom(from).setTo(to).build());
+    }
+
+    Move leading() {
+      return new Move(group, step.toBuilder().setLeads(true).build());
+    }
+
+    /** It copies nothing, and only changes who should lead. */
+    boolean isHandOver() {
+      return step.getFrom().equals(step.getTo());
+    }
+  }
+
+  private final Outlook outlook;
+
+  Moves(Outlook outlook) {
+    this.outlook = outlook;
+  }
+
+  /** Takes leadership from nodes that are on their way out. */
+  List<Move> handOvers() {
+    List<Move> all = new ArrayList<>();
+    for (Group group : outlook.groups()) {
+      if (!group.isBusy() && !outlook.isActive(group.leader())) {
+        List<Move> heirs =
+            group.replicas().stream()
+                .filter(outlook::isActive)
+                .map(heir -> Move.of(group, heir, heir).leading())
+                .toList();
+        all.addAll(most(heirs, move -> -outlook.led(move.step().getTo())));
+      }
+    }
+    return all;
+  }
+
+  /** Gives every group three replicas, all on active nodes. */
+  List<Move> repairs() {
+    List<Move> all = new ArrayList<>();
+    for (Group group : outlook.groups()) {
+      List<String> leaving = Layouts.except(group.replicas(), outlook::isActive);
+      if (!leaving.isEmpty() || group.replicas().size() < Charters.REPLICAS) {
+        all.addAll(best(elsewhere(group, leaving.isEmpty() ? List.of("") : leaving)));
+      }
+    }
+    return all;
+  }
+
+  /** Parts replicas that share a zone. */
+  List<Move> partings() {
+    List<Move> all = new ArrayList<>();
+    for (Group group : outlook.groups()) {
+      all.addAll(best(Layouts.except(elsewhere(group, group.replicas()), it -> clashes(it) >= 0)));
+    }
+    return all;
+  }
+
+  /** Evens out leadership, by a hand-over if one helps, and otherwise by a move. */
+  List<Move> forLeaders() {
+    List<Move> all = new ArrayList<>();
+    for (Group group : outlook.groups()) {
+      for (String to : outlook.active()) {
+        if (evensOut(group, outlook.led(group.leader()) - outlook.led(to))) {
+          List<String> sources = group.replicas().contains(to) ? List.of(to) : group.replicas();
+          sources.forEach(from -> all.add(Move.of(group, from, to).leading()));
+        }
+      }
+    }
+    List<Move> handOvers = all.stream().filter(Move::isHandOver).toList();
+    List<Move> moves = handOvers.isEmpty() ? Layouts.except(all, it -> clashes(it) > 0) : handOvers;
+    return most(
+        most(moves, it -> outlook.led(it.group().leader()) - outlook.led(it.step().getTo())),
+        this::gap);
+  }
+
+  /** Evens out replicas, and leaves the leaders where they are. */
+  List<Move> forReplicas() {
+    List<Move> all = new ArrayList<>();
+    for (Group group : outlook.groups()) {
+      for (Move move : elsewhere(group, group.replicas().subList(1, group.replicas().size()))) {
+        if (evensOut(group, gap(move)) && clashes(move) <= 0) {
+          all.add(move);
+        }
+      }
+    }
+    return most(
+        most(all, this::gap), it -> Math.min(it.group().width(), gap(it) - it.group().width()));
+  }
+
+  /** Exactly then does the sum of the squares of the loads fall, which is why planning ends. */
+  private static boolean evensOut(Group group, long gap) {
+    return group.width() > 0 && gap > group.width() + ROUNDING;
+  }
+
+  private List<Move> elsewhere(Group group, List<String> sources) {
+    List<Move> moves = new ArrayList<>();
+    for (String to : Layouts.except(outlook.active(), group.replicas()::contains)) {
+      sources.forEach(from -> moves.add(Move.of(group, from, to)));
+    }
+    return moves;
+  }
+
+  private List<Move> best(List<Move> moves) {
+    return most(most(moves, move -> -2 * ROUNDING * clashes(move)), this::gap);
+  }
+
+  private int clashes(Move move) {
+    return outlook.addedClashes(move.group(), move.step());
+  }
+
+  private long gap(Move move) {
+    return outlook.held(move.step().getFrom()) - outlook.held(move.step().getTo());
+  }
+
+  /** All that score highest, give or take rounding. */
+  static <T> List<T> most(List<T> all, ToLongFunction<T> score) {
+    long highest = all.stream().mapToLong(score).max().orElse(0);
+    return all.stream().filter(it -> score.applyAsLong(it) >= highest - ROUNDING).toList();
+  }
+}

@@ -1,0 +1,195 @@
+package io.fencepost.node.placement;
+
+import io.fencepost.node.Fatal;
+import io.fencepost.node.replication.Replication;
+import io.fencepost.node.routing.Peers;
+import io.fencepost.node.routing.Router;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.DescribePlacementRequest;
+import io.fencepost.protocol.PlacementChange;
+import io.fencepost.protocol.PlacementGrpc;
+import io.fencepost.protocol.PlacementView;
+import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ShardLayout;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's part in placement: a replica of the group if it should have one, and a way to the
+ * group's leader in any case. Nothing on an update's way calls it. Any thread may.
+ */
+public final class Placement implements AutoCloseable {
+  /** The placement group's id, among those of the shards. */
+  public static final int GROUP = Integer.MAX_VALUE;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+  private static final int MAX_CALLS = 64;
+
+  private final String self;
+  private final Path folder;
+  private final Router router;
+  private final Replication replication;
+  private final Peers peers;
+  private final Consumer<Charter> onCommitted;
+  private final Driver driver;
+  private final Semaphore roomForCalls = new Semaphore(MAX_CALLS);
+
+  /** Written under this object's lock. */
+  private volatile @Nullable Voter voter;
+
+  private boolean closed;
+
+  /**
+   * @param onCommitted told of each charter that this node's replica replays. It must not block
+   */
+  public Placement(
+      String self, Path folder, Router router, Peers peers, Consumer<Charter> onCommitted) {
+    this.self = self;
+    this.folder = folder;
+    this.router = router;
+    this.replication = router.shards().replication();
+    this.peers = peers;
+    this.onCommitted = onCommitted;
+    this.driver = new Driver(self, router::charter, new StepCalls(router, peers));
+  }
+
+  /**
+   * @param founding true only on the start that founds the cluster
+   */
+  public void start(boolean founding) {
+    if ((Files.exists(folder) && replication.recover(GROUP, folder)) || isNamed()) {
+      open(founding);
+    }
+    replication.whenWanted(this::wanted);
+  }
+
+  /** Call it once the router has adopted a newer charter. */
+  public void charterChanged() {
+    if (isNamed()) {
+      open(false);
+    }
+    voter().ifPresent(driver::wake);
+  }
+
+  private boolean isNamed() {
+    return Layouts.names(router.charter().getPlacement(), self);
+  }
+
+  private void wanted(int group) {
+    try {
+      if (group == GROUP) {
+        open(false);
+      }
+    } catch (UncheckedIOException failed) {
+      throw Fatal.stop("The placement group cannot be opened", failed);
+    }
+  }
+
+  private synchronized void open(boolean founding) {
+    if (!closed && voter().isEmpty()) {
+      Voter opening = new Voter(onCommitted, () -> voter().ifPresent(driver::wake));
+      opening.open(replication, router.charter().getPlacement(), folder, founding);
+      voter = opening;
+      driver.wake(opening);
+    }
+  }
+
+  private Optional<Voter> voter() {
+    return Optional.ofNullable(voter).filter(it -> !it.isRemoved());
+  }
+
+  /** Of this node's replica, if it has one. */
+  public Optional<ReplicaReport> report() {
+    return voter().map(it -> it.log().report());
+  }
+
+  public CompletableFuture<PlacementView> change(PlacementChange change) {
+    Optional<Voter> leading = voter().filter(Voter::leads);
+    if (leading.isEmpty()) {
+      return change.getForwarded()
+          ? CompletableFuture.failedFuture(Voter.notLeading())
+          : forward(PlacementGrpc.getChangeMethod(), change.toBuilder().setForwarded(true).build());
+    }
+    return bounded(
+        () ->
+            peers
+                .identifyEach(Wishes.addressesToAsk(router.charter(), change))
+                .thenApply(Wishes::new)
+                .thenCompose(
+                    wishes -> driver.change(leading.get(), now -> wishes.grant(now, change))));
+  }
+
+  public CompletableFuture<PlacementView> describe(DescribePlacementRequest request) {
+    Optional<Voter> leading = voter().filter(Voter::leads);
+    if (leading.isEmpty()) {
+      return request.getForwarded()
+          ? CompletableFuture.failedFuture(Voter.notLeading())
+          : forward(
+              PlacementGrpc.getDescribeMethod(), request.toBuilder().setForwarded(true).build());
+    }
+    return bounded(() -> driver.change(leading.get(), UnaryOperator.identity()));
+  }
+
+  /** A call keeps its room until the driver has had it, even if its caller has given up. */
+  private CompletableFuture<PlacementView> bounded(
+      Supplier<CompletableFuture<PlacementView>> call) {
+    if (!roomForCalls.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          Status.UNAVAILABLE
+              .withDescription("Placement has more calls than it can take. Try again.")
+              .asRuntimeException());
+    }
+    return CompletableFuture.completedFuture(call)
+        .thenCompose(Supplier::get)
+        .whenComplete((view, failure) -> roomForCalls.release());
+  }
+
+  /** Asks all that may lead at once. Only the leader acts, and a frozen node delays nothing. */
+  private <Q> CompletableFuture<PlacementView> forward(
+      MethodDescriptor<Q, PlacementView> method, Q request) {
+    Charter charter = router.charter();
+    ShardLayout group = charter.getPlacement();
+    CompletableFuture<PlacementView> answer = new CompletableFuture<>();
+    List<CompletableFuture<?>> calls =
+        charter.getMembersList().stream()
+            .filter(member -> Layouts.names(group, member.getName()))
+            .filter(member -> router.reaches(member.getName()))
+            .<CompletableFuture<?>>map(
+                member ->
+                    peers
+                        .call(member.getAddress(), method, request, PATIENCE)
+                        .whenComplete((view, failure) -> passOn(answer, view, failure)))
+            .toList();
+    CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
+        .whenComplete((all, failure) -> answer.completeExceptionally(Voter.notLeading()));
+    return answer;
+  }
+
+  private static void passOn(
+      CompletableFuture<PlacementView> answer, PlacementView view, @Nullable Throwable failure) {
+    if (failure == null) {
+      answer.complete(view);
+    } else if (Status.fromThrowable(failure).getCode() == Status.Code.FAILED_PRECONDITION) {
+      answer.completeExceptionally(failure);
+    }
+  }
+
+  /** The replica itself closes with the shards'. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    driver.close();
+  }
+}

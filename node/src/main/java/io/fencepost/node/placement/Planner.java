@@ -1,0 +1,144 @@
+package io.fencepost.node.placement;
+
+import io.fencepost.node.Charters;
+import io.fencepost.node.placement.Moves.Move;
+import io.fencepost.node.placement.Outlook.Group;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.MoveStep;
+import io.fencepost.protocol.NodeStanding;
+import io.fencepost.protocol.NodeStanding.State;
+import io.fencepost.protocol.PlacementStep;
+import io.fencepost.protocol.ShardLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Decides which steps to begin. It is a function of the charter alone, so a new leader goes on
+ * exactly where the last one stopped.
+ *
+ * <p>Its aims have an order: three replicas on active nodes, a shard for each node, different
+ * zones, even leadership, even replicas. Each step serves the first aim that is not met, and harms
+ * none before it. If the best step must wait for a busy node, the planner waits, rather than take a
+ * lesser one that a later move would have to correct.
+ */
+final class Planner {
+  private Planner() {}
+
+  /** The charter with all that can be decided now. The same, if nothing is called for. */
+  static Charter plan(Charter charter) {
+    if (charter.getVersion() == Charters.FOUNDING_VERSION) {
+      // Its layout is the operator's choice, such as fewer shards than nodes.
+      return charter;
+    }
+    Charter planned = dropGone(removeLeavers(callOff(charter)));
+    for (Optional<Charter> next = decide(planned); next.isPresent(); next = decide(planned)) {
+      planned = next.get();
+    }
+    return planned;
+  }
+
+  /** A learner must hear from every replica, so no move can finish in a group with a gone node. */
+  private static Charter callOff(Charter charter) {
+    Charter.Builder next = charter.toBuilder();
+    for (PlacementStep.Builder step : next.getStepsBuilderList()) {
+      String to = step.getMove().getTo();
+      if (!to.isEmpty()
+          && (Layouts.standing(charter, to) != State.ACTIVE
+              || goneIn(charter, Layouts.group(charter, step.getShard())).isPresent())) {
+        step.getMoveBuilder().setCalledOff(true);
+      }
+    }
+    return next.build();
+  }
+
+  private static Charter removeLeavers(Charter charter) {
+    Charter next = charter;
+    for (NodeStanding node : charter.getStandingsList()) {
+      if (node.getState() != State.DRAINING && Layouts.holdsNothing(charter, node.getName())) {
+        next = Layouts.withoutMember(next, node.getName());
+      }
+    }
+    return next;
+  }
+
+  /** For the same reason, a gone node is dropped first, and replaced in a step of its own. */
+  private static Charter dropGone(Charter charter) {
+    Charter next = charter;
+    for (ShardLayout group : Layouts.groups(charter)) {
+      Optional<String> gone = goneIn(charter, group);
+      if (gone.isPresent() && Layouts.stepOf(charter, group.getId()).isEmpty()) {
+        next =
+            Steps.beginMove(next, group.getId(), MoveStep.newBuilder().setFrom(gone.get()).build());
+      }
+    }
+    return next;
+  }
+
+  private static Optional<String> goneIn(Charter charter, ShardLayout group) {
+    return group.getReplicasList().stream().filter(it -> Layouts.isGone(charter, it)).findFirst();
+  }
+
+  private static Optional<Charter> decide(Charter charter) {
+    Outlook outlook = new Outlook(charter);
+    Moves moves = new Moves(outlook);
+    List<Move> urgent = firstOf(List.of(moves::handOvers, moves::repairs));
+    if (!urgent.isEmpty()) {
+      return beginOne(charter, outlook, urgent);
+    }
+    if (Steps.shardCount(charter) < Math.min(outlook.active().size(), Charters.MAX_SHARDS)) {
+      return splitWidest(charter, outlook);
+    }
+    if (outlook.isSplitting()) {
+      return Optional.empty();
+    }
+    return beginOne(
+        charter, outlook, firstOf(List.of(moves::partings, moves::forLeaders, moves::forReplicas)));
+  }
+
+  private static List<Move> firstOf(List<Supplier<List<Move>>> aims) {
+    for (Supplier<List<Move>> aim : aims) {
+      List<Move> moves = aim.get();
+      if (!moves.isEmpty()) {
+        return moves;
+      }
+    }
+    return List.of();
+  }
+
+  private static Optional<Charter> splitWidest(Charter charter, Outlook outlook) {
+    List<Group> widest =
+        Moves.most(
+            outlook.groups(),
+            group -> isBeingSplit(charter, group) ? group.width() / 2 : group.width());
+    return widest.stream()
+        .filter(outlook::canSplit)
+        .findFirst()
+        .map(group -> Steps.beginSplit(charter, Layouts.group(charter, group.id())));
+  }
+
+  private static boolean isBeingSplit(Charter charter, Group group) {
+    return Layouts.stepOf(charter, group.id()).filter(PlacementStep::hasSplit).isPresent();
+  }
+
+  private static Optional<Charter> beginOne(Charter charter, Outlook outlook, List<Move> moves) {
+    for (Move move : moves) {
+      if (move.isHandOver() && !move.group().isBusy()) {
+        return Optional.of(handOver(charter, move.group(), move.step().getTo()));
+      } else if (outlook.canBegin(move.group(), move.step())) {
+        return Optional.of(Steps.beginMove(charter, move.group().id(), move.step()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** It needs no step: the replica that is named first asks for the lead by itself. */
+  private static Charter handOver(Charter charter, Group group, String heir) {
+    List<String> replicas = new ArrayList<>(group.replicas());
+    replicas.remove(heir);
+    replicas.add(0, heir);
+    ShardLayout.Builder layout = Layouts.group(charter, group.id()).toBuilder();
+    return Layouts.withGroup(charter, layout.clearReplicas().addAllReplicas(replicas).build());
+  }
+}

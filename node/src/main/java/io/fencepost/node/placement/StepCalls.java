@@ -1,0 +1,174 @@
+package io.fencepost.node.placement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.fencepost.node.replication.ReplicatedLog;
+import io.fencepost.node.routing.Peers;
+import io.fencepost.node.routing.Router;
+import io.fencepost.protocol.AdminGrpc;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.MoveStep;
+import io.fencepost.protocol.PlacementStep;
+import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReportRequest;
+import io.fencepost.protocol.ReshapeRequest;
+import io.fencepost.protocol.ReshapeResponse;
+import io.fencepost.protocol.Split;
+import io.fencepost.protocol.Voters;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+
+/** Asks a group's leader, once, to get on with a step. It keeps nothing between two tries. */
+final class StepCalls {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * @param result present if the step is complete: how to record that
+   * @param waiting otherwise, what for
+   */
+  record Outcome(Optional<UnaryOperator<Charter>> result, String waiting) {
+    static Outcome waiting(String what) {
+      return new Outcome(Optional.empty(), what);
+    }
+
+    static Outcome of(boolean done, ReshapeResponse response, UnaryOperator<Charter> result) {
+      return new Outcome(done ? Optional.of(result) : Optional.empty(), response.getWaiting());
+    }
+  }
+
+  /** The leader of the step's group. */
+  private interface Leader {
+    CompletableFuture<ReplicaReport> report();
+
+    CompletableFuture<ReshapeResponse> moveTowards(List<String> voters);
+  }
+
+  private final Router router;
+  private final Peers peers;
+
+  StepCalls(Router router, Peers peers) {
+    this.router = router;
+    this.peers = peers;
+  }
+
+  /** The future never fails, and completes within a few timeouts. */
+  CompletableFuture<Outcome> attempt(Charter charter, PlacementStep step, ReplicatedLog own) {
+    if (step.getShard() == Placement.GROUP) {
+      return move(charter, step, new OwnGroup(own))
+          .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .exceptionally(failure -> Outcome.waiting("the placement group's leader"));
+    }
+    Optional<Member> node =
+        router.leaderOf(step.getShard()).flatMap(name -> Layouts.member(charter, name));
+    if (node.isEmpty()) {
+      return completedFuture(Outcome.waiting("a leader of shard " + step.getShard()));
+    }
+    ShardLeader leader = new ShardLeader(node.get().getAddress(), charter, step.getShard());
+    // The charter goes first. The leader then refuses every call that an earlier one asked for,
+    // and a step that takes effect is never known to the placement group alone.
+    return peers
+        .call(leader.address, AdminGrpc.getShareMethod(), charter, TIMEOUT)
+        .thenCompose(shared -> step.hasSplit() ? split(step, leader) : move(charter, step, leader))
+        .exceptionally(failure -> Outcome.waiting("an answer from " + node.get().getName()));
+  }
+
+  private static CompletableFuture<Outcome> split(PlacementStep step, ShardLeader leader) {
+    Split.Builder split =
+        Split.newBuilder().setChild(step.getSplit().getChild()).setAt(step.getSplit().getAt());
+    return leader
+        .reshape(request -> request.setSplit(split))
+        .thenApply(it -> Outcome.of(it.getDone(), it, now -> Steps.finishSplit(now, step)));
+  }
+
+  private static CompletableFuture<Outcome> move(
+      Charter charter, PlacementStep step, Leader leader) {
+    if (step.getMove().getCalledOff()) {
+      return leader.report().thenCompose(report -> callOff(charter, step, leader, report));
+    }
+    List<String> voters =
+        Steps.replicasAfter(
+            Layouts.group(charter, step.getShard()).getReplicasList(), step.getMove());
+    return leader
+        .moveTowards(voters)
+        .thenApply(it -> Outcome.of(it.getDone(), it, now -> Steps.finishMove(now, step, voters)));
+  }
+
+  /** The move may have taken effect already, so the group keeps whichever voters it has. */
+  private static CompletableFuture<Outcome> callOff(
+      Charter charter, PlacementStep step, Leader leader, ReplicaReport report) {
+    MoveStep move = step.getMove();
+    List<String> present = report.getVotersList();
+    if (report.getRole() != ReplicaReport.Role.LEADER
+        || (present.contains(move.getFrom()) && present.contains(move.getTo()))) {
+      return completedFuture(Outcome.waiting("the change of voters that is under way"));
+    }
+    List<String> voters =
+        new ArrayList<>(Layouts.group(charter, step.getShard()).getReplicasList());
+    voters.add(move.getTo());
+    voters.retainAll(present);
+    // A voter that is gone takes no snapshot. The next step drops it, and waits for the others'.
+    boolean asFarAsItGets =
+        report.getLearnersCount() == 0
+            && voters.stream().anyMatch(it -> Layouts.isGone(charter, it));
+    return leader
+        .moveTowards(voters)
+        .thenApply(
+            it ->
+                Outcome.of(
+                    it.getDone() || asFarAsItGets, it, now -> Steps.finishMove(now, step, voters)));
+  }
+
+  private record OwnGroup(ReplicatedLog log) implements Leader {
+    @Override
+    public CompletableFuture<ReplicaReport> report() {
+      return completedFuture(log.report());
+    }
+
+    @Override
+    public CompletableFuture<ReshapeResponse> moveTowards(List<String> voters) {
+      return log.moveTowards(voters);
+    }
+  }
+
+  private final class ShardLeader implements Leader {
+    private final String address;
+    private final Charter charter;
+    private final int shard;
+
+    ShardLeader(String address, Charter charter, int shard) {
+      this.address = address;
+      this.charter = charter;
+      this.shard = shard;
+    }
+
+    @Override
+    public CompletableFuture<ReplicaReport> report() {
+      return peers
+          .call(address, AdminGrpc.getReportMethod(), ReportRequest.getDefaultInstance(), TIMEOUT)
+          .thenApply(
+              node ->
+                  node.getReplicasList().stream()
+                      .filter(replica -> replica.getShard() == shard)
+                      .findAny()
+                      .orElseThrow());
+    }
+
+    @Override
+    public CompletableFuture<ReshapeResponse> moveTowards(List<String> voters) {
+      return reshape(request -> request.setVoters(Voters.newBuilder().addAllNodes(voters)));
+    }
+
+    CompletableFuture<ReshapeResponse> reshape(UnaryOperator<ReshapeRequest.Builder> goal) {
+      ReshapeRequest.Builder request =
+          ReshapeRequest.newBuilder().setShard(shard).setCharterVersion(charter.getVersion());
+      return peers.call(
+          address, AdminGrpc.getReshapeMethod(), goal.apply(request).build(), TIMEOUT);
+    }
+  }
+}
