@@ -138,6 +138,8 @@ public final class ApplyQueue {
 
   /** Forgets the entities that another shard delivers from now on. It reads the whole backlog. */
   void drop(Predicate<String> givenAway) {
+    // The other shard takes the other half, so that the database gets no more than before.
+    catchUpCap -= catchUpCap / 2;
     for (QueueEntry entry : line.between(0, line.end())) {
       if (givenAway.test(entry.entity())) {
         line.remove(entry.position());
