@@ -19,6 +19,7 @@ that it is arithmetic or somebody else's.
 | [The wire](wire.md) | gRPC for any language; plain frames and fewer threads save the Java client and the nodes two cores of seven |
 | [Founding](founding.md) | Two steps, so that an empty disk is never taken for a founder, nor a founder for an empty disk |
 | [Forwarding](forwarding.md) | A frozen leader is given up when its successor is known, not after a time-out |
+| [Following shards](following.md) | A map that only grows, and clients that need the charter only for addresses |
 | [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |
 | [Real processes](real-processes.md) | Tests kill what operators run, and the obvious test of the main rule would have proved nothing |
 | [The history checker](history-checker.md) | Tokens give the order and the databases settle unknown writes, so tens of millions of operations need no search |
