@@ -105,6 +105,12 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--hold", paramLabel = "SECONDS", description = "For --find-rate. Default: 30.")
   double holdSeconds = RateSearch.HOLD_SECONDS;
 
+  @Option(
+      names = "--from-rate",
+      paramLabel = "N",
+      description = "Where --find-rate starts. Default: the workload's own rate.")
+  double firstRate;
+
   @Option(names = "--probe", description = "Only measures this machine: the sync time of --dir.")
   boolean probe;
 
@@ -157,7 +163,7 @@ final class BenchCommand implements Callable<Integer> {
             .addNodeOptions(List.of("-XX:+AlwaysPreTouch"))
             .addNodeOptions(nodeOptions);
     Subject subject = machines.givenNodes().orElse(new LocalNodes(nodes));
-    return new Bench(workload(), scale, findRate ? holdSeconds : 0, subject).run(place);
+    return new Bench(workload(), scale, findRate ? holdSeconds : 0, firstRate, subject).run(place);
   }
 
   private Report runOnPeer(Peer other, Bench.Place place) throws IOException, InterruptedException {
@@ -177,6 +183,9 @@ final class BenchCommand implements Callable<Integer> {
     }
     if (!(holdSeconds >= 1)) {
       throw misuse("--hold takes 1 second or more");
+    }
+    if (firstRate != 0 && !(firstRate > 0 && findRate && peer == null)) {
+      throw misuse("--from-rate takes a rate above 0, and goes with --find-rate but not --peer");
     }
     Optional<String> problem = machines.problem();
     if (problem.isPresent()) {

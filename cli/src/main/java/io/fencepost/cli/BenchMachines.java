@@ -9,6 +9,7 @@ import io.fencepost.harness.crew.OwnMachine;
 import io.fencepost.node.Charters;
 import io.fencepost.protocol.Charter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +59,13 @@ final class BenchMachines implements GivenNodes.Admin {
       description = "How the nodes reach this machine. Default: its address on the way to them.")
   private @Nullable String host;
 
+  @Option(
+      names = "--stores",
+      split = ",",
+      paramLabel = "DATABASE=N",
+      description = "With --nodes: keeps a busy database in N stores instead of one.")
+  private Map<String, Integer> storeCounts = new LinkedHashMap<>();
+
   @Option(names = "--no-stores", description = "Hosts none of the databases on this machine.")
   private boolean noStores;
 
@@ -75,6 +83,9 @@ final class BenchMachines implements GivenNodes.Admin {
         (nodes.isEmpty() ? 0 : 1) + (endpoints.isEmpty() ? 0 : 1) + (leader == null ? 0 : 1);
     if (sources > 1) {
       return Optional.of("give only one of --nodes, --endpoints and --join");
+    }
+    if (!storeCounts.isEmpty() && nodes.isEmpty()) {
+      return Optional.of("--stores goes with --nodes");
     }
     if (noLoad && leader == null) {
       return Optional.of("--no-load goes with --join, since the leading machine always sends load");
@@ -109,7 +120,8 @@ final class BenchMachines implements GivenNodes.Admin {
     return addresses().isEmpty()
         ? Optional.empty()
         : Optional.of(
-            new GivenNodes(addresses(), spares, nodes.isEmpty(), this, count, faultsByHand));
+            new GivenNodes(
+                addresses(), spares, nodes.isEmpty(), this, count, faultsByHand, storeCounts));
   }
 
   @Override

@@ -80,6 +80,35 @@ class BenchMachinesTest {
   }
 
   @Test
+  void threeMachinesCheckADatabaseInSeveralStores() throws Exception {
+    Path workload = workload("");
+    try (PortBlock ports = PortBlock.claim(0)) {
+      int port = ports.base();
+      String node = "127.0.0.1:" + port;
+      String leader = "127.0.0.1:" + (port + 20);
+      start("node", "--address", node, "--peers", node, "--data", folder.resolve("node"));
+      start("bench", "--join", leader, "--port", port + 40, "--dir", folder);
+      start("bench", "--join", leader, "--port", port + 60, "--dir", folder, "--no-load");
+
+      JsonNode report =
+          cleanReport(
+              workload,
+              "--nodes",
+              node,
+              "--load-machines",
+              3,
+              "--port",
+              port + 20,
+              "--stores",
+              "records=3");
+      long timed = report.at("/streams/updates/completed").asLong();
+      assertThat(timed).isBetween(340L, 460L);
+      assertThat(report.at("/verdict/checked_updates").asLong()).isGreaterThan(300 + timed);
+      assertThat(report.at("/databases/records/lag_p99_ms").asDouble()).isPositive();
+    }
+  }
+
+  @Test
   void aFoundedClusterIsMeasuredOnceAndItsFaultsAreLeftToTheOperator() throws Exception {
     Path workload = workload("{\"at\": 1, \"do\": \"kill\", \"target\": \"leader\", \"for\": 1}");
     ClusterSpec spec = ClusterSpec.builder().nodes(1).databases("lab", "records").build();

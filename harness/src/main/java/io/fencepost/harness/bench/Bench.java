@@ -15,8 +15,10 @@ import java.nio.file.Path;
  *
  * @param scale multiplies the workload's rates, entities and clients
  * @param holdSeconds if above 0, it searches for the highest rate that holds for so long
+ * @param firstRate where that search starts, or 0 for the workload's own rate
  */
-public record Bench(Workload workload, double scale, double holdSeconds, Subject subject) {
+public record Bench(
+    Workload workload, double scale, double holdSeconds, double firstRate, Subject subject) {
 
   /**
    * What this machine lends to a run.
@@ -40,11 +42,11 @@ public record Bench(Workload workload, double scale, double holdSeconds, Subject
       try (Run run =
           new Run(scaled, subject.deploy(scaled, crew, progress::begin), crew, progress)) {
         run.prepare();
-        RateSearch.Result search = holdSeconds > 0 ? run.findRate(holdSeconds) : null;
+        RateSearch.Result search = holdSeconds > 0 ? run.findRate(holdSeconds, firstRate) : null;
         if (search == null) {
           run.play(scaled);
         }
-        Report report = run.check(scale, machine, search, folder.path());
+        Report report = run.check(scale, machine, search);
         crew.dismiss(report.verdict().ok());
         if (report.verdict().ok()) {
           folder.forgetLogs();

@@ -1,10 +1,10 @@
 package io.fencepost.harness.bench;
 
+import io.fencepost.harness.bench.Lags.CatchUp;
 import io.fencepost.harness.check.Backlog;
 import io.fencepost.harness.check.Circumstances.Lag;
 import io.fencepost.harness.check.Circumstances.Outage;
 import io.fencepost.harness.check.Circumstances.StatusSample;
-import io.fencepost.harness.check.StoreContents.Applied;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,15 +15,10 @@ final class DatabaseFigures {
   /** A database has caught up once it is no more updates behind than arrive in this time. */
   private static final long CAUGHT_UP_MICROS = 300_000;
 
-  private record CatchUp(long fromMicros, long untilMicros) {}
-
   private final String name;
   private final Recording recording;
   private final Backlog backlog;
   private final List<CatchUp> catchUps = new ArrayList<>();
-  private final Waits lags = new Waits();
-  private final List<Waits> lagsBySecond = new ArrayList<>();
-  private final Waits freshLags = new Waits();
 
   DatabaseFigures(String name, Recording recording, Backlog backlog) {
     this.name = name;
@@ -36,28 +31,13 @@ final class DatabaseFigures {
     }
   }
 
-  void add(Applied write) {
-    long acknowledgedMicros = write.acknowledgedMicros();
-    if (acknowledgedMicros < recording.zeroMicros()) {
-      return;
-    }
-    long lagMicros = write.appliedMicros() - acknowledgedMicros;
-    lags.add(lagMicros);
-    int second = (int) ((acknowledgedMicros - recording.zeroMicros()) / 1_000_000);
-    while (lagsBySecond.size() <= second) {
-      lagsBySecond.add(Waits.compact());
-    }
-    lagsBySecond.get(second).add(lagMicros);
-    for (CatchUp catchUp : catchUps) {
-      if (catchUp.fromMicros() <= acknowledgedMicros
-          && acknowledgedMicros < catchUp.untilMicros()) {
-        freshLags.add(lagMicros);
-        return;
-      }
-    }
+  List<CatchUp> catchUps() {
+    return catchUps;
   }
 
-  Report.Database report() {
+  Report.Database report(List<Lags.Sums> shares) {
+    Lags lags = new Lags(recording.zeroMicros(), catchUps);
+    shares.forEach(lags::add);
     long peakPending = 0;
     for (long at = recording.zeroMicros(); at <= untilMicros(); at += Backlog.STEP_MICROS) {
       peakPending = Math.max(peakPending, backlog.pendingAt(at));
@@ -68,13 +48,13 @@ final class DatabaseFigures {
             .max(Double::compare)
             .orElse(null);
     return new Report.Database(
-        lags.millisAt(50),
-        lags.millisAt(99),
-        freshLags.millisAt(50),
-        freshLags.millisAt(99),
+        lags.all.millisAt(50),
+        lags.all.millisAt(99),
+        lags.fresh.millisAt(50),
+        lags.fresh.millisAt(99),
         peakPending,
         catchUpSeconds,
-        windows());
+        windows(lags));
   }
 
   private long caughtUpAfter(long returnedMicros) {
@@ -85,7 +65,7 @@ final class DatabaseFigures {
     return at;
   }
 
-  private List<Report.DatabaseWindow> windows() {
+  private List<Report.DatabaseWindow> windows(Lags lags) {
     Map<Long, Long> reported = new HashMap<>();
     for (StatusSample sample : recording.circumstances().samples()) {
       Lag lag = sample.databases().get(name);
@@ -97,7 +77,7 @@ final class DatabaseFigures {
     List<Report.DatabaseWindow> windows = new ArrayList<>();
     for (int second = 0; recording.micros(second) <= untilMicros(); second++) {
       long pending = backlog.pendingAt(recording.micros(second));
-      Double lag = second < lagsBySecond.size() ? lagsBySecond.get(second).millisAt(99) : null;
+      Double lag = lags.p99MillisIn(second);
       windows.add(new Report.DatabaseWindow(second, pending, reported.get((long) second), lag));
     }
     return windows;

@@ -7,6 +7,7 @@ import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.TrafficStream.Op;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.KeyHash;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,9 @@ final class FaultFigures {
 
   /** Milliseconds of the timed run: those with a write saved, and those with a write waiting. */
   private record ShardActivity(BitSet saved, BitSet wanted) {}
+
+  /** The same for one share of the entities, as it travels between machines. */
+  record Sums(int shard, byte[] saved, byte[] wanted) {}
 
   private final Recording recording;
   private final Charter charter;
@@ -36,13 +40,25 @@ final class FaultFigures {
       return;
     }
     int id = KeyHash.shardOf(charter, Draws.key(operation.entity())).getId();
-    ShardActivity shard =
-        shards.computeIfAbsent(id, unused -> new ShardActivity(new BitSet(), new BitSet()));
+    ShardActivity shard = activityOf(id);
     int ended = millis(operation.endedMicros());
     shard.wanted().set(Math.min(ended, millis(operation.dueMicros())), ended + 1);
     if (operation.isSavedWrite()) {
       shard.saved().set(ended);
     }
+  }
+
+  List<Sums> sums() {
+    List<Sums> sums = new ArrayList<>();
+    shards.forEach(
+        (id, shard) ->
+            sums.add(new Sums(id, shard.saved().toByteArray(), shard.wanted().toByteArray())));
+    return sums;
+  }
+
+  void add(Sums share) {
+    activityOf(share.shard()).saved().or(BitSet.valueOf(share.saved()));
+    activityOf(share.shard()).wanted().or(BitSet.valueOf(share.wanted()));
   }
 
   List<Report.Fault> report() {
@@ -82,6 +98,10 @@ final class FaultFigures {
       start = shard.wanted().nextSetBit(end + 1);
     }
     return longest;
+  }
+
+  private ShardActivity activityOf(int shard) {
+    return shards.computeIfAbsent(shard, unused -> new ShardActivity(new BitSet(), new BitSet()));
   }
 
   private int beganMillis(InjectedFault fault) {

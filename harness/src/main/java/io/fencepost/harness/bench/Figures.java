@@ -1,10 +1,9 @@
 package io.fencepost.harness.bench;
 
-import io.fencepost.harness.check.Backlog;
+import io.fencepost.harness.check.History;
 import io.fencepost.harness.check.Operation;
 import io.fencepost.harness.check.Operation.Outcome;
 import io.fencepost.harness.check.Rule;
-import io.fencepost.harness.check.StoreContents;
 import io.fencepost.harness.check.Verdict;
 import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.workload.Draws;
@@ -19,13 +18,20 @@ import java.util.Map;
 final class Figures {
   private static final double MOST_FAILED_SHARE = 0.0001;
 
+  /** What one share of the entities adds. */
+  record Sums(
+      List<StreamFigures.Sums> streams,
+      List<FaultFigures.Sums> faults,
+      Waits.Packed lateness,
+      long untimedFailures) {}
+
   private final Recording recording;
-  private final Map<String, Report.Stream> streamReports = new LinkedHashMap<>();
   private final List<StreamFigures> streams = new ArrayList<>();
   private final FaultFigures faults;
   private final Waits lateness = new Waits();
   private long untimedFailures;
 
+  /** Empty, until it is given a history or other figures' sums. */
   Figures(Recording recording, Charter charter) {
     this.recording = recording;
     this.faults = new FaultFigures(recording, charter);
@@ -33,17 +39,40 @@ final class Figures {
     for (var stream : recording.workload().traffic()) {
       streams.add(new StreamFigures(stream, recording, draws));
     }
-    recording.history().forEach(this::add);
-    Handoffs handoffs = new Handoffs(recording, streams);
-    recording.history().forEachEntity(recording.workload().entities(), handoffs::measure);
-    // The rounds of a rate search repeat the names, and the last round's streams are what is left.
+  }
+
+  /** The history must have all the operations of its entities. */
+  Figures measure(History history) {
+    history.forEach(this::add);
+    history.forEachEntity(
+        recording.workload().entities(), new Handoffs(recording, streams)::measure);
+    return this;
+  }
+
+  Sums sums() {
+    return new Sums(
+        streams.stream().map(StreamFigures::sums).toList(),
+        faults.sums(),
+        lateness.packed(),
+        untimedFailures);
+  }
+
+  void add(Sums share) {
     for (int i = 0; i < streams.size(); i++) {
-      streamReports.put(recording.workload().traffic().get(i).name(), streams.get(i).report());
+      streams.get(i).add(share.streams().get(i));
     }
+    share.faults().forEach(faults::add);
+    lateness.add(share.lateness());
+    untimedFailures += share.untimedFailures();
   }
 
   Map<String, Report.Stream> streams() {
-    return streamReports;
+    Map<String, Report.Stream> reports = new LinkedHashMap<>();
+    // The rounds of a rate search repeat the names, and the last round's streams are what is left.
+    for (int i = 0; i < streams.size(); i++) {
+      reports.put(recording.workload().traffic().get(i).name(), streams.get(i).report());
+    }
+    return reports;
   }
 
   List<Report.Fault> faults() {
@@ -55,30 +84,13 @@ final class Figures {
         cores, busiestThread, lateness.millisAt(99), lateness.millisAt(100), untimedFailures);
   }
 
-  /**
-   * The stores must have been through the checker, which notes when each write was acknowledged.
-   */
-  Map<String, Report.Database> databases(StoreContents stores, List<Backlog> backlogs) {
-    List<String> names = recording.workload().databaseNames();
-    List<DatabaseFigures> databases = new ArrayList<>();
-    for (int i = 0; i < names.size(); i++) {
-      databases.add(new DatabaseFigures(names.get(i), recording, backlogs.get(i)));
-    }
-    stores.forEachApplied(write -> databases.get(write.database()).add(write));
-    Map<String, Report.Database> reports = new LinkedHashMap<>();
-    for (int i = 0; i < names.size(); i++) {
-      reports.put(names.get(i), databases.get(i).report());
-    }
-    return reports;
-  }
-
   long completed() {
-    return streamReports.values().stream().mapToLong(Report.Stream::completed).sum();
+    return streams().values().stream().mapToLong(Report.Stream::completed).sum();
   }
 
   /** Without faults, a system that keeps its promises by refusing work is not clean either. */
   Verdict judgeFailures(Verdict verdict) {
-    long failed = streamReports.values().stream().mapToLong(Report.Stream::failed).sum();
+    long failed = streams().values().stream().mapToLong(Report.Stream::failed).sum();
     long all = failed + completed();
     if (!recording.workload().faults().stream().allMatch(Fault::addsNode)
         || failed <= all * MOST_FAILED_SHARE) {

@@ -9,6 +9,7 @@ import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.workload.Workload;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
+import io.fencepost.targets.store.DividedStore;
 import io.fencepost.targets.store.StoreClient;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  * @param isFounded whether they form a cluster already, and so bring their own stores
  * @param machines how many send the load and host the stores, this one included
  * @param faultsByHand whether the operator does the faults that the benchmark cannot
+ * @param storeCounts how many stores each of some databases is to be, instead of one
  */
 public record GivenNodes(
     List<String> addresses,
@@ -34,7 +36,8 @@ public record GivenNodes(
     boolean isFounded,
     Admin admin,
     int machines,
-    boolean faultsByHand)
+    boolean faultsByHand,
+    Map<String, Integer> storeCounts)
     implements Subject {
 
   /** What an operator's commands can do to these nodes. */
@@ -60,6 +63,7 @@ public record GivenNodes(
           "the workload adds %s. Name as many with --spare-nodes"
               .formatted(Words.count(additions, "node")));
     }
+    checkStoreCounts(workload);
     if (machines > 1) {
       narrator.accept("Waiting for %d more machines to join".formatted(machines - 1));
       crew.gather(machines, addresses.get(0));
@@ -88,14 +92,35 @@ public record GivenNodes(
         && (isFounded || fault.database() == null || fault.kind() == Fault.Kind.SLOW);
   }
 
+  private void checkStoreCounts(Workload workload) {
+    storeCounts.forEach(
+        (name, count) -> {
+          if (count < 1 || !workload.databaseNames().contains(name)) {
+            throw new IllegalArgumentException(
+                "--stores takes a database of the workload and 1 or more, not %s=%d"
+                    .formatted(name, count));
+          }
+          if (count > 1 && workload.faults().stream().anyMatch(it -> name.equals(it.database()))) {
+            throw new IllegalArgumentException(
+                "a fault names the database %s, so it must be one store".formatted(name));
+          }
+        });
+  }
+
   private List<Crew.Store> found(Workload workload, Crew crew, Consumer<String> narrator) {
     narrator.accept("Starting " + Words.count(workload.databases().size(), "database"));
     List<Fault> inReach =
         workload.faults().stream().filter(it -> !isOutOfReach(it) && !it.addsNode()).toList();
-    List<Crew.Store> stores = crew.hostStores(workload.withFaults(inReach), addresses.get(0));
+    List<Crew.Store> stores =
+        crew.hostStores(workload.withFaults(inReach), storeCounts, addresses.get(0));
     Map<String, String> databases = new LinkedHashMap<>();
-    for (int i = 0; i < stores.size(); i++) {
-      databases.put(workload.databaseNames().get(i), stores.get(i).address());
+    for (String name : workload.databaseNames()) {
+      List<String> its =
+          stores.stream()
+              .filter(it -> it.database().equals(name))
+              .map(Crew.Store::address)
+              .toList();
+      databases.put(name, DividedStore.addressOf(its));
     }
     narrator.accept("Founding the cluster");
     admin.found(databases);
@@ -113,13 +138,15 @@ public record GivenNodes(
               .orElseThrow(
                   () -> new IllegalArgumentException("the cluster has no database " + name))
               .getAddress();
-      requireUnused(name, address);
-      FarClock clock = new FarClock();
-      FarClock shared = clocksByHost.putIfAbsent(HostAndPort.fromString(address).getHost(), clock);
-      if (shared == null) {
-        follow(clock, new StoreClient(address));
+      for (String store : DividedStore.storesOf(address)) {
+        requireUnused(name, store);
+        FarClock clock = new FarClock();
+        FarClock shared = clocksByHost.putIfAbsent(HostAndPort.fromString(store).getHost(), clock);
+        if (shared == null) {
+          follow(clock, new StoreClient(store));
+        }
+        stores.add(new Crew.Store(name, store, shared == null ? clock : shared));
       }
-      stores.add(new Crew.Store(address, shared == null ? clock : shared));
     }
     return stores;
   }

@@ -20,7 +20,8 @@ final class LiveFigures {
 
   String preload(int entities) {
     long done = tally.completed();
-    return "%,d of %,d (%d%%), %s".formatted(done, entities, 100 * done / entities, recent());
+    return "%,d of %,d (%d%%), %s"
+        .formatted(done, entities, 100 * done / entities, recent() + ", " + queued());
   }
 
   String traffic(long zeroMicros) {

@@ -25,7 +25,7 @@ public record LocalNodes(ClusterSpec.Builder spec) implements Subject {
         cluster.endpoints(),
         cluster.charter(),
         cluster.databases().stream()
-            .map(store -> new Crew.Store(store.address(), new FarClock()))
+            .map(store -> new Crew.Store(store.name(), store.address(), new FarClock()))
             .toList(),
         () -> cluster.nodes().stream().flatMap(node -> NodeUsage.of(node).stream()).toList(),
         List.of(),

@@ -62,7 +62,9 @@ public record NodeUsage(String process, long cpuNanos, long residentBytes, long 
   static Supplier<List<NodeUsage>> scraper(List<String> addresses) {
     Map<String, Long> firstFreeBytes = new ConcurrentHashMap<>();
     return () ->
-        addresses.stream().flatMap(address -> scrape(address, firstFreeBytes).stream()).toList();
+        addresses.parallelStream()
+            .flatMap(address -> scrape(address, firstFreeBytes).stream())
+            .toList();
   }
 
   private static Optional<NodeUsage> scrape(String address, Map<String, Long> firstFreeBytes) {

@@ -65,6 +65,7 @@ final class PeerRun implements AutoCloseable {
     return RateSearch.find(
         round,
         holdSeconds,
+        /* firstRate= */ 0,
         step -> {
           play(step);
           return outcome();
@@ -102,8 +103,9 @@ final class PeerRun implements AutoCloseable {
     var undisturbed = new Circumstances(zeroMicros, nowMicros(), List.of(), List.of(), true, 0);
     Figures figures =
         new Figures(
-            new Recording(round, history, zeroMicros, undisturbed, List.of()),
-            Charter.getDefaultInstance());
+                new Recording(round, zeroMicros, undisturbed, List.of()),
+                Charter.getDefaultInstance())
+            .measure(history);
     return new Report(
         round.name(),
         callers.description(),

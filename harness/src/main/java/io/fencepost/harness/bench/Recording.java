@@ -1,7 +1,6 @@
 package io.fencepost.harness.bench;
 
 import io.fencepost.harness.check.Circumstances;
-import io.fencepost.harness.check.History;
 import io.fencepost.harness.check.Operation;
 import io.fencepost.harness.check.Operation.Outcome;
 import io.fencepost.harness.fault.InjectedFault;
@@ -10,17 +9,13 @@ import io.fencepost.harness.workload.WriteIds;
 import java.util.List;
 
 /**
- * What was noted down during a run. All figures are worked out from it afterwards, so that
- * measuring takes nothing from the run.
+ * What was noted down during a run, besides its history. All figures are worked out afterwards, so
+ * that measuring takes nothing from the run.
  *
  * @param zeroMicros when the warm-up ended
  */
 record Recording(
-    Workload workload,
-    History history,
-    long zeroMicros,
-    Circumstances circumstances,
-    List<InjectedFault> faults) {
+    Workload workload, long zeroMicros, Circumstances circumstances, List<InjectedFault> faults) {
 
   long micros(double seconds) {
     return zeroMicros + (long) (seconds * 1e6);

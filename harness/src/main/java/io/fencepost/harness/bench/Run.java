@@ -2,12 +2,9 @@ package io.fencepost.harness.bench;
 
 import static io.fencepost.harness.check.HistoryClock.nowMicros;
 
-import io.fencepost.harness.check.Checker;
 import io.fencepost.harness.check.Circumstances;
 import io.fencepost.harness.check.Circumstances.Outage;
-import io.fencepost.harness.check.History;
 import io.fencepost.harness.check.HistoryClock;
-import io.fencepost.harness.check.StoreContents;
 import io.fencepost.harness.crew.Crew;
 import io.fencepost.harness.crew.Effort;
 import io.fencepost.harness.crew.Played;
@@ -16,11 +13,9 @@ import io.fencepost.harness.fault.InjectedFault;
 import io.fencepost.harness.fault.Timeline;
 import io.fencepost.harness.rate.RateSearch;
 import io.fencepost.harness.traffic.StatusWatch;
-import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.TrafficStream;
 import io.fencepost.harness.workload.Workload;
 import io.fencepost.protocol.Charter;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +37,6 @@ final class Run implements AutoCloseable {
   private final long startedMicros = nowMicros();
   private final StatusWatch status;
   private final UsageWatch usage;
-  private final List<History> histories = new ArrayList<>();
   private final List<TrafficStream> streams = new ArrayList<>();
   private final List<InjectedFault> faults = new ArrayList<>();
   private Round round;
@@ -61,12 +55,15 @@ final class Run implements AutoCloseable {
 
   void prepare() {
     Workload workload = round.workload();
+    // With nothing to divide yet, this shows at once if the machines cannot reach each other.
+    crew.divideAll(workload, cluster.stores());
     progress.begin("Connecting " + workload.clients() + " clients");
     crew.connect(workload, cluster.endpoints());
     if (workload.preload()) {
       LiveFigures live = new LiveFigures(crew.own().tally(), status);
-      progress.begin(here("Preloading"), () -> live.preload(workload.entities()));
-      histories.add(crew.preload());
+      int share = Math.max(1, workload.entities() / crew.senders());
+      progress.begin(here("Preloading"), () -> live.preload(share));
+      crew.preload();
       drain(live);
       if (!drained) {
         throw new IllegalStateException("the apply queues did not drain after the preload");
@@ -74,17 +71,18 @@ final class Run implements AutoCloseable {
     }
   }
 
-  RateSearch.Result findRate(double holdSeconds) throws InterruptedException {
-    StepFigures figures = new StepFigures(cluster.stores());
+  RateSearch.Result findRate(double holdSeconds, double firstRate) throws InterruptedException {
     return RateSearch.find(
         round.workload(),
         holdSeconds,
+        firstRate,
         step -> {
-          History history = play(step);
+          StepFigures figures = new StepFigures(crew, cluster.stores());
+          play(step);
           if (!drained) {
             throw new IllegalStateException("the apply queues stopped draining after a step");
           }
-          return figures.of(round, history);
+          return figures.of(round);
         },
         step ->
             progress.note(
@@ -94,7 +92,7 @@ final class Run implements AutoCloseable {
   }
 
   /** Sends the traffic, and waits for the queues to drain. */
-  History play(Workload workload) throws InterruptedException {
+  void play(Workload workload) throws InterruptedException {
     // A round's streams are numbered on from the earlier ones, so that no id comes twice.
     int firstStream = streams.size();
     streams.addAll(workload.traffic());
@@ -122,38 +120,28 @@ final class Run implements AutoCloseable {
     growing.finish();
     faults.addAll(cluster.growth().happened(HistoryClock.toNanoTime(round.endMicros())));
     Played played = playing.join();
-    histories.add(played.history());
     faults.addAll(played.faults());
     effort = played.effort();
     drain(live);
-    return played.history();
   }
 
-  Report check(
-      double scale, Report.Machine machine, RateSearch.@Nullable Result search, Path scratch) {
+  Report check(double scale, Report.Machine machine, RateSearch.@Nullable Result search) {
     Recording recording = recording();
     Workload workload = recording.workload();
     progress.begin("Reading the databases");
-    StoreContents stores =
-        StoreContents.read(
-            new Draws(workload),
-            cluster.stores().stream()
-                .map(store -> new StoreContents.Source(store.address(), store.clock().toNear()))
-                .toList(),
-            scratch);
+    crew.divideAll(workload, cluster.stores());
     progress.begin("Checking the history");
-    Checker.Result checked =
-        Checker.check(workload, recording.history(), stores, recording.circumstances());
     // Ranges only ever divide, so the last charter has every boundary that there was.
     Optional<Charter> grown = cluster.growth().charter();
-    Figures figures = new Figures(recording, grown.orElse(cluster.charter()));
+    DividedCheck checked = DividedCheck.of(crew, recording, grown.orElse(cluster.charter()));
+    Figures figures = checked.figures();
     return new Report(
         workload.name(),
         /* peer= */ null,
         scale,
-        figures.judgeFailures(checked.verdict()),
+        checked.verdict(),
         figures.streams(),
-        figures.databases(stores, checked.backlogs()),
+        checked.databases(),
         figures.faults(),
         grown.map(charter -> cluster.growth().report(charter, round.zeroMicros())).orElse(null),
         nodes(figures.completed()),
@@ -186,8 +174,7 @@ final class Run implements AutoCloseable {
             status.samples(),
             drained,
             crew.skewMicros());
-    return new Recording(
-        round.workload(), History.merge(histories), round.zeroMicros(), circumstances, faults);
+    return new Recording(round.workload(), round.zeroMicros(), circumstances, faults);
   }
 
   private void drain(LiveFigures live) {

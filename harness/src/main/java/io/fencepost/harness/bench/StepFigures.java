@@ -1,75 +1,91 @@
 package io.fencepost.harness.bench;
 
-import io.fencepost.harness.check.History;
+import io.fencepost.harness.check.Evidence;
 import io.fencepost.harness.crew.Crew;
+import io.fencepost.harness.crew.Question;
 import io.fencepost.harness.crew.Round;
 import io.fencepost.harness.rate.RateTrial;
-import io.fencepost.harness.workload.Draws;
 import io.fencepost.targets.store.StoreClient;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Judges each step of a rate search as it ends, by the history and by the stores' own times. */
+/** Judges one step of a rate search as it ends, by the history and by the stores' own times. */
 final class StepFigures {
+  /** Sums up one share of the entities. */
+  record StepQuestion(long zeroMicros, int databases) implements Question<StepAnswer> {
+    @Override
+    public StepAnswer answer(Evidence evidence) {
+      Waits waits = new Waits();
+      Long2LongMap acknowledgedMicros = new Long2LongOpenHashMap();
+      evidence
+          .history()
+          .forEach(
+              operation -> {
+                if (operation.dueMicros() >= zeroMicros
+                    && Recording.isLastRun(operation)
+                    && !StreamFigures.isCountedApart(operation)) {
+                  StreamFigures.addWait(operation, waits);
+                  if (operation.isSavedWrite()) {
+                    acknowledgedMicros.put(
+                        name(operation.entity(), operation.token()), operation.endedMicros());
+                  }
+                }
+              });
+      return new StepAnswer(waits.packed(), lags(evidence, acknowledgedMicros));
+    }
+
+    @Override
+    public Class<StepAnswer> answerType() {
+      return StepAnswer.class;
+    }
+
+    private List<Waits.Packed> lags(Evidence evidence, Long2LongMap acknowledgedMicros) {
+      List<Waits> lags = Stream.generate(Waits::new).limit(databases).toList();
+      evidence
+          .stores()
+          .forEachApplied(
+              write -> {
+                long acknowledged = acknowledgedMicros.get(name(write.entity(), write.token()));
+                if (acknowledged != 0) {
+                  lags.get(write.database()).add(write.appliedMicros() - acknowledged);
+                }
+              });
+      return lags.stream().map(Waits::packed).toList();
+    }
+  }
+
+  record StepAnswer(Waits.Packed waits, List<Waits.Packed> lagsByDatabase) {}
+
+  private final Crew crew;
   private final List<Crew.Store> stores;
+  private final long[] earlierWrites;
 
-  /** For each store, how much of its history earlier steps have read. */
-  private final long[] readWrites;
-
-  StepFigures(List<Crew.Store> stores) {
+  /** To be made before the step. */
+  StepFigures(Crew crew, List<Crew.Store> stores) {
+    this.crew = crew;
     this.stores = stores;
-    this.readWrites = stores.stream().mapToLong(StepFigures::applied).toArray();
+    this.earlierWrites = stores.parallelStream().mapToLong(StepFigures::applied).toArray();
   }
 
   /** The queues must have drained. */
-  RateTrial.Outcome of(Round round, History history) {
+  RateTrial.Outcome of(Round round) {
+    crew.divideLastRound(round.workload(), stores, earlierWrites);
+    int databases = round.workload().databases().size();
     Waits waits = new Waits();
-    Long2LongMap acknowledgedMicros = new Long2LongOpenHashMap();
-    history.forEach(
-        operation -> {
-          if (operation.dueMicros() >= round.zeroMicros()
-              && Recording.isLastRun(operation)
-              && !StreamFigures.isCountedApart(operation)) {
-            StreamFigures.addWait(operation, waits);
-            if (operation.isSavedWrite()) {
-              acknowledgedMicros.put(
-                  name(operation.entity(), operation.token()), operation.endedMicros());
-            }
-          }
-        });
-    Draws draws = new Draws(round.workload());
-    double lagMillis =
-        IntStream.range(0, stores.size())
-            .parallel()
-            .mapToDouble(store -> millisAt(lags(store, draws, acknowledgedMicros), 99))
-            .max()
-            .orElse(0);
+    List<Waits> lags = Stream.generate(Waits::new).limit(databases).toList();
+    for (StepAnswer share : crew.ask(new StepQuestion(round.zeroMicros(), databases))) {
+      waits.add(share.waits());
+      for (int i = 0; i < databases; i++) {
+        lags.get(i).add(share.lagsByDatabase().get(i));
+      }
+    }
+    double lagMillis = lags.stream().mapToDouble(lag -> millisAt(lag, 99)).max().orElse(0);
     return new RateTrial.Outcome(
         millisAt(waits, 50), millisAt(waits, 99), lagMillis, waits.finite(), waits.infinite());
-  }
-
-  private Waits lags(int index, Draws draws, Long2LongMap acknowledgedMicros) {
-    Waits lags = new Waits();
-    LongUnaryOperator toNear = stores.get(index).clock().toNear();
-    try (StoreClient store = new StoreClient(stores.get(index).address())) {
-      store.history(
-          readWrites[index],
-          /* withValues= */ false,
-          write -> {
-            readWrites[index]++;
-            long acknowledged =
-                acknowledgedMicros.get(name(draws.entityOf(write.getEntity()), write.getToken()));
-            if (acknowledged != 0) {
-              lags.add(toNear.applyAsLong(write.getAppliedAtMicros()) - acknowledged);
-            }
-          });
-    }
-    return lags;
   }
 
   /** Tokens are unique only within an entity. */

@@ -18,6 +18,20 @@ final class StreamFigures {
   private static final long WINDOW_MICROS = 1_000_000 / WINDOWS_A_SECOND;
   private static final int BUSIEST_RANKS = 10;
 
+  /** What one share of the entities adds. */
+  record Sums(
+      List<Waits.Packed> windows,
+      Map<Integer, Integer> answered,
+      Waits.Packed waits,
+      Waits.Packed busiestWaits,
+      Waits.Packed handoffs,
+      Waits.Packed expiryHandoffs,
+      Map<String, Long> failures,
+      long stalled,
+      long abandoned,
+      long reruns,
+      long lastEndedMicros) {}
+
   private final TrafficStream stream;
   private final Recording recording;
   private final Draws draws;
@@ -65,6 +79,35 @@ final class StreamFigures {
     expiryHandoffs.add(micros);
   }
 
+  synchronized Sums sums() {
+    return new Sums(
+        windows.stream().map(Waits::packed).toList(),
+        Map.copyOf(answered),
+        waits.packed(),
+        busiestWaits.packed(),
+        handoffs.packed(),
+        expiryHandoffs.packed(),
+        failures,
+        stalled,
+        abandoned,
+        reruns,
+        lastEndedMicros);
+  }
+
+  synchronized void add(Sums share) {
+    Waits.addWindows(windows, share.windows());
+    share.answered().forEach(answered::addTo);
+    waits.add(share.waits());
+    busiestWaits.add(share.busiestWaits());
+    handoffs.add(share.handoffs());
+    expiryHandoffs.add(share.expiryHandoffs());
+    share.failures().forEach((code, count) -> failures.merge(code, count, Long::sum));
+    stalled += share.stalled();
+    abandoned += share.abandoned();
+    reruns += share.reruns();
+    lastEndedMicros = Math.max(lastEndedMicros, share.lastEndedMicros());
+  }
+
   synchronized Report.Stream report() {
     return new Report.Stream(
         waits.finite(),
@@ -87,11 +130,8 @@ final class StreamFigures {
   private void addWait(Operation operation) {
     // Another machine's first arrivals may, by this one's clock, be due just before their stream.
     int window = Math.max(0, window(operation.dueMicros()) - firstWindow);
-    while (windows.size() <= window) {
-      windows.add(Waits.compact());
-    }
     addWait(operation, waits);
-    addWait(operation, windows.get(window));
+    addWait(operation, Waits.window(windows, window));
     if (draws.rank(operation.id()) < stream.keys().firstRank() + BUSIEST_RANKS) {
       addWait(operation, busiestWaits);
     }

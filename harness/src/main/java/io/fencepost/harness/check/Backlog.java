@@ -1,13 +1,19 @@
 package io.fencepost.harness.check;
 
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 
 /**
  * One database's true backlog over time, from the callers' and the database's own records, in steps
- * of 100 ms. Many threads add to it; then it is totalled once, and read.
+ * of 100 ms. Many threads add to it, and other shares of the entities; then it is totalled once,
+ * and read.
  */
 public final class Backlog {
   public static final long STEP_MICROS = 100_000;
+
+  /** One share's writes in each step, before they are totalled. */
+  public record Counts(
+      int[] sent, int[] applied, int[] acknowledged, int[] acknowledgedAndApplied) {}
 
   private final long fromMicros;
   private final AtomicIntegerArray sent;
@@ -49,6 +55,19 @@ public final class Backlog {
     }
   }
 
+  Counts counts() {
+    return new Counts(copy(sent), copy(applied), copy(acknowledged), copy(acknowledgedAndApplied));
+  }
+
+  void add(Counts share) {
+    for (int step = 0; step < sent.length(); step++) {
+      sent.addAndGet(step, share.sent()[step]);
+      applied.addAndGet(step, share.applied()[step]);
+      acknowledged.addAndGet(step, share.acknowledged()[step]);
+      acknowledgedAndApplied.addAndGet(step, share.acknowledgedAndApplied()[step]);
+    }
+  }
+
   void total() {
     for (int step = 1; step < sent.length(); step++) {
       sent.addAndGet(step, sent.get(step - 1));
@@ -56,6 +75,10 @@ public final class Backlog {
       acknowledged.addAndGet(step, acknowledged.get(step - 1));
       acknowledgedAndApplied.addAndGet(step, acknowledgedAndApplied.get(step - 1));
     }
+  }
+
+  private static int[] copy(AtomicIntegerArray counts) {
+    return IntStream.range(0, counts.length()).map(counts::get).toArray();
   }
 
   private void count(AtomicIntegerArray counts, long micros) {

@@ -1,22 +1,26 @@
 package io.fencepost.harness.check;
 
 import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 
 /**
  * Checks Fencepost's promises by comparing what callers were told with what the databases
- * themselves applied. No promise spans two entities, so it checks each by itself, in parallel.
+ * themselves applied. No promise spans two entities, so it checks each by itself, in parallel, and
+ * machines can each take a share of them.
  *
  * <p>The cluster and the stores must have started empty, and the history must hold every client.
  */
 public final class Checker {
   /** The verdict, and the true backlog of each of the workload's databases. */
   public record Result(Verdict verdict, List<Backlog> backlogs) {}
+
+  /** What one share of the entities comes to. */
+  public record Partial(Verdict verdict, List<Backlog.Counts> backlogs) {}
 
   private final Draws draws;
   private final List<String> databases;
@@ -37,16 +41,43 @@ public final class Checker {
 
   public static Result check(
       Workload workload, History history, StoreContents stores, Circumstances circumstances) {
+    Partial all = checkShare(workload, new Evidence(history, stores), circumstances);
+    return conclude(workload, List.of(all), circumstances);
+  }
+
+  public static Partial checkShare(
+      Workload workload, Evidence evidence, Circumstances circumstances) {
     Checker checker = new Checker(workload, circumstances);
-    checker.checkEntities(workload.entities(), history, stores);
-    return checker.checkWhole(stores);
+    StoreContents stores = evidence.stores();
+    checker.checkEntities(workload.entities(), evidence.history(), stores);
+    if (stores.foreignKey() != null) {
+      checker.findings.add(Rule.NEVER_SENT, "a database has the entity " + stores.foreignKey());
+    }
+    checker.lagCheck().checkKeptUp(stores);
+    return new Partial(checker.verdict(), checker.backlogs.stream().map(Backlog::counts).toList());
+  }
+
+  /** Adds up all the shares, and checks what only the whole can show. */
+  public static Result conclude(
+      Workload workload, List<Partial> shares, Circumstances circumstances) {
+    Checker checker = new Checker(workload, circumstances);
+    shares.forEach(checker::add);
+    if (!circumstances.drained()) {
+      checker.findings.add(
+          Rule.NOT_DRAINED, "the apply queues stopped draining before they were empty");
+    }
+    checker.backlogs.forEach(Backlog::total);
+    checker.lagCheck().checkReports();
+    return new Result(checker.verdict(), checker.backlogs);
   }
 
   private void checkEntities(int entities, History history, StoreContents stores) {
+    Share share = history.entityShare();
     var operations = CompletableFuture.supplyAsync(() -> history.index(entities));
-    var held = CompletableFuture.supplyAsync(() -> stores.indexHeld(entities));
-    EntityIndex applied = stores.indexApplied(entities);
-    IntStream.range(0, entities)
+    var held = CompletableFuture.supplyAsync(() -> stores.indexHeld(entities, share));
+    EntityIndex applied = stores.indexApplied(entities, share);
+    share
+        .below(entities)
         .parallel()
         .forEach(
             entity ->
@@ -91,15 +122,20 @@ public final class Checker {
     }
   }
 
-  private Result checkWhole(StoreContents stores) {
-    if (stores.foreignKey() != null) {
-      findings.add(Rule.NEVER_SENT, "a database has the entity " + stores.foreignKey());
+  private void add(Partial share) {
+    findings.addAll(share.verdict());
+    checkedUpdates.add(share.verdict().checkedUpdates());
+    checkedOperations.add(share.verdict().checkedOperations());
+    for (int database = 0; database < backlogs.size(); database++) {
+      backlogs.get(database).add(share.backlogs().get(database));
     }
-    if (!circumstances.drained()) {
-      findings.add(Rule.NOT_DRAINED, "the apply queues stopped draining before they were empty");
-    }
-    backlogs.forEach(Backlog::total);
-    new LagCheck(databases, backlogs, circumstances, findings).run(stores);
-    return new Result(findings.verdict(checkedUpdates.sum(), checkedOperations.sum()), backlogs);
+  }
+
+  private LagCheck lagCheck() {
+    return new LagCheck(databases, backlogs, circumstances, findings);
+  }
+
+  private Verdict verdict() {
+    return findings.verdict(checkedUpdates.sum(), checkedOperations.sum());
   }
 }

@@ -13,6 +13,7 @@ public final class Findings {
 
   private final long[] counts = new long[Rule.values().length];
   private final List<Violation> kept = new ArrayList<>();
+  private long unlisted;
 
   public void add(Rule rule, int entity, String detail, Object... evidence) {
     add(rule, Draws.key(entity) + ": " + detail, evidence);
@@ -24,11 +25,19 @@ public final class Findings {
     }
   }
 
+  /** Takes over what was found in one share of the entities. */
+  synchronized void addAll(Verdict share) {
+    for (Violation violation : share.violations()) {
+      add(violation.rule(), violation.detail(), violation.evidence().toArray());
+    }
+    unlisted += share.violationCount() - share.violations().size();
+  }
+
   public synchronized Verdict verdict(long checkedUpdates, long checkedOperations) {
     return new Verdict(
         checkedUpdates,
         checkedOperations,
-        Arrays.stream(counts).sum(),
+        Arrays.stream(counts).sum() + unlisted,
         kept.stream().sorted(Comparator.comparing(Violation::rule)).toList());
   }
 }

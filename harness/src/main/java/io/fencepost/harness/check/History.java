@@ -2,6 +2,7 @@ package io.fencepost.harness.check;
 
 import static java.nio.file.StandardOpenOption.READ;
 
+import io.fencepost.harness.workload.Share;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * What clients sent and got back, at 88 bytes an {@link Operation}. Any thread may record; reading
@@ -24,9 +24,15 @@ public final class History {
   private static final int CHUNK_BYTES = Operation.BYTES * Rows.ROWS_PER_CHUNK;
 
   private final Rows rows;
+  private final Share entityShare;
 
   private History(Rows rows) {
+    this(rows, Share.ALL);
+  }
+
+  History(Rows rows, Share entityShare) {
     this.rows = rows;
+    this.entityShare = entityShare;
   }
 
   /** Stays off the disk, whose syncs a benchmark is measuring. */
@@ -64,30 +70,6 @@ public final class History {
     return new History(Rows.of(Operation.BYTES, chunks));
   }
 
-  /** Reads what {@link #send} wrote on another machine, and puts its times in this one's terms. */
-  public static History receive(DataInputStream in, LongUnaryOperator toNear) throws IOException {
-    List<ByteBuffer> chunks = new ArrayList<>();
-    byte[] bytes = new byte[CHUNK_BYTES];
-    for (int remaining = in.readInt(); remaining > 0; remaining--) {
-      in.readFully(bytes);
-      chunks.add(ByteBuffer.allocateDirect(CHUNK_BYTES).put(0, bytes));
-    }
-    History history = new History(Rows.of(Operation.BYTES, chunks));
-    history.forEach(operation -> operation.translateTimes(toNear));
-    return history;
-  }
-
-  public void send(DataOutputStream out) throws IOException {
-    List<ByteBuffer> chunks = rows.chunks();
-    byte[] bytes = new byte[CHUNK_BYTES];
-    out.writeInt(chunks.size());
-    for (ByteBuffer chunk : chunks) {
-      chunk.get(0, bytes);
-      out.write(bytes);
-    }
-    out.flush();
-  }
-
   public Operation begin(Operation.Call call, int run, long atMicros) {
     Operation operation = operation(rows.add());
     operation.recordBegun(call, run, atMicros);
@@ -106,14 +88,33 @@ public final class History {
   /** Visits each entity's operations together, from many threads at once. */
   public void forEachEntity(int entities, Consumer<List<Operation>> visitor) {
     EntityIndex index = index(entities);
-    IntStream.range(0, entities)
+    entityShare
+        .below(entities)
         .parallel()
         .forEach(entity -> visitor.accept(index.rowsOf(entity, this::operation)));
   }
 
+  Share entityShare() {
+    return entityShare;
+  }
+
+  void send(Share wanted, LongUnaryOperator toNear, DataOutputStream out) throws IOException {
+    rows.send(
+        row -> operation(row).exists() && wanted.holds(operation(row).entity()),
+        (copy, offset) -> new Operation(copy, offset).translateTimes(toNear),
+        out);
+  }
+
+  void receive(DataInputStream in) throws IOException {
+    rows.receive(in);
+  }
+
   EntityIndex index(int entities) {
     return new EntityIndex(
-        entities, rows.size(), row -> operation(row).exists() ? operation(row).entity() : -1);
+        entities,
+        entityShare,
+        rows.size(),
+        row -> operation(row).exists() ? operation(row).entity() : -1);
   }
 
   Operation operation(int row) {

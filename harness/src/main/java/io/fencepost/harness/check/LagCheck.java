@@ -36,10 +36,15 @@ final class LagCheck {
     this.findings = findings;
   }
 
-  void run(StoreContents stores) {
+  /** Any share of the entities can be checked by itself. */
+  void checkKeptUp(StoreContents stores) {
     if (circumstances.outages().stream().anyMatch(outage -> outage.database() != null)) {
       stores.forEachApplied(this::checkKeptUp);
     }
+  }
+
+  /** Needs the backlogs of all entities together. */
+  void checkReports() {
     for (StatusSample sample : circumstances.samples()) {
       if (!nodesWereDisturbed(sample.askedMicros(), sample.answeredMicros())) {
         for (int database = 0; database < databases.size(); database++) {

@@ -27,8 +27,8 @@ final class QuietStore implements AutoCloseable {
     this.store = new StoreClient(address);
   }
 
-  void history(Consumer<AppliedWrite> visitor) {
-    AtomicLong visited = new AtomicLong();
+  void history(long skippedWrites, Consumer<AppliedWrite> visitor) {
+    AtomicLong visited = new AtomicLong(skippedWrites);
     persist(
         () ->
             store.history(

@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -16,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 
 /**
  * A table of fixed-size rows outside the heap, where hundreds of millions of them cost the garbage
@@ -23,6 +27,8 @@ import java.util.function.IntFunction;
  */
 final class Rows {
   static final int ROWS_PER_CHUNK = 1 << 15;
+
+  private static final int ROWS_PER_BLOCK = 1 << 12;
 
   private final int rowBytes;
   private final IntFunction<ByteBuffer> allocator;
@@ -44,9 +50,9 @@ final class Rows {
    * Keeps what is beyond {@code memoryBytes} in a mapped file, which the kernel holds in memory for
    * as long as there is room. The file is made only if it is needed.
    */
-  static Rows spilling(int rowBytes, int memoryBytes, Path file) {
+  static Rows spilling(int rowBytes, long memoryBytes, Path file) {
     int chunkBytes = rowBytes * ROWS_PER_CHUNK;
-    int inMemory = memoryBytes / chunkBytes;
+    int inMemory = (int) (memoryBytes / chunkBytes);
     return new Rows(
         rowBytes,
         number ->
@@ -99,6 +105,38 @@ final class Rows {
       used.add(chunk(row));
     }
     return used;
+  }
+
+  /** Writes the wanted rows in order. {@code amend} gets each one's copy, and where it begins. */
+  void send(IntPredicate wanted, ObjIntConsumer<ByteBuffer> amend, DataOutputStream out)
+      throws IOException {
+    ByteBuffer block =
+        ByteBuffer.allocate(rowBytes * ROWS_PER_BLOCK).order(ByteOrder.LITTLE_ENDIAN);
+    int end = size();
+    int row = 0;
+    int count;
+    do {
+      for (count = 0; row < end && count < ROWS_PER_BLOCK; row++) {
+        if (wanted.test(row)) {
+          block.put(count * rowBytes, chunk(row), offset(row), rowBytes);
+          amend.accept(block, count++ * rowBytes);
+        }
+      }
+      out.writeInt(count);
+      out.write(block.array(), 0, count * rowBytes);
+    } while (count > 0);
+  }
+
+  /** Adds what {@link #send} wrote, in order, and throws unless all of it came. */
+  void receive(DataInputStream in) throws IOException {
+    byte[] block = new byte[rowBytes * ROWS_PER_BLOCK];
+    for (int count = in.readInt(); count > 0; count = in.readInt()) {
+      in.readFully(block, 0, count * rowBytes);
+      int first = size.getAndAdd(count);
+      for (int i = 0; i < count; i++) {
+        chunk(first + i).put(offset(first + i), block, i * rowBytes, rowBytes);
+      }
+    }
   }
 
   private synchronized ByteBuffer allocate(int number) {

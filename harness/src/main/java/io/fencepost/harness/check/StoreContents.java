@@ -1,15 +1,21 @@
 package io.fencepost.harness.check;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.protocol.AppliedWrite;
 import io.fencepost.protocol.RunningHash;
 import io.fencepost.protocol.StoredEntity;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +25,10 @@ public final class StoreContents {
   private static final int DATABASE = 4;
   private static final int TOKEN = 8;
   private static final int VALUE_HASH = 16;
-  private static final int UNSPILLED_BYTES = 1 << 30;
+
+  /** A machine may hold four tables: two that it has read, and two that it checks. */
+  private static final long UNSPILLED_BYTES =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 12;
 
   private final Draws draws;
   private final Rows applied;
@@ -50,11 +59,11 @@ public final class StoreContents {
       chunk.putLong(offset + ACKNOWLEDGED, atMicros);
     }
 
-    int entity() {
+    public int entity() {
       return chunk.getInt(offset + ENTITY);
     }
 
-    long token() {
+    public long token() {
       return chunk.getLong(offset + TOKEN);
     }
 
@@ -89,8 +98,12 @@ public final class StoreContents {
     }
   }
 
-  /** A store's {@code host:port}, and what turns its times into those of the history. */
-  public record Source(String address, LongUnaryOperator toNear) {}
+  /**
+   * A store that has all of a database, or some of its entities.
+   *
+   * @param skippedWrites how much of its history is not wanted
+   */
+  public record Source(int database, String address, ClockMap toNear, long skippedWrites) {}
 
   StoreContents(Draws draws) {
     this(draws, Rows.inMemory(Applied.BYTES), Rows.inMemory(Held.BYTES));
@@ -110,16 +123,25 @@ public final class StoreContents {
   public static StoreContents read(Draws draws, List<String> addresses) {
     return new StoreContents(draws)
         .readAll(
-            addresses.stream().map(it -> new Source(it, LongUnaryOperator.identity())).toList());
+            IntStream.range(0, addresses.size())
+                .mapToObj(at -> new Source(at, addresses.get(at), ClockMap.SAME, 0))
+                .toList(),
+            /* withHeld= */ true);
   }
 
-  /** For stores on any machines and of any size: what is large goes to files in {@code scratch}. */
-  public static StoreContents read(Draws draws, List<Source> stores, Path scratch) {
+  /** Empty, and for stores of any size: what is large goes to files in {@code scratch}. */
+  public static StoreContents spilling(Draws draws, Path scratch) {
+    String name = UUID.randomUUID().toString();
     return new StoreContents(
-            draws,
-            Rows.spilling(Applied.BYTES, UNSPILLED_BYTES, scratch.resolve("applied.rows")),
-            Rows.spilling(Held.BYTES, UNSPILLED_BYTES, scratch.resolve("held.rows")))
-        .readAll(stores);
+        draws,
+        Rows.spilling(Applied.BYTES, UNSPILLED_BYTES, scratch.resolve(name + ".applied")),
+        Rows.spilling(Held.BYTES, UNSPILLED_BYTES, scratch.resolve(name + ".held")));
+  }
+
+  /** Adds the stores' histories and, if asked, what they hold now. */
+  public StoreContents readAll(List<Source> stores, boolean withHeld) {
+    stores.parallelStream().forEach(store -> read(store, withHeld));
+    return this;
   }
 
   public void forEachApplied(Consumer<Applied> visitor) {
@@ -160,12 +182,32 @@ public final class StoreContents {
     return foreignKey.get();
   }
 
-  EntityIndex indexApplied(int entities) {
-    return index(applied, entities);
+  void send(Share wanted, DataOutputStream out) throws IOException {
+    for (Rows rows : List.of(applied, held)) {
+      rows.send(row -> wanted.holds(entityAt(rows, row)), (copy, offset) -> {}, out);
+    }
+    // Such a key is in no share, so the first one answers for it.
+    String foreign = wanted.index() == 0 ? foreignKey.get() : null;
+    out.writeBoolean(foreign != null);
+    if (foreign != null) {
+      out.writeUTF(foreign);
+    }
   }
 
-  EntityIndex indexHeld(int entities) {
-    return index(held, entities);
+  void receive(DataInputStream in) throws IOException {
+    applied.receive(in);
+    held.receive(in);
+    if (in.readBoolean()) {
+      foreignKey.set(in.readUTF());
+    }
+  }
+
+  EntityIndex indexApplied(int entities, Share share) {
+    return new EntityIndex(entities, share, applied.size(), row -> entityAt(applied, row));
+  }
+
+  EntityIndex indexHeld(int entities, Share share) {
+    return new EntityIndex(entities, share, held.size(), row -> entityAt(held, row));
   }
 
   Applied applied(int row) {
@@ -183,17 +225,15 @@ public final class StoreContents {
         chunk.getLong(offset + Held.RUNNING_HASH));
   }
 
-  private StoreContents readAll(List<Source> stores) {
-    IntStream.range(0, stores.size())
-        .parallel()
-        .forEach(at -> read(at, stores.get(at).address(), stores.get(at).toNear()));
-    return this;
-  }
-
-  private void read(int database, String address, LongUnaryOperator toNear) {
-    try (QuietStore store = new QuietStore(address)) {
-      store.history(write -> add(database, write, toNear.applyAsLong(write.getAppliedAtMicros())));
-      store.scan(stored -> add(database, stored));
+  private void read(Source source, boolean withHeld) {
+    int database = source.database();
+    try (QuietStore store = new QuietStore(source.address())) {
+      store.history(
+          source.skippedWrites(),
+          write -> add(database, write, source.toNear().applyAsLong(write.getAppliedAtMicros())));
+      if (withHeld) {
+        store.scan(stored -> add(database, stored));
+      }
     }
   }
 
@@ -216,8 +256,7 @@ public final class StoreContents {
     return row;
   }
 
-  private static EntityIndex index(Rows rows, int entities) {
-    return new EntityIndex(
-        entities, rows.size(), row -> rows.chunk(row).getInt(rows.offset(row) + ENTITY));
+  private static int entityAt(Rows rows, int row) {
+    return rows.chunk(row).getInt(rows.offset(row) + ENTITY);
   }
 }

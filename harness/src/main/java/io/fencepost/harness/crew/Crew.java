@@ -1,8 +1,12 @@
 package io.fencepost.harness.crew;
 
-import io.fencepost.harness.check.History;
+import static io.fencepost.harness.crew.Background.onEach;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.fencepost.harness.check.StoreContents.Source;
 import io.fencepost.harness.fault.Fault;
-import io.fencepost.harness.traffic.Share;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -16,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** This machine and those that joined it, which together send the traffic and host the stores. */
@@ -25,15 +29,19 @@ public final class Crew implements AutoCloseable {
 
   private static final int JOIN_MILLIS = 300_000;
 
-  /** A stand-in database, and the clock by which it says when it applied a write. */
-  public record Store(String address, FarClock clock) {}
+  /**
+   * A stand-in store with all or part of a database, and the clock by which it says when it applied
+   * a write.
+   */
+  public record Store(String database, String address, FarClock clock) {}
 
-  private interface Task<T> {
-    T doOn(LoadMachine machine) throws IOException, InterruptedException;
-  }
+  /** A store that is to be started. */
+  private record Planned(String name, String database, double weight) {}
 
   private final OwnMachine own;
   private final List<JoinedMachine> joined = new ArrayList<>();
+  private final Map<String, LoadMachine> hostsByStoreAddress = new HashMap<>();
+  private String someNode = "";
 
   public Crew(OwnMachine own) {
     this.own = own;
@@ -49,6 +57,7 @@ public final class Crew implements AutoCloseable {
 
   /** Waits until there are {@code machines} in all. */
   public void gather(int machines, String node) throws IOException {
+    someNode = node;
     Map<String, Link> firstLinks = new HashMap<>();
     try (ServerSocket door = new ServerSocket()) {
       door.bind(new InetSocketAddress(OwnMachine.listenHost(node), own.port()));
@@ -72,22 +81,36 @@ public final class Crew implements AutoCloseable {
     }
   }
 
-  /** Starts the workload's stores, spread by weight, and gives them in the workload's order. */
-  public List<Store> hostStores(Workload workload, String node) {
-    Map<LoadMachine, List<String>> plan = spread(workload.databases());
-    Map<String, Store> stores = new ConcurrentHashMap<>();
+  /**
+   * Starts the workload's stores, spread by weight, and gives them in the workload's order.
+   *
+   * @param counts how many stores each of some databases is to be, instead of one
+   */
+  public List<Store> hostStores(Workload workload, Map<String, Integer> counts, String node) {
+    List<Planned> planned = plan(workload, counts);
+    Map<Planned, LoadMachine> hosts = spread(planned);
+    Map<String, String> addresses = new HashMap<>();
     onEach(
-        List.copyOf(plan.keySet()),
-        machine -> {
-          List<String> names = Objects.requireNonNull(plan.get(machine));
-          List<Fault> faults =
-              workload.faults().stream().filter(it -> names.contains(it.database())).toList();
-          machine
-              .host(names, faults, node)
-              .forEach((name, address) -> stores.put(name, new Store(address, machine.clock())));
-          return machine;
-        });
-    return workload.databaseNames().stream().map(stores::get).toList();
+            hosts.values().stream().distinct().toList(),
+            machine -> {
+              List<String> names =
+                  planned.stream()
+                      .filter(it -> machine.equals(hosts.get(it)))
+                      .map(Planned::name)
+                      .toList();
+              List<Fault> faults =
+                  workload.faults().stream().filter(it -> names.contains(it.database())).toList();
+              return machine.host(names, faults, node);
+            })
+        .forEach(addresses::putAll);
+    List<Store> stores = new ArrayList<>();
+    for (Planned store : planned) {
+      LoadMachine host = Objects.requireNonNull(hosts.get(store));
+      String address = Objects.requireNonNull(addresses.get(store.name()));
+      hostsByStoreAddress.put(address, host);
+      stores.add(new Store(store.database(), address, host.clock()));
+    }
+    return stores;
   }
 
   public void connect(Workload workload, String endpoints) {
@@ -100,14 +123,38 @@ public final class Crew implements AutoCloseable {
         });
   }
 
-  public History preload() {
-    return History.merge(onEach(machines(Offer::sendsLoad), LoadMachine::preload));
+  public int senders() {
+    return machines(Offer::sendsLoad).size();
+  }
+
+  public void preload() {
+    onEach(
+        machines(Offer::sendsLoad),
+        machine -> {
+          machine.preload();
+          return machine;
+        });
   }
 
   /** Returns at once. */
   public CompletableFuture<Played> play(Round round) {
     return Background.call(
         () -> Played.merge(onEach(machines(any -> true), machine -> machine.play(round))));
+  }
+
+  /** Gives each machine all that clients and stores recorded about a share of the entities. */
+  public void divideAll(Workload workload, List<Store> stores) {
+    divide(workload, stores, /* isWhole= */ true, new long[stores.size()]);
+  }
+
+  /** The same for the last round alone, before which each store had applied so many writes. */
+  public void divideLastRound(Workload workload, List<Store> stores, long[] earlierWrites) {
+    divide(workload, stores, /* isWhole= */ false, earlierWrites);
+  }
+
+  /** One answer for each share of what was last divided. */
+  public <A> List<A> ask(Question<A> question) {
+    return onEach(machines(any -> true), machine -> machine.ask(question));
   }
 
   /** How far apart two machines' times in the merged history may be. */
@@ -130,22 +177,68 @@ public final class Crew implements AutoCloseable {
     own.close();
   }
 
-  private Map<LoadMachine, List<String>> spread(List<Workload.Database> databases) {
+  /** Each store is read once, by the machine that hosts it if there is one. */
+  private void divide(Workload workload, List<Store> stores, boolean isWhole, long[] skipped) {
+    List<LoadMachine> all = machines(any -> true);
+    ListMultimap<LoadMachine, Source> sources = ArrayListMultimap.create();
+    for (int i = 0; i < stores.size(); i++) {
+      Store store = stores.get(i);
+      int database = workload.databaseNames().indexOf(store.database());
+      sources.put(
+          hostsByStoreAddress.getOrDefault(store.address(), all.get(i % all.size())),
+          new Source(database, store.address(), store.clock().toNear(), skipped[i]));
+    }
+    Function<LoadMachine, Summons> summons =
+        machine ->
+            new Summons(
+                workload,
+                List.copyOf(sources.get(machine)),
+                machine.clock().toNear(),
+                isWhole,
+                someNode);
+    if (joined.isEmpty()) {
+      own.keep(summons.apply(own));
+      return;
+    }
+    List<String> addresses = onEach(all, machine -> machine.layOut(summons.apply(machine)));
+    onEach(
+        all,
+        machine -> {
+          machine.fetch(workload, addresses, new Share(all.indexOf(machine), all.size()));
+          return machine;
+        });
+  }
+
+  private static List<Planned> plan(Workload workload, Map<String, Integer> counts) {
+    List<Planned> planned = new ArrayList<>();
+    for (Workload.Database database : workload.databases()) {
+      int count = counts.getOrDefault(database.name(), 1);
+      for (int number = 1; number <= count; number++) {
+        String name = count == 1 ? database.name() : database.name() + "_" + number;
+        planned.add(new Planned(name, database.name(), database.weight() / count));
+      }
+    }
+    return planned;
+  }
+
+  private Map<Planned, LoadMachine> spread(List<Planned> stores) {
     List<LoadMachine> hosts = machines(Offer::hostsStores);
     if (hosts.isEmpty()) {
       throw new IllegalArgumentException("no machine hosts the stores; leave out one --no-stores");
     }
+    // The leading machine has other work too, so it comes last.
+    Collections.reverse(hosts);
     Map<LoadMachine, Double> weights = new HashMap<>();
-    Map<LoadMachine, List<String>> plan = new HashMap<>();
-    List<Workload.Database> heaviestFirst = new ArrayList<>(databases);
-    heaviestFirst.sort(Comparator.comparingDouble(Workload.Database::weight).reversed());
-    for (Workload.Database database : heaviestFirst) {
+    Map<Planned, LoadMachine> places = new HashMap<>();
+    List<Planned> heaviestFirst = new ArrayList<>(stores);
+    heaviestFirst.sort(Comparator.comparingDouble(Planned::weight).reversed());
+    for (Planned store : heaviestFirst) {
       LoadMachine lightest =
           Collections.min(hosts, Comparator.comparing(host -> weights.getOrDefault(host, 0.0)));
-      weights.merge(lightest, database.weight(), Double::sum);
-      plan.computeIfAbsent(lightest, unused -> new ArrayList<>()).add(database.name());
+      weights.merge(lightest, store.weight(), Double::sum);
+      places.put(store, lightest);
     }
-    return plan;
+    return places;
   }
 
   private List<LoadMachine> machines(Predicate<Offer> wanted) {
@@ -153,19 +246,5 @@ public final class Crew implements AutoCloseable {
     machines.addAll(joined);
     machines.removeIf(machine -> !wanted.test(machine.offer()));
     return machines;
-  }
-
-  /** Side by side. The first failure ends the wait. */
-  private static <T> List<T> onEach(List<LoadMachine> machines, Task<T> task) {
-    List<CompletableFuture<T>> results =
-        machines.stream().map(machine -> Background.call(() -> task.doOn(machine))).toList();
-    CompletableFuture<Void> all =
-        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
-    for (CompletableFuture<T> result : results) {
-      var unused =
-          result.handle((value, failure) -> failure != null && all.completeExceptionally(failure));
-    }
-    all.join();
-    return results.stream().map(CompletableFuture::join).toList();
   }
 }

@@ -2,15 +2,14 @@ package io.fencepost.harness.crew;
 
 import static io.fencepost.harness.check.HistoryClock.nowMicros;
 
+import io.fencepost.harness.check.ClockMap;
 import io.fencepost.harness.cluster.Polling;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongUnaryOperator;
 
 /**
  * Follows another machine's clock, so that its times can be put in terms of this one's. Clocks
@@ -51,23 +50,11 @@ public final class FarClock {
   }
 
   /** Turns its times into ours, by what is known so far. */
-  public LongUnaryOperator toNear() {
+  public ClockMap toNear() {
     List<Reading> readings = readings();
-    long[] times = readings.stream().mapToLong(Reading::farMicros).toArray();
-    return far -> {
-      if (times.length == 0) {
-        return far;
-      }
-      int found = Arrays.binarySearch(times, far);
-      int next = found >= 0 ? found : -found - 1;
-      Reading before = readings.get(Math.max(0, next - 1));
-      Reading after = readings.get(Math.min(times.length - 1, next));
-      double share =
-          (far - before.farMicros())
-              / Math.max(1.0, (double) (after.farMicros() - before.farMicros()));
-      long drift = Math.round(share * (after.aheadMicros() - before.aheadMicros()));
-      return far - before.aheadMicros() - drift;
-    };
+    return new ClockMap(
+        readings.stream().mapToLong(Reading::farMicros).toArray(),
+        readings.stream().mapToLong(Reading::aheadMicros).toArray());
   }
 
   /** How far it was ahead of ours at the latest reading. */

@@ -1,13 +1,11 @@
 package io.fencepost.harness.crew;
 
-import io.fencepost.harness.check.History;
 import io.fencepost.harness.fault.Fault;
-import io.fencepost.harness.traffic.Share;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
 
 /** A {@link Joiner} as the leading machine sees it. */
 final class JoinedMachine implements LoadMachine, AutoCloseable {
@@ -50,16 +48,38 @@ final class JoinedMachine implements LoadMachine, AutoCloseable {
   }
 
   @Override
-  public History preload() throws IOException {
+  public void preload() throws IOException {
     work.send(new Message.Preload());
-    return receivePlayed().history();
+    work.receive(Message.Done.class);
   }
 
   @Override
   public Played play(Round round) throws IOException {
     long zeroMicros = round.zeroMicros() + clock.aheadMicros();
     work.send(new Message.Play(new Round(round.workload(), round.firstStream(), zeroMicros)));
-    return receivePlayed();
+    Message.Recorded recorded = work.receive(Message.Recorded.class);
+    return new Played(
+        recorded.faults().stream().map(fault -> fault.injected(clock.toNear())).toList(),
+        recorded.effort());
+  }
+
+  @Override
+  public String layOut(Summons summons) throws IOException {
+    work.send(new Message.LayOut(summons));
+    return work.receive(Message.LaidOut.class).address();
+  }
+
+  @Override
+  public void fetch(Workload workload, List<String> machines, Share entities) throws IOException {
+    work.send(new Message.Fetch(workload, machines, entities));
+    work.receive(Message.Done.class);
+  }
+
+  @Override
+  public <A> A ask(Question<A> question) throws IOException {
+    work.send(new Message.Ask(question));
+    work.receive(Message.Done.class);
+    return work.receiveJson(question.answerType());
   }
 
   void dismiss(boolean clean) {
@@ -74,15 +94,6 @@ final class JoinedMachine implements LoadMachine, AutoCloseable {
   public void close() {
     work.close();
     clockLink.close();
-  }
-
-  private Played receivePlayed() throws IOException {
-    Message.Recorded recorded = work.receive(Message.Recorded.class);
-    LongUnaryOperator toNear = clock.toNear();
-    return new Played(
-        History.receive(work.in, toNear),
-        recorded.faults().stream().map(fault -> fault.injected(toNear)).toList(),
-        recorded.effort());
   }
 
   private long askTime() throws IOException {

@@ -54,7 +54,7 @@ public final class Joiner {
       }
       try {
         answer(message, link);
-      } catch (RuntimeException | IOException failure) {
+      } catch (RuntimeException | IOException | Error failure) {
         link.send(new Message.Failed(String.valueOf(failure.getMessage())));
         throw failure;
       }
@@ -71,20 +71,32 @@ public final class Joiner {
       link.send(new Message.Done());
     } else if (message instanceof Message.Preload) {
       narrator.accept("Preloading");
-      send(new Played(machine.preload(), List.of(), Effort.NONE), link);
+      machine.preload();
+      link.send(new Message.Done());
     } else if (message instanceof Message.Play play) {
       narrator.accept("Running " + play.round().workload().name());
-      send(machine.play(play.round()), link);
+      Played played = machine.play(play.round());
+      List<TimedFault> faults = played.faults().stream().map(TimedFault::of).toList();
+      link.send(new Message.Recorded(faults, played.effort()));
     } else {
-      throw new IOException("cannot act on " + message + "; run the same version everywhere");
+      helpToCheck(message, link);
     }
   }
 
-  private static void send(Played played, Link link) throws IOException {
-    link.send(
-        new Message.Recorded(
-            played.faults().stream().map(Message.TimedFault::of).toList(), played.effort()));
-    played.history().send(link.out);
+  private void helpToCheck(Message message, Link link) throws IOException {
+    if (message instanceof Message.LayOut layOut) {
+      link.send(new Message.LaidOut(machine.layOut(layOut.summons())));
+    } else if (message instanceof Message.Fetch fetch) {
+      machine.fetch(fetch.workload(), fetch.machines(), fetch.entities());
+      link.send(new Message.Done());
+    } else if (message instanceof Message.Ask ask) {
+      narrator.accept("Checking a share of the entities");
+      Object answer = machine.ask(ask.question());
+      link.send(new Message.Done());
+      link.sendJson(answer);
+    } else {
+      throw new IOException("cannot act on " + message + "; run the same version everywhere");
+    }
   }
 
   /** Returns when the leader hangs up or falls silent. */

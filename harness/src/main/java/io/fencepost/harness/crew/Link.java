@@ -16,7 +16,7 @@ final class Link implements AutoCloseable {
   /** The clock is asked ten times a second, so a machine that is silent for so long is lost. */
   static final int SILENCE_MILLIS = 60_000;
 
-  private static final int MOST_MESSAGE_BYTES = 4 << 20;
+  private static final int MOST_MESSAGE_BYTES = 512 << 20;
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
@@ -34,29 +34,36 @@ final class Link implements AutoCloseable {
   }
 
   void send(Message message) throws IOException {
-    byte[] json = JSON.writeValueAsBytes(message);
+    sendJson(message);
+  }
+
+  void sendJson(Object value) throws IOException {
+    byte[] json = JSON.writeValueAsBytes(value);
     out.writeInt(json.length);
     out.write(json);
     out.flush();
   }
 
   <T extends Message> T receive(Class<T> expected) throws IOException {
-    Message message;
-    try {
-      int length = in.readInt();
-      if (length < 0 || length > MOST_MESSAGE_BYTES) {
-        throw new IOException("what it sent is not of this benchmark");
-      }
-      message = JSON.readValue(in.readNBytes(length), Message.class);
-    } catch (IOException e) {
-      throw new IOException(
-          "lost the machine %s; see what it printed (%s)".formatted(peer(), e), e);
-    }
+    Message message = receiveJson(Message.class);
     if (!expected.isInstance(message)) {
       throw new IOException(
           peer() + ": " + (message instanceof Message.Failed failed ? failed.reason() : message));
     }
     return expected.cast(message);
+  }
+
+  <T> T receiveJson(Class<T> type) throws IOException {
+    try {
+      int length = in.readInt();
+      if (length < 0 || length > MOST_MESSAGE_BYTES) {
+        throw new IOException("what it sent is not of this benchmark");
+      }
+      return JSON.readValue(in.readNBytes(length), type);
+    } catch (IOException e) {
+      throw new IOException(
+          "lost the machine %s; see what it printed (%s)".formatted(peer(), e), e);
+    }
   }
 
   String peer() {

@@ -1,8 +1,7 @@
 package io.fencepost.harness.crew;
 
-import io.fencepost.harness.check.History;
 import io.fencepost.harness.fault.Fault;
-import io.fencepost.harness.traffic.Share;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
 import java.util.List;
@@ -23,8 +22,17 @@ interface LoadMachine {
 
   void connect(Workload workload, String endpoints, Share share) throws IOException;
 
-  History preload() throws IOException, InterruptedException;
+  void preload() throws IOException, InterruptedException;
 
   /** Sends its share of the traffic, does its own stores' faults, and awaits the outcomes. */
   Played play(Round round) throws IOException, InterruptedException;
+
+  /** Reads its stores, and tells where the other machines can get that and its history. */
+  String layOut(Summons summons) throws IOException;
+
+  /** Gets all that these machines have laid out about some entities. */
+  void fetch(Workload workload, List<String> machines, Share entities) throws IOException;
+
+  /** Answers from what it last fetched. */
+  <A> A ask(Question<A> question) throws IOException;
 }

@@ -2,16 +2,16 @@ package io.fencepost.harness.crew;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.fencepost.harness.check.HistoryClock;
 import io.fencepost.harness.fault.Fault;
-import io.fencepost.harness.fault.InjectedFault;
-import io.fencepost.harness.traffic.Share;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
 
-/** All that the machines of a benchmark can say to each other. Times are the joiner's. */
+/**
+ * All that the machines of a benchmark can say to each other. The times of a round are the
+ * joiner's.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
   @JsonSubTypes.Type(Message.Hello.class),
@@ -21,6 +21,10 @@ import java.util.function.LongUnaryOperator;
   @JsonSubTypes.Type(Message.Preload.class),
   @JsonSubTypes.Type(Message.Play.class),
   @JsonSubTypes.Type(Message.Recorded.class),
+  @JsonSubTypes.Type(Message.LayOut.class),
+  @JsonSubTypes.Type(Message.LaidOut.class),
+  @JsonSubTypes.Type(Message.Fetch.class),
+  @JsonSubTypes.Type(Message.Ask.class),
   @JsonSubTypes.Type(Message.Done.class),
   @JsonSubTypes.Type(Message.Failed.class),
   @JsonSubTypes.Type(Message.Leave.class)
@@ -39,34 +43,20 @@ sealed interface Message {
 
   record Play(Round round) implements Message {}
 
-  /** A history follows. */
   record Recorded(List<TimedFault> faults, Effort effort) implements Message {}
+
+  record LayOut(Summons summons) implements Message {}
+
+  record LaidOut(String address) implements Message {}
+
+  record Fetch(Workload workload, List<String> machines, Share entities) implements Message {}
+
+  /** The answer follows a {@link Done}. */
+  record Ask(Question<?> question) implements Message {}
 
   record Done() implements Message {}
 
   record Failed(String reason) implements Message {}
 
   record Leave(boolean clean) implements Message {}
-
-  /** An {@link InjectedFault} in times that mean something on another machine. */
-  record TimedFault(
-      Fault fault, List<String> victims, long beganMicros, long inForceMicros, long endedMicros) {
-    static TimedFault of(InjectedFault injected) {
-      return new TimedFault(
-          injected.fault(),
-          injected.victims(),
-          HistoryClock.fromNanoTime(injected.beganNanos()),
-          HistoryClock.fromNanoTime(injected.inForceNanos()),
-          HistoryClock.fromNanoTime(injected.endedNanos()));
-    }
-
-    InjectedFault injected(LongUnaryOperator toNear) {
-      return new InjectedFault(
-          fault,
-          victims,
-          HistoryClock.toNanoTime(toNear.applyAsLong(beganMicros)),
-          HistoryClock.toNanoTime(toNear.applyAsLong(inForceMicros)),
-          HistoryClock.toNanoTime(toNear.applyAsLong(endedMicros)));
-    }
-  }
 }

@@ -4,18 +4,20 @@ import static io.fencepost.harness.check.HistoryClock.nowMicros;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
+import io.fencepost.harness.check.Evidence;
 import io.fencepost.harness.check.History;
 import io.fencepost.harness.check.HistoryClock;
+import io.fencepost.harness.check.StoreContents;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.fault.FaultInjector;
 import io.fencepost.harness.fault.InjectedFault;
-import io.fencepost.harness.traffic.Share;
 import io.fencepost.harness.traffic.Tally;
 import io.fencepost.harness.traffic.Traffic;
 import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** This machine's part in a benchmark: the processes that it starts, their faults, its traffic. */
@@ -39,9 +42,12 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
   private final Path folder;
   private final Setup setup;
   private final History preloaded = History.inMemory();
+  private final List<History> histories = new CopyOnWriteArrayList<>(List.of(preloaded));
   private volatile @Nullable FaultInjector injector;
   private volatile @Nullable LocalCluster cluster;
   private volatile @Nullable Traffic traffic;
+  private volatile @Nullable Exchange exchange;
+  private volatile @Nullable Evidence evidence;
 
   public OwnMachine(Path folder, Setup setup) {
     this.folder = folder;
@@ -72,7 +78,7 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
   @Override
   public Map<String, String> host(List<String> databases, List<Fault> faults, String node)
       throws IOException {
-    String host = setup.host() != null ? setup.host() : addressFacing(node);
+    String host = hostFacing(node);
     ClusterSpec.Builder spec =
         ClusterSpec.builder().storesAlone(listenHost(node)).databases(databases);
     Map<String, String> addresses = new HashMap<>();
@@ -95,14 +101,14 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
   }
 
   @Override
-  public History preload() throws InterruptedException {
+  public void preload() throws InterruptedException {
     requireNonNull(traffic).preload();
-    return preloaded;
   }
 
   @Override
   public Played play(Round round) throws InterruptedException {
     History history = History.inMemory();
+    histories.add(history);
     Traffic sender = traffic;
     if (sender != null) {
       sender.start(round.workload(), round.firstStream(), history, round.zeroMicros());
@@ -121,11 +127,40 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
       sender.awaitLastArrival();
       sender.awaitOutcomes();
     }
-    return new Played(history, faults, effort);
+    return new Played(faults, effort);
+  }
+
+  @Override
+  public String layOut(Summons summons) throws IOException {
+    Exchange open =
+        exchange != null ? exchange : new Exchange(listenHost(summons.node()), setup.port() + 1);
+    exchange = open;
+    open.layOut(collect(summons), summons.toNear());
+    return HostAndPort.fromParts(hostFacing(summons.node()), open.port()).toString();
+  }
+
+  @Override
+  public void fetch(Workload workload, List<String> machines, Share entities) {
+    Evidence fetched = Evidence.about(entities, new Draws(workload), folder);
+    Exchange.fetch(machines, entities, fetched);
+    evidence = fetched;
+  }
+
+  @Override
+  public <A> A ask(Question<A> question) {
+    return question.answer(requireNonNull(evidence));
+  }
+
+  /** A machine that is alone has all the evidence, and need not copy it. */
+  void keep(Summons summons) {
+    evidence = collect(summons);
   }
 
   @Override
   public void close() {
+    if (exchange != null) {
+      exchange.close();
+    }
     if (traffic != null) {
       traffic.close();
     }
@@ -146,7 +181,17 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
     return node.startsWith("127.") || node.startsWith("localhost:") ? "127.0.0.1" : "0.0.0.0";
   }
 
-  private static String addressFacing(String node) throws IOException {
+  private Evidence collect(Summons summons) {
+    return new Evidence(
+        summons.isWhole() ? History.merge(histories) : histories.get(histories.size() - 1),
+        StoreContents.spilling(new Draws(summons.workload()), folder)
+            .readAll(summons.stores(), summons.isWhole()));
+  }
+
+  private String hostFacing(String node) throws IOException {
+    if (setup.host() != null) {
+      return setup.host();
+    }
     HostAndPort address = HostAndPort.fromString(node);
     try (DatagramSocket route = new DatagramSocket()) {
       route.connect(new InetSocketAddress(address.getHost(), address.getPort()));

@@ -1,6 +1,5 @@
 package io.fencepost.harness.crew;
 
-import io.fencepost.harness.check.History;
 import io.fencepost.harness.fault.InjectedFault;
 import java.util.List;
 
@@ -9,10 +8,9 @@ import java.util.List;
  *
  * @param effort what the senders of the traffic used after the warm-up
  */
-public record Played(History history, List<InjectedFault> faults, Effort effort) {
+public record Played(List<InjectedFault> faults, Effort effort) {
   static Played merge(List<Played> shares) {
     return new Played(
-        History.merge(shares.stream().map(Played::history).toList()),
         shares.stream().flatMap(share -> share.faults().stream()).toList(),
         shares.stream().map(Played::effort).reduce(Effort.NONE, Effort::plus));
   }

@@ -65,14 +65,22 @@ public final class RateSearch {
   /** Begins with the workload's warm-up. Any preload must be over. */
   public static Result find(Workload workload, RateTrial trial, Consumer<Step> observer)
       throws InterruptedException {
-    return find(workload, HOLD_SECONDS, trial, observer);
+    return find(workload, HOLD_SECONDS, 0, trial, observer);
   }
 
+  /** The first probe is at {@code firstRate}, or if that is 0, at the workload's own. */
   public static Result find(
-      Workload workload, double holdSeconds, RateTrial trial, Consumer<Step> observer)
+      Workload workload,
+      double holdSeconds,
+      double firstRate,
+      RateTrial trial,
+      Consumer<Step> observer)
       throws InterruptedException {
     RateSearch search = new RateSearch(workload, holdSeconds, trial, observer);
-    double probed = search.probe(Math.max(SETTLE_SECONDS, workload.warmupSeconds()));
+    double probed =
+        search.probe(
+            firstRate > 0 ? firstRate : search.traffic.rate(),
+            Math.max(SETTLE_SECONDS, workload.warmupSeconds()));
     for (double share : HOLDS) {
       Step hold = search.take(probed * share, SETTLE_SECONDS, holdSeconds);
       if (hold.held()) {
@@ -82,10 +90,10 @@ public final class RateSearch {
     return new Result(0, search.steps);
   }
 
-  private double probe(double warmupSeconds) throws InterruptedException {
+  private double probe(double firstRate, double warmupSeconds) throws InterruptedException {
     double held = 0;
     double missed = Double.POSITIVE_INFINITY;
-    double rate = traffic.rate();
+    double rate = firstRate;
     while (steps.size() < MOST_PROBES) {
       boolean holds = holdsBriefly(rate, steps.isEmpty() ? warmupSeconds : SETTLE_SECONDS);
       if (holds) {

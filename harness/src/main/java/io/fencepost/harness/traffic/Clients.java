@@ -1,5 +1,7 @@
 package io.fencepost.harness.traffic;
 
+import com.google.common.util.concurrent.RateLimiter;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.fencepost.client.Fencepost;
 import io.fencepost.client.Options;
 import io.fencepost.harness.check.History;
@@ -7,11 +9,13 @@ import io.fencepost.harness.check.Operation.Call;
 import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.Draws.Conduct;
 import io.fencepost.harness.workload.Range;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.TrafficStream;
 import io.fencepost.harness.workload.Workload;
 import io.fencepost.harness.workload.WriteIds;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,12 +27,22 @@ final class Clients implements Callers {
   /** Enough that a client very likely meets the leader of every shard of a small cluster. */
   private static final int GREETINGS = 16;
 
+  /** Thousands at once would overflow the nodes' queues of connections to accept. */
+  private static final int CONNECTIONS_A_SECOND = 2_000;
+
+  private static final int OTHER_FILES = 500;
+
   private final Int2ObjectMap<Fencepost> byNumber = new Int2ObjectOpenHashMap<>();
   private final ScheduledExecutorService timer;
 
   Clients(String endpoints, int count, Share share, ScheduledExecutorService timer) {
     this.timer = timer;
-    for (int number = share.index(); number < count; number += share.count()) {
+    int nodes = endpoints.split(",", -1).length;
+    int[] numbers = share.below(count).toArray();
+    requireFiles((long) numbers.length * nodes);
+    RateLimiter connections = RateLimiter.create(CONNECTIONS_A_SECOND);
+    for (int number : numbers) {
+      connections.acquire(nodes);
       byNumber.put(number, Fencepost.builder(endpoints).executor(Runnable::run).connect());
     }
   }
@@ -68,6 +82,15 @@ final class Clients implements Callers {
   @Override
   public void close() {
     byNumber.values().forEach(Fencepost::close);
+  }
+
+  private static void requireFiles(long connections) {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        && system.getMaxFileDescriptorCount() < connections + OTHER_FILES) {
+      throw new IllegalStateException(
+          "this machine's clients need %d open files; raise 'ulimit -n'"
+              .formatted(connections + OTHER_FILES));
+    }
   }
 
   private static void update(

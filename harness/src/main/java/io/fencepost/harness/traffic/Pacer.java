@@ -2,6 +2,7 @@ package io.fencepost.harness.traffic;
 
 import io.fencepost.harness.check.HistoryClock;
 import io.fencepost.harness.workload.Arrivals;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
 import java.util.Comparator;
 import java.util.List;

@@ -1,18 +1,12 @@
 package io.fencepost.harness.traffic;
 
-import static io.fencepost.harness.check.HistoryClock.nowMicros;
-
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.harness.check.History;
-import io.fencepost.harness.check.Operation;
-import io.fencepost.harness.check.Operation.Call;
 import io.fencepost.harness.cluster.Polling;
 import io.fencepost.harness.workload.Draws;
-import io.fencepost.harness.workload.Draws.Conduct;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.TrafficStream;
-import io.fencepost.harness.workload.TrafficStream.Op;
 import io.fencepost.harness.workload.Workload;
-import io.fencepost.harness.workload.WriteIds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -43,8 +35,6 @@ import java.util.function.Function;
  */
 public final class Traffic implements AutoCloseable {
   private static final int RATE_FOR_EACH_PACER = 25_000;
-  private static final int PRELOAD_WINDOW_BYTES = 64 << 20;
-  private static final int MOST_PRELOAD_WINDOW = 256 * Runtime.getRuntime().availableProcessors();
   private static final Duration OUTCOME_GRACE = Duration.ofSeconds(10);
 
   private final Workload workload;
@@ -93,31 +83,7 @@ public final class Traffic implements AutoCloseable {
 
   /** Writes each of this share's entities once, as fast as the cluster takes them. */
   public void preload() throws InterruptedException {
-    TrafficStream shape = shared.draws().shapeOf(WriteIds.of(WriteIds.PRELOAD, 0));
-    double writeBytes = 1 + shape.touches().max() * shape.bytes().max();
-    int size = (int) Math.min(MOST_PRELOAD_WINDOW, PRELOAD_WINDOW_BYTES / writeBytes);
-    Callers.Starter starter = callers.starter(workload, shared.history());
-    Semaphore window = new Semaphore(size);
-    Consumer<Operation> whenEnded =
-        operation -> {
-          tally.ended(operation);
-          window.release();
-        };
-    for (int entity = 0; entity < workload.entities() && tally.failed() == 0; entity++) {
-      int client = entity % workload.clients();
-      if (share.holds(client)) {
-        window.acquire();
-        tally.began();
-        long id = WriteIds.of(WriteIds.PRELOAD, entity);
-        Call call = new Call(id, Op.UPDATE, Conduct.NORMAL, entity, client, nowMicros());
-        starter.start(call, whenEnded);
-      }
-    }
-    window.acquire(size);
-    if (tally.failed() > 0) {
-      throw new IllegalStateException(
-          tally.failed() + " writes of the preload failed; the nodes' logs may say why");
-    }
+    new Preload(workload, share, callers.starter(workload, shared.history()), tally).run();
   }
 
   /** Returns at once. The warm-up ends at {@code zeroMicros}, a time of the history's clock. */

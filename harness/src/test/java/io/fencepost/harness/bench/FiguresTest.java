@@ -117,8 +117,12 @@ class FiguresTest {
   private Figures figures() {
     var circumstances =
         new Circumstances(micros(-1000), micros(12_000), List.of(), List.of(), true, 0);
-    return new Figures(
-        new Recording(WORKLOAD, history, ZERO_MICROS, circumstances, faults), ONE_SHARD);
+    Recording recording = new Recording(WORKLOAD, ZERO_MICROS, circumstances, faults);
+    // As on several machines, one of which has nothing to add.
+    Figures merged = new Figures(recording, ONE_SHARD);
+    merged.add(new Figures(recording, ONE_SHARD).measure(history).sums());
+    merged.add(new Figures(recording, ONE_SHARD).measure(History.inMemory()).sums());
+    return merged;
   }
 
   private static long micros(int millis) {

@@ -1,5 +1,8 @@
 package io.fencepost.harness.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.fencepost.harness.check.Circumstances.Lag;
 import io.fencepost.harness.check.Circumstances.Outage;
@@ -8,6 +11,7 @@ import io.fencepost.harness.check.Operation.Call;
 import io.fencepost.harness.check.Operation.Outcome;
 import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.Draws.Conduct;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.TrafficStream.Op;
 import io.fencepost.harness.workload.Workload;
 import io.fencepost.harness.workload.WriteIds;
@@ -15,6 +19,13 @@ import io.fencepost.protocol.AppliedWrite;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.RunningHash;
 import io.fencepost.protocol.StoredEntity;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,11 +43,17 @@ final class Story {
   private static final Workload WORKLOAD =
       Workload.parse(
           """
-          {"name": "story", "seed": 1, "entities": 1, "clients": 100, "duration": 100,
+          {"name": "story", "seed": 1, "entities": 5, "clients": 100, "duration": 100,
            "databases": [{"name": "records"}, {"name": "lab"}],
            "traffic": [{"name": "all", "op": "update", "rate": 1, "keys": {"hot": 1},
                         "touches": [2, 2], "bytes": [10, 20]}]}
           """);
+
+  /** The last entity, in a share that is neither the first nor the last. */
+  private static final int ENTITY = 4;
+
+  private static final int SHARES = 3;
+  private static final ObjectMapper JSON = new ObjectMapper();
   private static final long START_MICROS = 1_800_000_000_000_000L;
   private static final Draws DRAWS = new Draws(WORKLOAD);
 
@@ -123,7 +140,7 @@ final class Story {
   }
 
   Actor begin(Op op, Conduct conduct, int client) {
-    Call call = new Call(WriteIds.of(0, calls++), op, conduct, 0, client, tick());
+    Call call = new Call(WriteIds.of(0, calls++), op, conduct, ENTITY, client, tick());
     return new Actor(history.begin(call, 0, nowMicros));
   }
 
@@ -144,7 +161,7 @@ final class Story {
     stores.add(
         database,
         AppliedWrite.newBuilder()
-            .setEntity(Draws.key(0))
+            .setEntity(Draws.key(ENTITY))
             .setToken(token)
             .setPrevious(previous)
             .setValueHash(valueHash)
@@ -185,7 +202,35 @@ final class Story {
     Circumstances circumstances =
         new Circumstances(
             START_MICROS, nowMicros + 1_000_000, outages, samples, drained, skewMicros);
-    return Checker.check(WORKLOAD, checked, stores, circumstances).verdict();
+    Verdict divided = dividedVerdict(new Evidence(checked, stores), circumstances);
+    assertThat(Checker.check(WORKLOAD, checked, stores, circumstances).verdict())
+        .isEqualTo(divided);
+    return divided;
+  }
+
+  /** As on several machines, where one recorded the clients and another read the stores. */
+  private static Verdict dividedVerdict(Evidence all, Circumstances circumstances) {
+    List<Evidence> machines =
+        List.of(
+            new Evidence(all.history(), new StoreContents(DRAWS)),
+            new Evidence(History.inMemory(), all.stores()));
+    List<Checker.Partial> partials = new ArrayList<>();
+    try {
+      for (int index = 0; index < SHARES; index++) {
+        Share share = new Share(index, SHARES);
+        Evidence fetched = Evidence.about(share, DRAWS, Path.of("never-needed"));
+        for (Evidence machine : machines) {
+          ByteArrayOutputStream sent = new ByteArrayOutputStream();
+          machine.send(share, ClockMap.SAME, new DataOutputStream(sent));
+          fetched.receive(new DataInputStream(new ByteArrayInputStream(sent.toByteArray())));
+        }
+        Checker.Partial partial = Checker.checkShare(WORKLOAD, fetched, circumstances);
+        partials.add(JSON.readValue(JSON.writeValueAsBytes(partial), Checker.Partial.class));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Checker.conclude(WORKLOAD, partials, circumstances).verdict();
   }
 
   private long tick() {
@@ -194,6 +239,6 @@ final class Story {
   }
 
   private static StoredEntity emptyEntity() {
-    return StoredEntity.newBuilder().setEntity(Draws.key(0)).build();
+    return StoredEntity.newBuilder().setEntity(Draws.key(ENTITY)).build();
   }
 }

@@ -35,6 +35,16 @@ class RateSearchTest {
   }
 
   @Test
+  void itCanStartNearTheLimit() throws Exception {
+    RateTrial trial = step -> rate(step) <= 410_000 ? GOOD : SWAMPED;
+
+    RateSearch.Result result = RateSearch.find(WORKLOAD, 30, 400_000, trial, step -> {});
+
+    assertThat(result.highestRate()).isEqualTo(400_000);
+    assertThat(result.steps()).hasSizeLessThan(8);
+  }
+
+  @Test
   void aMissWhileTheSystemWasColdIsNoCeiling() throws Exception {
     int[] steps = {0};
     RateTrial cold = step -> ++steps[0] > 2 && rate(step) <= 60_000 ? GOOD : SWAMPED;
