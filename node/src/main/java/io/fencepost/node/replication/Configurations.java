@@ -45,13 +45,8 @@ final class Configurations {
     return byIndex.isEmpty() ? founders : byIndex.lastEntry().getValue();
   }
 
-  synchronized Mark settled() {
-    return settled;
-  }
-
-  /** Whether no configuration comes after that index. */
-  synchronized boolean isInForceAt(long index) {
-    return byIndex.higherKey(index) == null;
+  synchronized long latestIndex() {
+    return byIndex.isEmpty() ? 0 : byIndex.lastKey();
   }
 
   /** Whether a snapshot at that index would settle a change of members. */

@@ -33,7 +33,7 @@ final class Followers {
    * Keeps every member's connection open, so that an election need not wait for one. And JRaft
    * forgets the followers that were down during a failed transfer, so this takes them up again.
    */
-  synchronized void connect() {
+  void connect() {
     if (!node.isLeader(false)) {
       lastNotLeadingMs = Utils.monotonicMs();
     }

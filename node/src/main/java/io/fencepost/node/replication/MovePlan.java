@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * fresh answers, so that any leader can take a move up (journal/membership-safety.md, section 1).
  *
  * @param present the leader's configuration, which is committed
+ * @param presentAt its index, with the leader's term: a log that is not behind this holds it
  * @param answers those of the other members that have just answered
  * @param gone the members that have been silent for long
  */
@@ -21,6 +22,7 @@ record MovePlan(
     String leader,
     long lastIndex,
     Lineup present,
+    Mark presentAt,
     List<String> goal,
     Map<String, ReplicaMark> answers,
     Set<String> gone) {
@@ -63,11 +65,14 @@ record MovePlan(
     return leaving.isEmpty() ? new Settle() : exchange(List.of(), leaving);
   }
 
+  /**
+   * That its log names it is not enough: that may be from an earlier stay, which it is deleting.
+   */
   private boolean mayVote(String learner) {
     ReplicaMark answer = answers.get(learner);
     return answer != null
         && !answer.getLostDisk()
-        && answer.getMembersList().stream().anyMatch(named -> named.getAddress().equals(learner))
+        && !Mark.of(answer).logIsBehind(presentAt)
         && (answer.getKeepingUp() || answer.getLogIndex() >= lastIndex);
   }
 
@@ -86,16 +91,16 @@ record MovePlan(
   /**
    * The other voters whose snapshots have not reached the leader's configuration, as far as known.
    */
-  List<String> unsettled(Mark leaderSettled) {
+  List<String> unsettled() {
     return without(present.voters(), List.of(leader)).stream()
-        .filter(voter -> !isSettled(answers.get(voter), leaderSettled))
+        .filter(voter -> !isSettled(answers.get(voter)))
         .toList();
   }
 
   /** Its log holds the last change, and yet it names nobody else, so its snapshot holds it too. */
-  private boolean isSettled(@Nullable ReplicaMark answer, Mark leaderSettled) {
+  private boolean isSettled(@Nullable ReplicaMark answer) {
     return answer != null
-        && !Mark.of(answer).logIsBehind(leaderSettled)
+        && !Mark.of(answer).logIsBehind(presentAt)
         && answer.getMembersList().stream()
             .map(NamedNode::getAddress)
             .toList()

@@ -98,19 +98,24 @@ final class Mover {
           Set<String> gone = goneAmong(asked, answers);
           outcome.set(
               isCalm(present) && goal.equals(latestGoal)
-                  ? take(
-                      new MovePlan(
-                          group.self(), node.getLastLogIndex(), present, goal, answers, gone))
+                  ? take(plan(present, goal, answers, gone))
                   : waiting("a change of members to be committed"));
         });
     return requireNonNull(outcome.get());
+  }
+
+  private MovePlan plan(
+      Lineup present, List<String> goal, Map<String, ReplicaMark> answers, Set<String> gone) {
+    Mark presentAt = new Mark(0, storage.term(), storage.configurations().latestIndex());
+    return new MovePlan(
+        group.self(), node.getLastLogIndex(), present, presentAt, goal, answers, gone);
   }
 
   /** A leader that was elected in mid-change finishes it unasked. */
   private boolean isCalm(Lineup present) {
     return underway == null
         && present.equals(storage.configurations().latest())
-        && storage.configurations().isInForceAt(node.getLastAppliedLogIndex());
+        && storage.configurations().latestIndex() <= node.getLastAppliedLogIndex();
   }
 
   private Set<String> goneAmong(List<String> asked, Map<String, ReplicaMark> answers) {
@@ -146,7 +151,7 @@ final class Mover {
     List<String> unsettled =
         storage.configurations().changeUpTo(Long.MAX_VALUE)
             ? List.of(group.self())
-            : plan.unsettled(storage.configurations().settled());
+            : plan.unsettled();
     return unsettled.isEmpty()
         ? ReshapeResponse.newBuilder().setDone(true).build()
         : waiting("%s to take a snapshot with the new members", group.namesAt(unsettled));

@@ -1,9 +1,7 @@
 package io.fencepost.node.replication;
 
-import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.fencepost.node.replication.Leadership.Spell;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaCall;
 import io.fencepost.protocol.ReplicaMark;
@@ -12,14 +10,12 @@ import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.ShardLeader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,8 +24,6 @@ import org.slf4j.LoggerFactory;
 final class Replica implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Duration SHUTDOWN_WAIT = Duration.ofSeconds(10);
-  private static final int CONFIRM_ROUNDS = 3;
-  private static final long CONFIRM_PAUSE_MS = 20;
 
   private final Group group;
   private final ReplicaFolder folder;
@@ -41,7 +35,7 @@ final class Replica implements ReplicatedLog {
   private final PeerClient client;
   private final Followers followers;
   private final Snapshotter snapshotter;
-  private final Quorums quorums;
+  private final LeaderCalls leaderCalls;
   private final Answers answers;
   private final Inquiry inquiry;
   private final Upkeep upkeep;
@@ -81,8 +75,9 @@ final class Replica implements ReplicatedLog {
     guard = new RestartGuard(group.self(), () -> Tombstone.clear(folder));
     leadership = new Leadership(listener);
     node = new GuardedNode(group, guard, folder, storage);
-    quorums = new Quorums(group.self(), () -> Lineup.of(node.getCurrentConf()).voters());
+    Quorums quorums = new Quorums(group.self(), () -> Lineup.of(node.getCurrentConf()).voters());
     machine = new ListenerMachine(listener, leadership, quorums, folder, storage);
+    leaderCalls = new LeaderCalls(group, node, leadership, quorums, storage, machine);
     answers = new Answers(group, node, guard, folder, storage);
     armGuard(start);
     options.setServiceFactory(storage);
@@ -140,56 +135,12 @@ final class Replica implements ReplicatedLog {
 
   @Override
   public void propose(long term, byte[] entry) {
-    Spell spell = leadership.spellIn(term);
-    if (spell == null) {
-      return;
-    }
-    // JRaft runs the closure only on failure, because ListenerMachine leaves it alone.
-    Task task =
-        new Task(ByteBuffer.wrap(entry), status -> failed(spell, "A proposal", status.toString()));
-    task.setExpectedTerm(term);
-    try {
-      node.apply(task);
-    } catch (IllegalStateException shuttingDown) {
-      // The listener then hears that it has stopped.
-      LOG.debug("Shard {} is closing", group.shard(), shuttingDown);
-    }
+    leaderCalls.propose(term, entry);
   }
 
   @Override
   public void confirm(long term, Runnable confirmed) {
-    Spell spell = leadership.spellIn(term);
-    if (spell != null) {
-      confirm(spell, term, confirmed, CONFIRM_ROUNDS);
-    }
-  }
-
-  /** A short pause fails a round, and is no reason to void every grant. */
-  private void confirm(Spell spell, long term, Runnable confirmed, int roundsLeft) {
-    Confirmation.begin(
-        group,
-        quorums.sets(),
-        client,
-        term,
-        agreed -> {
-          // Terms only rise. It was this before the round, so if it still is, it was all along.
-          boolean leads = storage.term() == term && node.isLeader(false);
-          if (agreed && leads) {
-            machine.runOrFail(confirmed);
-          } else if (leads && roundsLeft > 1) {
-            Runnable again = () -> confirm(spell, term, confirmed, roundsLeft - 1);
-            node.getTimerManager().schedule(again, CONFIRM_PAUSE_MS, TimeUnit.MILLISECONDS);
-          } else {
-            failed(spell, "A confirmation", leads ? "no majority answered" : "another may lead");
-          }
-        });
-  }
-
-  private void failed(Spell spell, String what, String why) {
-    if (leadership.isCurrent(spell)) {
-      LOG.info("Shard {}: {} failed, so the reign ends: {}", group.shard(), what, why);
-      machine.runOrFail(() -> leadership.callFailed(spell));
-    }
+    leaderCalls.confirm(term, confirmed);
   }
 
   @Override
@@ -291,11 +242,7 @@ final class Replica implements ReplicatedLog {
     }
     return answers
         .coveringMemory()
-        .map(mark -> mark.toBuilder().setKeepingUp(isKeepingUp()).build());
-  }
-
-  boolean isKeepingUp() {
-    return upkeep.isKeepingUp();
+        .map(mark -> mark.toBuilder().setKeepingUp(upkeep.isKeepingUp()).build());
   }
 
   /** Called by the thread that ticks. Present once this replica has learned that it may go. */
@@ -337,6 +284,7 @@ final class Replica implements ReplicatedLog {
   /** Says whether it has stopped. */
   boolean close() {
     machine.closing();
+    guard.close();
     CountDownLatch closed = new CountDownLatch(1);
     node.shutdown(
         status -> {

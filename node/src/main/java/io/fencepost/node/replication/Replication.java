@@ -51,8 +51,7 @@ public final class Replication implements AutoCloseable {
   private final ExecutorService chores =
       Executors.newSingleThreadExecutor(new NamedThreadFactory("replication-chore-", true));
 
-  private final Wanted wanted =
-      new Wanted(chores, () -> replicasByGroup.values().stream().allMatch(Replica::isKeepingUp));
+  private final Wanted wanted = new Wanted(chores);
   private final ScheduledExecutorService ticker =
       Executors.newScheduledThreadPool(
           2,
@@ -113,7 +112,7 @@ public final class Replication implements AutoCloseable {
    * Adds a listener that hears, again and again, of each group whose members count on a replica
    * here that is not open. The group's owner must {@link #open} it, with a layout that may hold
    * only the id: until then, they wait. Every listener hears of every group, on a thread that may
-   * wait.
+   * wait. A split's child is often wanted just before this node would have founded it.
    */
   public void whenWanted(IntConsumer listener) {
     wanted.tell(listener);
@@ -220,7 +219,7 @@ public final class Replication implements AutoCloseable {
     }
     listener.removed();
     if (!deleted) {
-      wanted.now(group.shard());
+      wanted.announce(group.shard());
     }
   }
 
@@ -282,7 +281,7 @@ public final class Replication implements AutoCloseable {
 
   private void wantUnlessOpen(String groupId) {
     if (!replicasByGroup.containsKey(groupId)) {
-      roster.groupWithId(groupId).ifPresent(wanted::again);
+      roster.groupWithId(groupId).ifPresent(wanted::announce);
     }
   }
 

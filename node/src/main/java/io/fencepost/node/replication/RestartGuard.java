@@ -34,6 +34,7 @@ final class RestartGuard {
   private @Nullable Mark markBeforeLoss;
   private long firstFloorIndex = Long.MAX_VALUE;
   private Mark heard = Mark.ORIGIN;
+  private boolean closed;
   private boolean shardExists;
   private volatile @Nullable Mark floor;
 
@@ -47,7 +48,7 @@ final class RestartGuard {
 
   /** Takes any node's answer, made after this start. The replica's own must come first. */
   synchronized void hear(String node, ReplicaMark answer) {
-    if (floor != null) {
+    if (floor != null || closed) {
       return;
     }
     answered.add(node);
@@ -82,6 +83,11 @@ final class RestartGuard {
     } else {
       nodes.remove(node);
     }
+  }
+
+  /** An answer that comes after the replica has stopped must not clear the tombstone it leaves. */
+  synchronized void close() {
+    closed = true;
   }
 
   private void take(Mark first) {
@@ -132,7 +138,10 @@ final class RestartGuard {
       }
       return false;
     }
-    if (!shardExists || !survey.named().contains(self) || (tooManyDisksAreLost() && !allPrepared)) {
+    if (closed
+        || !shardExists
+        || !survey.named().contains(self)
+        || (tooManyDisksAreLost() && !allPrepared)) {
       return false;
     }
     // Tokens leap when a reign begins, so a leader from before the loss must not carry on.

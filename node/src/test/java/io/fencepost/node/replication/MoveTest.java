@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,6 +172,24 @@ class MoveTest {
       await().until(d::leads);
       awaitAt(sites.named("dab"), "first", "second");
     }
+  }
+
+  @Test
+  void aReplicaThatIsDeletedLeavesNoThreadsOfItsOwn() throws IOException {
+    try (Sites sites = new Sites(folder, 2, 3)) {
+      sites.found();
+      Set<Thread> before = threadsOfReplicas();
+      sites.moveTo("abc");
+      assertThat(before.containsAll(threadsOfReplicas())).isFalse();
+      sites.moveTo("ab");
+      await().untilAsserted(() -> assertThat(threadsOfReplicas()).isSubsetOf(before));
+    }
+  }
+
+  private static Set<Thread> threadsOfReplicas() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().contains("Disruptor"))
+        .collect(Collectors.toSet());
   }
 
   @Test

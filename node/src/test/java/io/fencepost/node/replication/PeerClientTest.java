@@ -9,6 +9,7 @@ import io.fencepost.node.DeadeningProxy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,19 @@ class PeerClientTest {
   void aFrozenPeerWhoseKernelAcceptsConnectionsDoesNotCountAsReached() throws IOException {
     try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       forAWhile(() -> !connect(new Endpoint("127.0.0.1", frozen.getLocalPort())));
+    }
+  }
+
+  @Test
+  void wiresToAPeerThatIsNoLongerWantedAreClosed() {
+    try (ClaimedPorts ports = new ClaimedPorts()) {
+      Endpoint peer = new Endpoint("127.0.0.1", ports.get(0));
+      try (PeerServer unused =
+          new PeerServer(peer, "127.0.0.1", call -> Optional.empty(), group -> {})) {
+        await().until(() -> connect(peer));
+        client.closeUnwanted(System.nanoTime() + Duration.ofMinutes(1).toNanos());
+        await().until(() -> !client.checkConnection(peer));
+      }
     }
   }
 
