@@ -1,7 +1,8 @@
 # The restart guard and confirmations when members change
 
-**Not built yet.** This page is what moving and splitting shards must implement. Each name in `code` at the end of a rule
-is a line of [`models/rules.pml`](../models/rules.pml), and `models/check NAME` tells the story that goes wrong without it.
+Sections 1 to 7 were written and model-checked first. [What was built](#what-was-built) says where each is in the code, and where
+the code had to differ. Each name in `code` at the end of a rule is a line of [`models/rules.pml`](../models/rules.pml), and
+`models/check NAME` tells the story that goes wrong without it.
 
 ## The problem
 
@@ -131,6 +132,52 @@ If this node had replayed the record before this start, the record was committed
 therefore met for the first time, and a split needs no word from a node that is down. Replay that runs before the parent has a floor falls under the last row. A node
 that skips the record, by taking a later snapshot of the parent, starts an empty replica of the child as in section 3. A token skip that the parent still owes is owed by the child too.
 
+## What was built
+
+All of it is in `io.fencepost.node.replication`, and a search for a rule's name finds its code.
+
+| section | code | tests |
+| --- | --- | --- |
+| 1. Moves | `MovePlan` chooses a step from the configuration and fresh answers alone, and `Mover` takes it. `CopyPace` paces the copy | `MoveTest` |
+| 2. Answers | `Answers`, `Configurations` | `MovedGuardTest` |
+| 3. Whom to ask | `Survey`, `RestartGuard`, `Inquiry` | `RestartGuardTest`, `MovedGuardTest` |
+| 4. Elections | `RestartGuard`, `GuardedNode` | `RestartGuardTest`, `MoveTest` |
+| 5. Deleting | `Removal`, `Tombstone` | `MovedGuardTest`, mutant `no-tombstone` |
+| 6. Confirmations | `Quorums`, `Confirmation` | `MovedGuardTest`, `QuorumsTest`, mutant `confirmed-by-old-voters` |
+| 7. Splits | `Child` | `ChildTest`, mutant `child-founded-unguarded` |
+
+### Where it differs from the rules above
+
+| difference | why |
+| --- | --- |
+| **A leaving voter that has been silent for 5 s is removed first**, and the learner promoted afterwards | The learner's guard must hear every voter, so by the rules above a dead one could never be replaced. With it dead, both others are needed anyway. The price: if it comes back meanwhile, the shard has two voters until the learner is ready. A voter that stays must be up for a move to finish |
+| A sole voter that leaves stays until its successor votes | It has nobody to hand over to before |
+| A node with nothing does not answer. A question from someone who waits for it makes it open an empty replica, which does | It cannot tell nothing from a folder that is not open yet, and a false "nothing" hides promises |
+| An empty replica that the charter names is kept, though no log names it yet | It would be dropped and opened again until the leader had added it |
+| Answers name addresses, not names | SOFAJRaft's log has only those. A new node at an old address is then a member with a lost disk, which is safe |
+| A learner is promoted once its log holds the leader's configuration, and it keeps up | That its answer names it may stem from an earlier stay, which it is about to delete |
+| A `changePeers` that is known not to have reached the log leaves the reign alone | Ending it would void every grant for nothing. After any other failure the leader has stepped down |
+| A founder keeps its founding members in its `FOUNDER` file | The charter may have moved on by the time it restarts |
+
+A child is prepared in a folder beside its own, and renamed. Half a child would pass for a replica and never be founded again, and one power cut
+could do that to all three. The parent's leader then asks every 5 ms whether a majority has founded it, and stands at once: standing sooner
+would cost an election time-out.
+
+A learner fetches 256 KiB at a time, syncs it, and pauses for 8 ms, like the record files. A voter that rebuilds fetches and syncs 1 MiB
+with no pause. One node sends and receives 100 MiB/s at most. What this does to the logs' syncs has not been measured by itself.
+
+### What SOFAJRaft 1.4.1 does instead
+
+| trap | found by | remedy |
+| --- | --- | --- |
+| `changePeers` throws if a new voter is a learner | The first test of a move. We had read that method and missed it | `EngineFields` hides the learner during the call. Removing it first, the usual advice, breaks `learner_first` |
+| A learner's stream is kept when it is promoted, and its acknowledgements never count | Reading | The stream is stopped first |
+| The wait for a new voter to catch up can miss the only answer in a quiet group | Reading | It is ended after 1 s, and the step repeated |
+| A replica that starts as a learner never gets an election timer | Reading | `EngineFields` starts it |
+| A sole voter elects itself inside `init`, and sends nothing that the guard could hold back. Its disk may be from before its learner voted | Reading | `VoteFile` reports its own vote as not stored |
+
+That last remedy used up a term at every try, which kept the forgotten voter from being elected: the test of it took 31 s. With the timer held back as well, it takes 8 s.
+
 ## Options
 
 | option | what goes wrong |
@@ -152,5 +199,9 @@ itself between two of the forgetful replica's questions. No answer held that ent
 ## Limits
 
 [The model](../models/README.md) is small, and says what it leaves out. Three things rest on argument alone: abandoning a move, two lost disks during
-a move, and inheriting `REBUILDING` and the token skip at a split. A lost tombstone is a lost disk that nothing rebuilds. It matters only if another
+a move, and inheriting `REBUILDING` and the token skip at a split. So do removing a dead voter first, and growing from one or two voters. A lost tombstone is a lost disk that nothing rebuilds. It matters only if another
 disk then goes back to before that move, and the third replica of that time never learned of it either.
+
+A disk that goes back to when its shard had one voter and no learner names nobody else, and serves alone. A move keeps out of a split's way by a clock:
+none begins for 10 s after the voters were read, or until the record is replayed. A record that is proposed later than that may list a node that has left,
+which then counts as a lost disk of the child.
