@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.node.placement.Placement;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.OverrideGuardRequest;
 import io.grpc.StatusRuntimeException;
@@ -59,12 +60,24 @@ final class OverrideGuardCommand implements Callable<Integer> {
               .build();
       for (Member member : answering) {
         List<Integer> shards = override(links, member, goOn);
-        System.out.println(
-            member.getName()
-                + (shards.isEmpty() ? " is unchanged." : " goes on in shards " + shards + "."));
+        System.out.println(member.getName() + outcome(shards));
       }
       return ExitCode.OK;
     }
+  }
+
+  private static String outcome(List<Integer> groups) {
+    List<Integer> shards = groups.stream().filter(group -> group != Placement.GROUP).toList();
+    List<String> places = new ArrayList<>();
+    if (!shards.isEmpty()) {
+      places.add("shards " + shards);
+    }
+    if (groups.contains(Placement.GROUP)) {
+      places.add("the placement group");
+    }
+    return places.isEmpty()
+        ? " is unchanged."
+        : " goes on in " + String.join(" and ", places) + ".";
   }
 
   private static List<Integer> override(

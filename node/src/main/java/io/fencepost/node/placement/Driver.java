@@ -169,8 +169,12 @@ final class Driver implements AutoCloseable {
     for (PlacementStep step : charter.getStepsList()) {
       view.addSteps(step.toBuilder().setWaiting(outcomeOf(step).waiting()));
     }
-    return view.setBalanced(charter.getStepsCount() == 0 && Planner.plan(charter).equals(charter))
-        .build();
+    return view.setBalanced(charter.getStepsCount() == 0 && callsForNothing(charter)).build();
+  }
+
+  /** Every status asks, so a charter that has been planned is not planned again. */
+  private boolean callsForNothing(Charter charter) {
+    return charter.getVersion() == plannedVersion || Planner.plan(charter).equals(charter);
   }
 
   @Override

@@ -104,17 +104,20 @@ final class StepCalls {
       Charter charter, PlacementStep step, Leader leader, ReplicaReport report) {
     MoveStep move = step.getMove();
     List<String> present = report.getVotersList();
-    if (report.getRole() != ReplicaReport.Role.LEADER
-        || (present.contains(move.getFrom()) && present.contains(move.getTo()))) {
-      return completedFuture(Outcome.waiting("the change of voters that is under way"));
+    if (report.getRole() != ReplicaReport.Role.LEADER) {
+      return completedFuture(Outcome.waiting("a leader of " + Layouts.nameOf(step.getShard())));
     }
+    boolean halfway = present.contains(move.getFrom()) && present.contains(move.getTo());
     List<String> voters =
         new ArrayList<>(Layouts.group(charter, step.getShard()).getReplicasList());
-    voters.add(move.getTo());
+    if (!halfway) {
+      voters.add(move.getTo());
+    }
     voters.retainAll(present);
     // A voter that is gone takes no snapshot. The next step drops it, and waits for the others'.
     boolean asFarAsItGets =
-        report.getLearnersCount() == 0
+        !halfway
+            && report.getLearnersCount() == 0
             && voters.stream().anyMatch(it -> Layouts.isGone(charter, it));
     return leader
         .moveTowards(voters)

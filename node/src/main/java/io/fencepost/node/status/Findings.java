@@ -1,6 +1,7 @@
 package io.fencepost.node.status;
 
 import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,7 @@ final class Findings {
 
   private final List<String> alarms = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
+  private final Set<String> waitingNodes = new TreeSet<>();
 
   Findings(
       List<ClusterStatus.Node> nodes,
@@ -52,6 +54,7 @@ final class Findings {
             .sorted()
             .toList();
     if (!awaited.isEmpty()) {
+      waitingNodes.add(node.name());
       warnings.add(
           "%s has restarted, and waits to hear from %s before it votes. If that cannot be started, see `fencepost nodes override-guard --help`."
               .formatted(node.name(), String.join(" and ", awaited)));
@@ -73,6 +76,19 @@ final class Findings {
       warnings.add(
           "The placement group has no leader. Shards serve as usual, but none can move or split until most of %s answer."
               .formatted(String.join(", ", placement.voters())));
+    }
+  }
+
+  /** A wait that the node's shards share has been told of already. */
+  void checkPlacementReplica(String node, ReplicaReport replica) {
+    if (replica.getLostDisksCount() > 0) {
+      warnings.add(
+          "%s takes no part in the placement group, because %s have lost their disks. Every node has the charter, so start them all, and if the group then has no leader, see `fencepost nodes override-guard --help`."
+              .formatted(node, String.join(" and ", replica.getLostDisksList())));
+    } else if (replica.getWaitingForCount() > 0 && !waitingNodes.contains(node)) {
+      warnings.add(
+          "%s waits to hear from %s before it votes in the placement group. If that cannot be started, see `fencepost nodes override-guard --help`."
+              .formatted(node, String.join(" and ", replica.getWaitingForList())));
     }
   }
 

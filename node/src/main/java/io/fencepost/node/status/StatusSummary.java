@@ -41,6 +41,7 @@ final class StatusSummary {
             .toList();
     ClusterStatus.Placement group = PlacementSummary.of(placement);
     Findings findings = new Findings(nodes, shards, group, databases);
+    answers.forEach(node -> findings.checkPlacementReplica(node.getName(), node.getPlacement()));
     return new ClusterStatus(
         charter.getClusterId(),
         complete,

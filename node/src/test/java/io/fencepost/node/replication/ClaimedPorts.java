@@ -12,14 +12,14 @@ import java.util.concurrent.ThreadLocalRandom;
  * Loopback ports that stay free while a node is down. They lie below those that Linux gives to
  * outgoing connections, and listening on the block's last one keeps other test runs away.
  */
-final class ClaimedPorts implements AutoCloseable {
+public final class ClaimedPorts implements AutoCloseable {
   private static final int FIRST_PORT = 9_000;
   private static final int BLOCKS = 100;
   private static final int USABLE_PORTS = 9;
 
   private final ServerSocket claim = claimAnyBlock();
 
-  int get(int index) {
+  public int get(int index) {
     return claim.getLocalPort() - USABLE_PORTS + checkIndex(index, USABLE_PORTS);
   }
 
