@@ -71,7 +71,6 @@ final class Replica implements LogListener {
   private final ShardFolder folder;
   private final StateStore store;
   private final TokenSkip tokenSkip;
-  private final Shedding shedding;
   private final ShardThread thread;
   private final Shard shard;
   private final ScheduledFuture<?> scrubs;
@@ -105,7 +104,6 @@ final class Replica implements LogListener {
     id = layout.getId();
     range = layout.getRange();
     tokenSkip = new TokenSkip(folder);
-    shedding = new Shedding(store);
     thread = new ShardThread("shard-" + id, this::tick, this::crash);
     shard =
         new Shard(
@@ -129,7 +127,6 @@ final class Replica implements LogListener {
 
   /** For the child of a split, whose store has its tables already. */
   void start(ShardImage image, Supplier<ReplicatedLog> founding) {
-    shedding.split();
     thread.execute(() -> restore(image));
     start(founding);
   }
@@ -193,20 +190,6 @@ final class Replica implements LogListener {
     CompletableFuture<Optional<Failure>> done = new CompletableFuture<>();
     thread.execute(() -> shard.split(split, done::complete));
     return done;
-  }
-
-  /** Says whether its snapshot is rid of what a split gave away, and otherwise works on that. */
-  boolean prepareToBeCopied() {
-    if (!shedding.isWorthWaitingFor()) {
-      return true;
-    }
-    thread.execute(
-        () -> {
-          if (!store.isShedding()) {
-            log().snapshot();
-          }
-        });
-    return false;
   }
 
   CompletableFuture<Optional<Failure>> control(QueueControl control) {
@@ -302,7 +285,6 @@ final class Replica implements LogListener {
         () -> {
           Runnable rest = store.beginSnapshot(shard.image(), folder);
           CompletableFuture<Void> founded = childrenFounded;
-          shedding.saving(saved);
           node.disk.execute(() -> finishSnapshot(founded, rest, saved));
         });
     return saved;
@@ -345,7 +327,6 @@ final class Replica implements LogListener {
     CompletableFuture<Void> founded = owner.found(this, replayingIndex, split, child);
     childrenFounded = CompletableFuture.allOf(childrenFounded, founded);
     range = shard.range().toBuilder().setUntil(split.getAt()).build();
-    shedding.split();
   }
 
   private void replay(long index, LogEntry entry, int bytes) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Member;
-import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReshapeRequest;
 import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.Split;
@@ -33,19 +32,10 @@ final class Reshaper {
       return completedFuture(waiting("the node that was asked does not hold the shard"));
     }
     return switch (request.getGoalCase()) {
-      case VOTERS -> move(replica, request.getVoters().getNodesList());
+      case VOTERS -> replica.log().moveTowards(request.getVoters().getNodesList());
       case SPLIT -> split(replica, request.getSplit());
       case GOAL_NOT_SET -> completedFuture(waiting("the shard's leader must be upgraded"));
     };
-  }
-
-  private static CompletableFuture<ReshapeResponse> move(Replica replica, List<String> voters) {
-    ReplicaReport report = replica.log().report();
-    boolean beginsCopy =
-        report.getLearnersCount() == 0 && !report.getVotersList().containsAll(voters);
-    return beginsCopy && !replica.prepareToBeCopied()
-        ? completedFuture(waiting("the shard is clearing out what a split gave away"))
-        : replica.log().moveTowards(voters);
   }
 
   private CompletableFuture<ReshapeResponse> split(Replica parent, Split split) {

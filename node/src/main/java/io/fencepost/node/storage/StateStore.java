@@ -120,11 +120,6 @@ public final class StateStore implements Storage, AutoCloseable {
     records.dropFrom(at);
   }
 
-  /** Whether a snapshot would now hold much that a split gave away. */
-  public boolean isShedding() {
-    return records.isShedding();
-  }
-
   /** Replaces the tables by the snapshot's, and returns its image. Damage leaves them empty. */
   public ShardImage load(Path snapshot) {
     inUse.writeLock().lock();

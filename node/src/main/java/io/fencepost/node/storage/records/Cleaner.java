@@ -26,9 +26,6 @@ final class Cleaner {
   /** What even the smallest file counts for, so that small ones are merged too. */
   private static final int LEAST_FILE_BYTES = Segment.FULL_BYTES / 8;
 
-  /** Less than this is not worth waiting for. */
-  private static final long LEAST_INHERITED_BYTES = 8L * Segment.FULL_BYTES;
-
   private record Move(Fingerprint key, int depth, long from, long to) {}
 
   private record Candidate(Segment segment, int liveBytes, int costBytes) {}
@@ -53,12 +50,7 @@ final class Cleaner {
 
   /** The files as they are now may be half another shard's. That is no reason to hurry. */
   void inherit() {
-    long bytes = segments.sealed().stream().mapToLong(Cleaner::costBytes).sum();
-    inheritedBytes.set(bytes < LEAST_INHERITED_BYTES ? 0 : bytes);
-  }
-
-  boolean isShedding() {
-    return inheritedBytes.get() > 0;
+    inheritedBytes.set(segments.sealed().stream().mapToLong(Cleaner::costBytes).sum());
   }
 
   /** Meanwhile the index and the list of sealed segments fit together. */

@@ -187,11 +187,6 @@ public final class RecordFiles implements AutoCloseable {
     beginShedding();
   }
 
-  /** Whether the files may still hold much that a split gave away. */
-  public boolean isShedding() {
-    return cleaner.isShedding();
-  }
-
   @Override
   public void close() {
     closing = true;

@@ -1,0 +1,163 @@
+package io.fencepost.node.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ShardLeader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Splits and moves under writes, among nodes that no charter tells of them. */
+class ReshapeTest {
+  private static final long HALF = KeyHash.SPACE / 2;
+  private static final long NO_SNAPSHOTS = Long.MAX_VALUE;
+  private static final long MANY_SNAPSHOTS = 16 << 10;
+
+  @TempDir Path root;
+  private LocalShards cluster;
+  private Counters counters;
+
+  @AfterEach
+  void close() {
+    counters.close();
+    cluster.close();
+  }
+
+  @Test
+  void shardsThatSplitUnderWritesLoseNothingAndAreFoundAgainAfterARestart() throws IOException {
+    begin(MANY_SNAPSHOTS);
+
+    cluster.split(0, 1, HALF);
+    cluster.split(1, 2, HALF + HALF / 2);
+    cluster.split(0, 3, HALF / 2);
+    counters.awaitMoreWrites();
+    LocalShards.FOUNDERS.forEach(cluster::stop);
+    for (String node : LocalShards.FOUNDERS) {
+      cluster.start(node);
+    }
+
+    counters.stopAndCheck();
+    await()
+        .atMost(LocalShards.PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.on("b").orElseThrow().leaders())
+                    .extracting(ShardLeader::getFrom)
+                    .containsExactly(0L, HALF, HALF + HALF / 2, HALF / 2));
+  }
+
+  @Test
+  void aNodeThatWasDownFoundsTheChildWhenItReplaysTheSplit() throws IOException {
+    begin(NO_SNAPSHOTS);
+    cluster.stop("c");
+    cluster.split(0, 1, HALF);
+    counters.awaitMoreWrites();
+
+    cluster.start("c");
+
+    checkThatTheShardsCanCountOn("c");
+  }
+
+  @Test
+  void aNodeThatSkipsTheSplitByASnapshotCopiesTheChild() throws IOException {
+    begin(MANY_SNAPSHOTS);
+    cluster.stop("c");
+    cluster.split(0, 1, HALF);
+    // The first may have begun before the split, and each cuts the log up to the one before it.
+    for (int snapshots = 0; snapshots < 4; snapshots++) {
+      awaitAnotherSnapshot("a");
+    }
+
+    cluster.start("c");
+
+    checkThatTheShardsCanCountOn("c");
+  }
+
+  @Test
+  void aNodeThatLostItsDiskGetsBothHalvesBack() throws IOException {
+    begin(NO_SNAPSHOTS);
+    cluster.split(0, 1, HALF);
+    counters.awaitMoreWrites();
+    cluster.stop("c");
+    MoreFiles.deleteRecursively(cluster.folder("c"));
+
+    cluster.start("c");
+
+    checkThatTheShardsCanCountOn("c");
+  }
+
+  @Test
+  void aNodeThatCrashedBeforeItsChildWasDurableFoundsItAgain() throws IOException {
+    begin(NO_SNAPSHOTS);
+    cluster.split(0, 1, HALF);
+    cluster.awaitWhole("c", 1);
+    cluster.stop("c");
+    MoreFiles.deleteRecursively(ShardFolder.of(cluster.folder("c"), 1).log());
+
+    cluster.start("c");
+
+    checkThatTheShardsCanCountOn("c");
+  }
+
+  @Test
+  void aParentThatReplaysASplitAgainLeavesItsChildAlone() throws IOException {
+    begin(NO_SNAPSHOTS);
+    cluster.split(0, 1, HALF);
+    counters.awaitMoreWrites();
+    cluster.stop("c");
+
+    cluster.start("c");
+
+    checkThatTheShardsCanCountOn("c");
+  }
+
+  @Test
+  void aNodeWhoseReplicasHaveMovedAwayKeepsNoStateAndCanHaveThemBack() throws IOException {
+    begin(MANY_SNAPSHOTS);
+    cluster.start("d");
+    cluster.split(0, 1, HALF);
+
+    cluster.move(1, "b", "c", "d");
+    cluster.move(0, "b", "c", "d");
+
+    for (int shard = 0; shard < 2; shard++) {
+      Path state = ShardFolder.of(cluster.folder("a"), shard).state();
+      await().atMost(LocalShards.PATIENCE).until(() -> Files.notExists(state));
+    }
+    cluster.move(1, "a", "c", "d");
+    cluster.stop("c");
+    counters.stopAndCheck();
+  }
+
+  private void begin(long snapshotBytes) throws IOException {
+    cluster = new LocalShards(root, snapshotBytes);
+    counters = new Counters(cluster);
+    counters.awaitMoreWrites();
+    LocalShards.FOUNDERS.forEach(node -> cluster.awaitWhole(node, 0));
+  }
+
+  private void awaitAnotherSnapshot(String node) throws IOException {
+    Path snapshots = ShardFolder.of(cluster.folder(node), 0).log().resolve("snapshots");
+    List<Path> before = MoreFiles.listFiles(snapshots);
+    await()
+        .atMost(LocalShards.PATIENCE)
+        .until(
+            () ->
+                MoreFiles.listFiles(snapshots).stream()
+                    .anyMatch(it -> !it.endsWith("temp") && !before.contains(it)));
+  }
+
+  private void checkThatTheShardsCanCountOn(String node) {
+    cluster.awaitWhole(node, 0);
+    cluster.awaitWhole(node, 1);
+    cluster.stop("a");
+    counters.stopAndCheck();
+  }
+}
