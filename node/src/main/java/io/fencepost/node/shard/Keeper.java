@@ -10,10 +10,8 @@ import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.Split;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -31,11 +29,11 @@ import org.slf4j.LoggerFactory;
 /** Opens, founds and deletes this node's replicas while it runs. Any thread may call it. */
 final class Keeper implements Replica.Owner, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
-  private static final int PLACEMENT_GROUP = Integer.MAX_VALUE;
-  private static final long REVIEW_MILLIS = 100;
 
-  /** Far longer than a replica that keeps up is behind its leader. */
-  private static final Duration TIME_TO_REPLAY = Duration.ofSeconds(3);
+  /** Its replica has another owner. */
+  private static final int PLACEMENT_GROUP = Integer.MAX_VALUE;
+
+  private static final long REVIEW_MILLIS = 100;
 
   private interface DiskWork {
     void run() throws IOException;
@@ -46,8 +44,8 @@ final class Keeper implements Replica.Owner, AutoCloseable {
   private final Replication replication;
   private final Holdings holdings;
 
-  /** The shards that should have a replica here and have none, and since when. */
-  private final Map<Integer, Long> wantedNanos = new ConcurrentHashMap<>();
+  /** The shards that should have a replica here and have none. */
+  private final Set<Integer> wanted = ConcurrentHashMap.newKeySet();
 
   /** Those that were opened with nothing, and so have promised nothing that a split could need. */
   private final Set<Integer> openedEmpty = ConcurrentHashMap.newKeySet();
@@ -73,7 +71,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
   void start(boolean foundingCluster) throws IOException {
     List<Integer> held = new ArrayList<>(foundingCluster ? namedInCharter() : List.of());
     for (int shard : ShardFolder.shardsIn(data)) {
-      if (shard == PLACEMENT_GROUP || held.contains(shard)) {
+      if (held.contains(shard)) {
         continue;
       }
       if (replication.recover(shard, folderOf(shard).log())) {
@@ -150,7 +148,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
     replica.close();
     orStop("Shard " + replica.id() + " cannot be deleted", folderOf(replica.id())::deleteState);
     openedEmpty.remove(replica.id());
-    wantedNanos.remove(replica.id());
+    wanted.remove(replica.id());
     holdings.release(replica.id());
     LOG.info("This node no longer holds shard {}", replica.id());
   }
@@ -179,14 +177,14 @@ final class Keeper implements Replica.Owner, AutoCloseable {
 
   private void want(int shard) {
     if (shard != PLACEMENT_GROUP && !holdings.isClaimed(shard)) {
-      wantedNanos.putIfAbsent(shard, System.nanoTime());
+      wanted.add(shard);
     }
   }
 
   private void openWanted() throws IOException {
-    for (int shard : wantedNanos.keySet().stream().sorted().toList()) {
+    for (int shard : wanted.stream().sorted().toList()) {
       if (holdings.isClaimed(shard)) {
-        wantedNanos.remove(shard);
+        wanted.remove(shard);
       } else if (!mayYetBeFounded(shard) && holdings.claim(shard)) {
         openedEmpty.add(shard);
         open(shard, false);
@@ -204,10 +202,8 @@ final class Keeper implements Replica.Owner, AutoCloseable {
       long at = layout.get().getRange().getFrom();
       return holdings.all().stream().anyMatch(replica -> mayYetSplit(replica, at));
     }
-    long waitedNanos = System.nanoTime() - wantedNanos.getOrDefault(shard, System.nanoTime());
-    return !holdings.all().isEmpty()
-        && (waitedNanos < TIME_TO_REPLAY.toNanos()
-            || !holdings.all().stream().allMatch(Replica::keepsUp));
+    return holdings.all().stream()
+        .anyMatch(replica -> !openedEmpty.contains(replica.id()) && !replica.keepsUp());
   }
 
   /** Before it has replayed anything, a replica's range is only the charter's latest word. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Splits and moves under writes, among nodes that no charter tells of them. */
+@SuppressWarnings("NullAway.Init") // Each test begins a cluster of its own kind.
 class ReshapeTest {
   private static final long HALF = KeyHash.SPACE / 2;
   private static final long NO_SNAPSHOTS = Long.MAX_VALUE;
