@@ -3,6 +3,7 @@ package io.fencepost.harness.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ShardLayout;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,6 +117,11 @@ public final class LocalCluster implements AutoCloseable {
 
   public int basePort() {
     return PortBlock.baseOf(databases().get(0).address());
+  }
+
+  /** What a node says of its replicas, the placement group's too. Empty if it does not answer. */
+  public Optional<List<ReplicaReport>> replicasOn(String node) {
+    return Probes.replicasAt(process(node).address());
   }
 
   public Roster roster() {

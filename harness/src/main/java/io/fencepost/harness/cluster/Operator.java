@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Adds and takes away the nodes of a cluster, local or not, as {@code fencepost nodes} does. */
 public final class Operator {
@@ -110,7 +111,8 @@ public final class Operator {
   private static void compare(
       String node, List<ReplicaReport> reports, PlacementView view, List<String> unrest) {
     Map<Integer, ShardLayout> named = new TreeMap<>();
-    view.getCharter().getShardsList().stream()
+    Stream.concat(
+            view.getCharter().getShardsList().stream(), Stream.of(view.getCharter().getPlacement()))
         .filter(shard -> shard.getReplicasList().contains(node))
         .forEach(shard -> named.put(shard.getId(), shard));
     Set<Integer> held = new TreeSet<>();
@@ -128,7 +130,6 @@ public final class Operator {
                     layout.getReplicasList()));
       }
     }
-    held.remove(view.getCharter().getPlacement().getId());
     if (!held.equals(named.keySet())) {
       unrest.add(
           "%s holds shards %s, but the charter names %s".formatted(node, held, named.keySet()));

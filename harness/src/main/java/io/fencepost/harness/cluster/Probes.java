@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Questions put to one process from outside. Each gives up soon, since it may be frozen. */
 final class Probes {
@@ -89,10 +90,15 @@ final class Probes {
         .isPresent();
   }
 
+  /** The placement group's too. */
   static Optional<List<ReplicaReport>> replicasAt(String address) {
-    return call(
-        address,
-        channel -> admin(channel).report(ReportRequest.getDefaultInstance()).getReplicasList());
+    return call(address, channel -> admin(channel).report(ReportRequest.getDefaultInstance()))
+        .map(
+            report ->
+                Stream.concat(
+                        report.getReplicasList().stream(),
+                        Stream.of(report.getPlacement()).filter(it -> report.hasPlacement()))
+                    .toList());
   }
 
   /** Also of a node that is no member yet. */

@@ -112,8 +112,8 @@ final class ChangingCast implements Cast {
     groups(view.getCharter())
         .filter(group -> group.getReplicasList().contains(node))
         .forEach(group -> owed.add(group.getId()));
-    members.forEach(other -> owed.addAll(Replicas.of(cluster.process(other)).groupsNaming(node)));
-    return !members.contains(node) || Replicas.of(cluster.process(node)).haveCaughtUpWith(owed);
+    members.forEach(other -> owed.addAll(Replicas.of(cluster, other).groupsNaming(node)));
+    return !members.contains(node) || Replicas.of(cluster, node).haveCaughtUpWith(owed);
   }
 
   @Override

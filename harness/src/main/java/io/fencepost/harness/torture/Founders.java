@@ -20,7 +20,7 @@ record Founders(LocalCluster cluster) implements Cast {
 
   @Override
   public boolean hasCaughtUp(String node) {
-    return Replicas.of(cluster.process(node)).haveCaughtUp();
+    return Replicas.of(cluster, node).haveCaughtUp();
   }
 
   @Override

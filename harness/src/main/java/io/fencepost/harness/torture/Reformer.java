@@ -118,6 +118,7 @@ final class Reformer {
   private void drainAndRemove(String node, Random random) throws InterruptedException {
     awaitNextFault(random);
     insist("drain " + node, wish().setDrain(node));
+    supervisor.expectRemoval(node);
     // Asked for from the first moment, since placement must know when it is safe.
     insist("remove " + node, wish().setRemove(node));
     switchOff(node);
@@ -128,6 +129,7 @@ final class Reformer {
     awaitNextFault(random);
     Replacement.Builder replacement =
         Replacement.newBuilder().setOldName(node).setNewAddress(spare.address());
+    supervisor.expectRemoval(node);
     insist("replace " + node + " with " + spare.name(), wish().setReplace(replacement));
     cast.joined(spare.name());
     awaitRemoval(node);

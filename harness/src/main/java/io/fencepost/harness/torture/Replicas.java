@@ -1,37 +1,18 @@
 package io.fencepost.harness.torture;
 
-import io.fencepost.harness.cluster.ClusterProcess;
-import io.fencepost.protocol.AdminGrpc;
+import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReplicaReport.Role;
-import io.fencepost.protocol.ReportRequest;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.ManagedChannel;
-import io.grpc.StatusRuntimeException;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /** What a node says of its own replicas. There are none if it does not answer. */
 record Replicas(boolean answered, List<ReplicaReport> reports) {
-  private static final int TIMEOUT_SECONDS = 3;
-
-  static Replicas of(ClusterProcess node) {
-    ManagedChannel channel =
-        Grpc.newChannelBuilder(node.address(), InsecureChannelCredentials.create()).build();
-    try {
-      return new Replicas(
-          true,
-          AdminGrpc.newBlockingStub(channel)
-              .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-              .report(ReportRequest.getDefaultInstance())
-              .getReplicasList());
-    } catch (StatusRuntimeException unavailable) {
-      return new Replicas(false, List.of());
-    } finally {
-      channel.shutdownNow();
-    }
+  static Replicas of(LocalCluster cluster, String node) {
+    return cluster
+        .replicasOn(node)
+        .map(reports -> new Replicas(true, reports))
+        .orElse(new Replicas(false, List.of()));
   }
 
   boolean haveCaughtUp() {

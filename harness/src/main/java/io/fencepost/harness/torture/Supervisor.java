@@ -5,6 +5,8 @@ import io.fencepost.harness.fault.Machine.Halt;
 import io.fencepost.harness.fault.Timeline;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Restarts what has halted, as a service manager would, and holds each halt to account. */
@@ -15,6 +17,7 @@ final class Supervisor implements AutoCloseable {
   private static final List<Integer> DELIBERATE_EXIT_CODES = List.of(1, 70, 128 + 9);
 
   private final List<Machine> machines;
+  private final Set<String> toBeRemoved = ConcurrentHashMap.newKeySet();
   private final Findings findings;
   private final Timeline timeline = new Timeline(System.nanoTime());
 
@@ -28,17 +31,27 @@ final class Supervisor implements AutoCloseable {
     machines.add(machine);
   }
 
+  /** Lets the node stop by itself, if it says that it has been removed. */
+  void expectRemoval(String node) {
+    toBeRemoved.add(node);
+  }
+
   /** Returns how many halts there were. */
   int reportHalts() {
     List<Halt> halts = machines.stream().flatMap(machine -> machine.halts().stream()).toList();
     for (Halt halt : halts) {
-      if (!halt.explained() || !DELIBERATE_EXIT_CODES.contains(halt.exitCode())) {
+      boolean deliberate = halt.explained() && DELIBERATE_EXIT_CODES.contains(halt.exitCode());
+      if (!deliberate && !isRetirement(halt)) {
         findings.violation(
             "%s ended with exit code %d, which no fault explains.%s"
                 .formatted(halt.process(), halt.exitCode(), halt.logTail()));
       }
     }
     return halts.size();
+  }
+
+  private boolean isRetirement(Halt halt) {
+    return toBeRemoved.contains(halt.process()) && halt.logTail().contains("has been removed");
   }
 
   private int watch() throws IOException, InterruptedException {

@@ -93,7 +93,7 @@ final class Trial {
     if (!recovered) {
       StringBuilder why = new StringBuilder("stuck: " + String.join("; ", cast.unrest()) + ".");
       for (String node : cast.nodes()) {
-        why.append("\n    " + node + ": " + Replicas.of(cluster.process(node)));
+        why.append("\n    " + node + ": " + Replicas.of(cluster, node));
       }
       findings.violation(why.toString());
     }
