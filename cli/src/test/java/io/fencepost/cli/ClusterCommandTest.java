@@ -54,6 +54,21 @@ class ClusterCommandTest {
   }
 
   @Test
+  void anAddedNodeIsAMemberInItsZoneAndGoesDownAndUpWithTheRest() throws Exception {
+    cluster("up", "--port=0", "--databases=lab", "--nodes=1").assertSucceeded();
+    LocalCluster cluster = LocalCluster.open(folder);
+
+    assertThat(cluster("add-node", "--zone=east").assertSucceeded().out()).contains("node-2");
+    assertThat(manifest().at("/nodes/1/name").asText()).isEqualTo("node-2");
+    assertThat(cluster.charter().getMembers(1).getZone()).isEqualTo("east");
+
+    cluster("down").assertSucceeded();
+    assertThat(cluster.isAlive("node-2")).isFalse();
+    cluster("up").assertSucceeded();
+    assertThat(cluster.operator().awaitRest(PATIENCE).getNodesList()).hasSize(2);
+  }
+
+  @Test
   void aPortInUseIsNamedAndNothingIsCreated() throws Exception {
     try (ServerSocket squatter = new ServerSocket(0)) {
       CommandRun up = cluster("up", "--port=" + squatter.getLocalPort());

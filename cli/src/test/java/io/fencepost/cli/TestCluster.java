@@ -68,6 +68,11 @@ public final class TestCluster
     return Awaitility.await().atMost(PATIENCE).pollInSameThread();
   }
 
+  /** Lets six nodes start on two cores. */
+  public static void forManyNodes(ClusterSpec.Builder spec) {
+    spec.addNodeOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"));
+  }
+
   public static List<String> patients(int count) {
     return IntStream.range(0, count).mapToObj(number -> "patient/" + number).toList();
   }
@@ -131,6 +136,13 @@ public final class TestCluster
   public void restore(String name) throws IOException {
     wipe(name);
     Files.move(backupOf(name), processes().process(name).data());
+  }
+
+  public void swapWithBackup(String name) throws IOException {
+    Path data = processes().process(name).data();
+    Path aside = Files.move(data, data.resolveSibling(name + ".aside"));
+    Files.move(backupOf(name), data);
+    Files.move(aside, backupOf(name));
   }
 
   private Path backupOf(String name) {

@@ -27,6 +27,26 @@ class TortureTest {
     assertThat(folder).isEmptyDirectory();
   }
 
+  @ParameterizedTest(name = "seed {0}: {2}")
+  @CsvSource({
+    "1, 40, a dead node is replaced and a disk is lost in mid-move",
+  })
+  void alsoWhileNodesComeAndGo(long seed, int seconds, String story) throws Exception {
+    CommandRun run =
+        CommandRun.of(
+            "torture",
+            "--growth",
+            "--rate=300",
+            "--seed",
+            seed,
+            "--seconds",
+            seconds,
+            "--dir",
+            folder);
+
+    assertThat(run.assertSucceeded().out()).as(story).contains("granted: ", "Verdict: clean");
+  }
+
   /** Run by {@code ./fencepost test -Dtorture=all}. Each of these bugs also has a quick test. */
   @EnabledIfSystemProperty(named = "torture", matches = "all")
   @ParameterizedTest(name = "seed {0}: {2}")

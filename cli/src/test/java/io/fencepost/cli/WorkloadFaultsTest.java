@@ -29,6 +29,32 @@ class WorkloadFaultsTest {
                   {"at": 30, "do": "wipe", "target": "node:3"}]}
       """;
 
+  private static final String GROWTH =
+      """
+      {"name": "growth", "seed": 1, "entities": 500, "clients": 3, "warmup": 2, "duration": 30,
+       "databases": [{"name": "records"}],
+       "traffic": [{"name": "updates", "op": "update", "rate": 100, "keys": {"zipf": 0.7},
+                    "touches": [1, 1], "bytes": [10, 50]}],
+       "faults": [{"at": 0, "do": "add_node"},
+                  {"at": 20, "do": "isolate", "target": "node:4", "for": 2},
+                  {"at": 25, "do": "kill", "target": "leader", "for": 1}]}
+      """;
+
+  @Test
+  void benchAddsANodeThatLaterFaultsCanHit(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+      throws Exception {
+    Path workload = Files.writeString(folder.resolve("workload.json"), GROWTH);
+    Path file = folder.resolve("report.json");
+
+    CommandRun.of("bench", workload, "--dir", folder, "--report", file).assertSucceeded();
+
+    JsonNode report = new ObjectMapper().readTree(file.toFile());
+    assertThat(report.at("/verdict/ok").asBoolean()).isTrue();
+    assertThat(report.at("/faults/0/victims/0").asText()).isEqualTo("node-4");
+    assertThat(report.at("/faults/1/victims/0").asText()).isEqualTo("node-4");
+    assertThat(report.at("/growth/nodes").asInt()).isEqualTo(4);
+  }
+
   @Test
   void benchDoesEveryFaultOfTheFormatAndTheVerdictIsClean(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
