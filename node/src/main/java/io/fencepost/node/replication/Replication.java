@@ -112,7 +112,7 @@ public final class Replication implements AutoCloseable {
    * Adds a listener that hears, again and again, of each group whose members count on a replica
    * here that is not open. The group's owner must {@link #open} it, with a layout that may hold
    * only the id: until then, they wait. Every listener hears of every group, on a thread that may
-   * wait. A split's child is often wanted just before this node would have founded it.
+   * wait. It hears of none in the first two seconds, in which a split may still found it.
    */
   public void whenWanted(IntConsumer listener) {
     wanted.tell(listener);
@@ -281,7 +281,7 @@ public final class Replication implements AutoCloseable {
 
   private void wantUnlessOpen(String groupId) {
     if (!replicasByGroup.containsKey(groupId)) {
-      roster.groupWithId(groupId).ifPresent(wanted::announce);
+      roster.groupWithId(groupId).ifPresent(wanted::again);
     }
   }
 
