@@ -18,15 +18,20 @@ import io.fencepost.protocol.Split;
 import io.fencepost.protocol.Voters;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
-/** Asks a group's leader, once, to get on with a step. It keeps nothing between two tries. */
+/** Asks a group's leader, once, to get on with a step. The driver's thread calls it. */
 final class StepCalls {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** A short silence is not worth the copy that a learner has made so far. */
+  private static final Duration LEARNER_SILENCE = Duration.ofSeconds(5);
 
   /**
    * @param result present if the step is complete: how to record that
@@ -51,6 +56,7 @@ final class StepCalls {
 
   private final Router router;
   private final Peers peers;
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
 
   StepCalls(Router router, Peers peers) {
     this.router = router;
@@ -59,8 +65,9 @@ final class StepCalls {
 
   /** The future never fails, and completes within a few timeouts. */
   CompletableFuture<Outcome> attempt(Charter charter, PlacementStep step, ReplicatedLog own) {
+    Optional<Duration> silence = silenceOf(step.getMove());
     if (step.getShard() == Placement.GROUP) {
-      return move(charter, step, new OwnGroup(own))
+      return move(charter, step, new OwnGroup(own), silence)
           .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .exceptionally(failure -> Outcome.waiting("the placement group's leader"));
     }
@@ -74,8 +81,20 @@ final class StepCalls {
     // and a step that takes effect is never known to the placement group alone.
     return peers
         .call(leader.address, AdminGrpc.getShareMethod(), charter, TIMEOUT)
-        .thenCompose(shared -> step.hasSplit() ? split(step, leader) : move(charter, step, leader))
+        .thenCompose(
+            shared -> step.hasSplit() ? split(step, leader) : move(charter, step, leader, silence))
         .exceptionally(failure -> Outcome.waiting("an answer from " + node.get().getName()));
+  }
+
+  /** For how long the move's destination has not answered. Empty if it does. */
+  private Optional<Duration> silenceOf(MoveStep move) {
+    silentSinceNanos.keySet().removeIf(router::reaches);
+    if (move.getTo().isEmpty() || router.reaches(move.getTo())) {
+      return Optional.empty();
+    }
+    long nowNanos = System.nanoTime();
+    long sinceNanos = silentSinceNanos.computeIfAbsent(move.getTo(), first -> nowNanos);
+    return Optional.of(Duration.ofNanos(nowNanos - sinceNanos));
   }
 
   private static CompletableFuture<Outcome> split(PlacementStep step, ShardLeader leader) {
@@ -87,9 +106,11 @@ final class StepCalls {
   }
 
   private static CompletableFuture<Outcome> move(
-      Charter charter, PlacementStep step, Leader leader) {
+      Charter charter, PlacementStep step, Leader leader, Optional<Duration> silence) {
     if (step.getMove().getCalledOff()) {
       return leader.report().thenCompose(report -> callOff(charter, step, leader, report));
+    } else if (silence.isPresent()) {
+      return awaitDestination(step.getMove().getTo(), leader, silence.get());
     }
     List<String> voters =
         Steps.replicasAfter(
@@ -97,6 +118,25 @@ final class StepCalls {
     return leader
         .moveTowards(voters)
         .thenApply(it -> Outcome.of(it.getDone(), it, now -> Steps.finishMove(now, step, voters)));
+  }
+
+  /**
+   * A voter that restarts must hear from every learner. So a silent node is not made one, and does
+   * not stay one for long. The step stays, and begins afresh when the node is back.
+   */
+  private static CompletableFuture<Outcome> awaitDestination(
+      String node, Leader leader, Duration silence) {
+    Outcome waiting = Outcome.waiting(node + " to answer, or to be declared gone");
+    if (silence.compareTo(LEARNER_SILENCE) < 0) {
+      return completedFuture(waiting);
+    }
+    return leader
+        .report()
+        .thenCompose(
+            report ->
+                report.getLearnersList().contains(node)
+                    ? leader.moveTowards(report.getVotersList()).thenApply(any -> waiting)
+                    : completedFuture(waiting));
   }
 
   /** The move may have taken effect already, so the group keeps whichever voters it has. */

@@ -8,9 +8,11 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.PlacementStep;
+import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.Response;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +106,39 @@ class PlacementTest {
     nodes.awaitItsOwnStop(0);
     countAll();
     assertAllCounted();
+  }
+
+  @Test
+  void aLearnerIsLetGoWhenItsNodeIsDrainedOrStaysSilent() {
+    nodes.found(3);
+    nodes.add(3, 0);
+    // No learner gets past its guard while a voter is down.
+    nodes.stop(2);
+    eventually().until(() -> learnersOfShard0().contains("n3"));
+    nodes.change(PlacementChange.newBuilder().setDrain("n3"));
+    nodes.start(2, 0);
+    assertThat(Layouts.holdsNothing(nodes.awaitBalance(), "n3")).isTrue();
+
+    nodes.stop(2);
+    nodes.change(PlacementChange.newBuilder().setUndrain("n3"));
+    eventually().until(() -> learnersOfShard0().contains("n3"));
+    nodes.stop(3);
+    nodes.start(2, 0);
+    eventually().until(() -> replicaOfShard0(2).getRole() == ReplicaReport.Role.FOLLOWER);
+
+    nodes.start(3, 0);
+    assertThat(Layouts.holdsNothing(nodes.awaitBalance(), "n3")).isFalse();
+  }
+
+  private List<String> learnersOfShard0() {
+    return replicaOfShard0(1).getLearnersList();
+  }
+
+  private ReplicaReport replicaOfShard0(int node) {
+    return nodes.get(node).report().join().getReplicasList().stream()
+        .filter(replica -> replica.getShard() == 0)
+        .findAny()
+        .orElse(ReplicaReport.getDefaultInstance());
   }
 
   @Test
