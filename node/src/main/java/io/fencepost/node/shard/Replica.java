@@ -209,7 +209,8 @@ final class Replica implements LogListener {
     }
     return CompletableFuture.supplyAsync(
         () -> {
-          shard.report().ifPresent(report::setLeading);
+          // With the range that the figures are for, which a split may have changed meanwhile.
+          shard.report().ifPresent(figures -> report.setLeading(figures).setRange(shard.range()));
           return report.build();
         },
         thread);
@@ -221,6 +222,12 @@ final class Replica implements LogListener {
     return isOpen() && known.getUntil() > 0
         ? log().leader().map(leader -> leader.toBuilder().setFrom(known.getFrom()).build())
         : Optional.empty();
+  }
+
+  /** Even without a leader it names the shard, which may be a child that is news to the caller. */
+  ShardLeader hint() {
+    return leader()
+        .orElseGet(() -> ShardLeader.newBuilder().setShard(id).setFrom(range.getFrom()).build());
   }
 
   /** Once the log has been closed. */

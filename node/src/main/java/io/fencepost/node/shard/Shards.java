@@ -46,7 +46,7 @@ public final class Shards implements AutoCloseable {
     public void answer(Response response) {
       Optional<ShardLeader> leader =
           response.getFailure().getCode() == Code.NOT_LEADER
-              ? Optional.ofNullable(holdings.ownerOf(keyHash)).flatMap(Replica::leader)
+              ? Optional.ofNullable(holdings.ownerOf(keyHash)).map(Replica::hint)
               : Optional.empty();
       if (leader.isPresent()) {
         Failure.Builder failure = response.getFailure().toBuilder().setLeader(leader.get());
