@@ -5,7 +5,7 @@
 The client and the relay read the charter once. With growth, a leader may be on a node that a client has never heard of,
 a key may pass to a shard that no charter names yet, and all the nodes that a client first knew may be removed. The
 target is 6,000 clients and 24 nodes, and growing there changes the charter some fifty times or more. The figures on this page
-are arithmetic.
+are arithmetic, but for those of the last section.
 
 ## What a client needs to know
 
@@ -49,3 +49,10 @@ question is also what finds a dead connection ([forwarding](forwarding.md)).
 Reports are not of one moment. Summed by shard, a parent's from before a split and its child's from after count a backlog twice, and
 the other way round they miss it and look complete. So each figure comes with the range that it was counted for, and a status is complete
 only if those ranges cover every key once. `database pause` uses the same test to know that it has reached every shard.
+
+## Tried
+
+300 clients that knew one node sent 1,000 updates and patches a second, a twentieth of them by HTTP, on a shared and
+very busy 32-core machine. Meanwhile a shard split, a node joined, and the one node that the clients had been given was
+drained and removed. None of some 84,000 failed. The slowest took 204 ms, at the split, where the nodes' logs show 150 ms between the
+parent's serving and the child's. Around the moves the slowest took 114 ms. Nothing was tried with 6,000 clients or 24 nodes.

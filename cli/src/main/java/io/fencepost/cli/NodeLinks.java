@@ -10,6 +10,7 @@ import io.fencepost.protocol.PlacementGrpc;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -101,6 +102,9 @@ final class NodeLinks implements AutoCloseable {
   }
 
   static String explain(StatusRuntimeException failure) {
+    if (failure.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+      return "no answer in time";
+    }
     String description = failure.getStatus().getDescription();
     return description != null && failure.getCause() == null
         ? description

@@ -23,6 +23,8 @@ import picocli.CommandLine.Parameters;
     })
 final class NodesCommand {
   static final String EXAMPLES = "%nExamples:%n";
+  private static final String MEMBER = "A member's name.";
+  private static final String NEW_ADDRESS = "The HOST:PORT that a new node has as its `address`.";
 
   @Command(
       name = "list",
@@ -52,7 +54,8 @@ final class NodesCommand {
       footer = "  fencepost nodes add host-d:7400 host-e:7400 host-f:7400 --wait")
   void add(
       @Mixin Rearrangement rearrangement,
-      @Parameters(paramLabel = "ADDRESS", arity = "1..*") List<String> addresses)
+      @Parameters(paramLabel = "ADDRESS", arity = "1..*", description = NEW_ADDRESS)
+          List<String> addresses)
       throws InterruptedException {
     rearrangement.request(
         addresses.stream()
@@ -67,7 +70,7 @@ final class NodesCommand {
       footer = {"  fencepost nodes drain node-4 --wait", "  fencepost nodes drain node-4 --undo"})
   void drain(
       @Mixin Rearrangement rearrangement,
-      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "NAME", description = MEMBER) String name,
       @Option(names = "--undo", description = "Lets it hold replicas again.") boolean undo)
       throws InterruptedException {
     rearrangement.request(
@@ -84,7 +87,7 @@ final class NodesCommand {
   void remove(
       @Mixin Rearrangement rearrangement,
       @Mixin Question question,
-      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "NAME", description = MEMBER) String name,
       @Option(
               names = "--gone",
               description = "It is dead and will not return. Its replicas are made anew elsewhere.")
@@ -112,8 +115,8 @@ final class NodesCommand {
   void replace(
       @Mixin Rearrangement rearrangement,
       @Mixin Question question,
-      @Parameters(paramLabel = "OLD") String name,
-      @Parameters(paramLabel = "NEW-ADDRESS") String address)
+      @Parameters(paramLabel = "OLD", description = MEMBER) String name,
+      @Parameters(paramLabel = "NEW-ADDRESS", description = NEW_ADDRESS) String address)
       throws IOException, InterruptedException {
     Replacement.Builder replacement =
         Replacement.newBuilder().setOldName(name).setNewAddress(checked(address));

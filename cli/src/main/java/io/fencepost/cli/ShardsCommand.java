@@ -46,7 +46,7 @@ final class ShardsCommand {
   void split(
       @Mixin Rearrangement rearrangement,
       @Mixin Question question,
-      @Parameters(paramLabel = "SHARD") int id)
+      @Parameters(paramLabel = "SHARD", description = "Its id.") int id)
       throws IOException, InterruptedException {
     ShardLayout shard =
         rearrangement.describe().getCharter().getShardsList().stream()

@@ -195,7 +195,8 @@ final class StatusText {
 
   static String step(ClusterStatus.Step step) {
     return TextTable.printable(
-        step.description() + (step.waitingFor().isEmpty() ? "." : ": " + step.waitingFor()));
+        step.description()
+            + (step.waitingFor().isEmpty() ? "" : " (waiting: " + step.waitingFor() + ")"));
   }
 
   private static String busiest(ClusterStatus status) {
