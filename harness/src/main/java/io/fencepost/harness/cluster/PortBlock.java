@@ -122,7 +122,7 @@ public final class PortBlock implements AutoCloseable {
     }
   }
 
-  private static boolean isFree(int port) {
+  public static boolean isFree(int port) {
     try {
       listen(port).close();
       return true;

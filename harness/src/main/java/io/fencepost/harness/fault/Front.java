@@ -1,6 +1,7 @@
 package io.fencepost.harness.fault;
 
 import io.fencepost.harness.cluster.Polling;
+import io.fencepost.harness.cluster.PortBlock;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Front {
   private static final String ASIDE_HOST = "127.0.0.2";
+  private static final Duration RELEASE_LIMIT = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final Relays relays;
@@ -42,8 +44,8 @@ final class Front {
     opener = null;
     if (listener != null) {
       listener.close().syncUninterruptibly();
-      // The socket is let go at the event loop's next turn.
-      listener.eventLoop().schedule(() -> {}, 2, TimeUnit.MILLISECONDS).syncUninterruptibly();
+      // The socket is let go at the event loop's next turn, and by any child just being spawned.
+      Polling.until(RELEASE_LIMIT, () -> PortBlock.isFree(address.getPort()));
       listener = null;
     }
   }
