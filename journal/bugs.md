@@ -246,3 +246,22 @@ Each was checked by someone who did not write the change, but for the last, whic
 - **Fix:** [a connection that falls silent is replaced](lost-leader.md), and a node asks for its shard back only over wires that work.
 - **Kept found by:** `PeerClientTest` and `DirectoryTest`, through a proxy whose old connections pass nothing, and
   `ReplicationTest.leadershipReturnsOnlyToAReplicaThatIsReadyAndReachesAllTheOthers`.
+
+## A node that missed a split counted as a lost disk
+
+- **What:** a node was cut off during a split, and later took a snapshot of the parent that had passed the record. Its replica
+  of the child thus began empty, which the guard takes for a lost disk. When one other disk was then really lost, the child
+  saw two and waited for an operator, although the third replica had everything.
+- **Found by:** `torture --growth --seed 8 --seconds 120 --rate 300`, in the first eight seeds.
+- **Fix:** when a running node learns of a new shard that names it, it notes that it has never held that one (`Newborns`). The
+  replica then starts as a founder's does: empty, guarded, and with nothing lost. A node that starts on an empty disk notes
+  nothing for the shards that exist by then. Taking any absent folder for "never held" would have been simpler, but would have
+  let two deleted folders pass unnoticed.
+- **Kept found by:** `GrowthOutagesTest.aNodeThatMissedASplitDoesNotCountAsALostDisk`.
+
+## Torture could not restart a node on its own port
+
+- **What:** a fault of the harness. The relay in front of a node was given 2 ms to let go of its port. With a load average
+  of 90 on 32 cores the port was still taken, and the node was never started again.
+- **Found by:** `torture --growth --seed 4 --seconds 120 --rate 300`.
+- **Fix:** it waits until the port is free.

@@ -130,7 +130,8 @@ child on replay, as a snapshot at index 1, and durably before the parent's snaps
 
 If this node had replayed the record before this start, the record was committed, and so is within the parent's floor. A record above the floor is
 therefore met for the first time, and a split needs no word from a node that is down. Replay that runs before the parent has a floor falls under the last row. A node
-that skips the record, by taking a later snapshot of the parent, starts an empty replica of the child as in section 3. A token skip that the parent still owes is owed by the child too.
+that skips the record, by taking a later snapshot of the parent, starts an empty replica of the child as in section 3. That one has no `REBUILDING` if the node
+first heard of the child while it ran on this disk, since it has then [lost nothing](bugs.md#a-node-that-missed-a-split-counted-as-a-lost-disk). A token skip that the parent still owes is owed by the child too.
 
 ## What was built
 

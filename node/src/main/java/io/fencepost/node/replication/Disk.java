@@ -2,7 +2,10 @@ package io.fencepost.node.replication;
 
 /** What a replica knows of its own disk. */
 enum Disk {
-  /** Made by founding the cluster, and still empty: it has had nothing to lose. */
+  /**
+   * Made by founding the cluster, or for a child whose split this node missed, and still empty: it
+   * has had nothing to lose.
+   */
   NEW,
   /** Found empty or damaged at a start, and the replica has not reached its floor since. */
   LOST,

@@ -80,6 +80,13 @@ public final class Replication implements AutoCloseable {
     new ReplicaFolder(folder).markDamaged();
   }
 
+  /** Prepares an empty replica that is known to have lost nothing, for {@link #open}. */
+  public static void markNeverHeld(Path folder) throws IOException {
+    ReplicaFolder files = new ReplicaFolder(folder);
+    files.create();
+    files.markFounder(List.of());
+  }
+
   /**
    * Starts this node's replica of a group: the one in the folder, or else an empty one, which waits
    * to be added or filled. The listener's state must be empty, and must be empty again if its

@@ -9,6 +9,7 @@ import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.Split;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,6 +102,8 @@ final class Keeper implements Replica.Owner, AutoCloseable {
 
   synchronized void adopt(Charter newer) {
     if (newer.getVersion() > charter.getVersion()) {
+      orStop(
+          "A new shard cannot be noted", () -> Newborns.note(data, node.nodeName, charter, newer));
       replication.adopt(newer);
       charter = newer;
       namedInCharter().forEach(this::want);
@@ -115,6 +118,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
       parent.store().dropRecordsFrom(split.getAt());
       return CompletableFuture.completedFuture(null);
     }
+    orStop("A new shard cannot be noted", () -> Files.deleteIfExists(folder.neverHeld()));
     CompletableFuture<Boolean> gap = node.gaps.open(image.getRange());
     boolean owedTokens = parent.tokenSkip().isOwed();
     CompletableFuture<Supplier<StateStore>> tables = new CompletableFuture<>();
@@ -216,6 +220,9 @@ final class Keeper implements Replica.Owner, AutoCloseable {
 
   private void open(int shard, boolean foundingCluster) throws IOException {
     ShardFolder folder = folderOf(shard);
+    if (Files.deleteIfExists(folder.neverHeld()) && !replication.knows(shard, folder.log())) {
+      Replication.markNeverHeld(folder.log());
+    }
     Replica replica = create(shard, new StateStore(folder.state()));
     replica.start(
         () -> replication.open(layoutOrId(shard), folder.log(), foundingCluster, replica));

@@ -56,6 +56,11 @@ record ShardFolder(Path root) {
     return root.resolve("skip-tokens");
   }
 
+  /** See {@link Newborns}. */
+  Path neverHeld() {
+    return root.resolve("never-held");
+  }
+
   /** Leaves only what is the log's to delete. */
   void deleteState() throws IOException {
     if (Files.exists(state())) {

@@ -1,0 +1,45 @@
+package io.fencepost.node.shard;
+
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.PlacementStep;
+import io.fencepost.protocol.ShardLayout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Remembers the children of splits that this node votes in, but has not held yet because it missed
+ * the split. Such a replica starts empty, but has lost nothing. Counted as a lost disk, it would
+ * make the first real loss look like the second, and stop the shard.
+ *
+ * <p>The markers are not synced. Without one, a replica only counts as lost.
+ */
+final class Newborns {
+  private Newborns() {}
+
+  /** Call it with each charter that follows the one with which the node started. */
+  static void note(Path data, String node, Charter before, Charter after) throws IOException {
+    Set<Integer> born = new HashSet<>();
+    for (ShardLayout shard : after.getShardsList()) {
+      if (shard.getReplicasList().contains(node)) {
+        born.add(shard.getId());
+        after.getStepsList().stream()
+            .filter(step -> step.getShard() == shard.getId() && step.hasSplit())
+            .forEach(step -> born.add(step.getSplit().getChild()));
+      }
+    }
+    before.getShardsList().forEach(shard -> born.remove(shard.getId()));
+    before.getStepsList().stream()
+        .filter(PlacementStep::hasSplit)
+        .forEach(step -> born.remove(step.getSplit().getChild()));
+    for (int shard : born) {
+      ShardFolder folder = ShardFolder.of(data, shard);
+      if (Files.notExists(folder.root())) {
+        Files.createDirectories(folder.root());
+        Files.write(folder.neverHeld(), new byte[0]);
+      }
+    }
+  }
+}
