@@ -152,6 +152,7 @@ All of it is in `io.fencepost.node.replication`, and a search for a rule's name 
 | difference | why |
 | --- | --- |
 | **A leaving voter that has been silent for 5 s is removed first**, and the learner promoted afterwards | The learner's guard must hear every voter, so by the rules above a dead one could never be replaced. With it dead, both others are needed anyway. The price: if it comes back meanwhile, the shard has two voters until the learner is ready. A voter that stays must be up for a move to finish |
+| A node that the leader cannot reach is not made a learner | Every restart would wait for it |
 | A sole voter that leaves stays until its successor votes | It has nobody to hand over to before |
 | A node with nothing does not answer. A question from someone who waits for it makes it open an empty replica, which does | It cannot tell nothing from a folder that is not open yet, and a false "nothing" hides promises |
 | An empty replica that the charter names is kept, though no log names it yet | It would be dropped and opened again until the leader had added it |

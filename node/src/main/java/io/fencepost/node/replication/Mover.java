@@ -79,6 +79,9 @@ final class Mover {
       return CompletableFuture.completedFuture(waiting("a leader"));
     }
     latestGoal = goal;
+    goal.stream()
+        .filter(voter -> !voter.equals(group.self()))
+        .forEach(voter -> node.client().connect(Group.peer(voter).getEndpoint()));
     List<String> others =
         storage.configurations().latest().named().stream()
             .filter(member -> !member.equals(group.self()))
@@ -135,7 +138,10 @@ final class Mover {
   private ReshapeResponse take(MovePlan plan) {
     MovePlan.Step step = plan.next();
     if (step instanceof MovePlan.Change change) {
-      return change(plan.present(), change.next());
+      List<String> unreached = unreachedNewcomers(plan.present(), change.next());
+      return unreached.isEmpty()
+          ? change(plan.present(), change.next())
+          : waiting("%s to answer", group.namesAt(unreached));
     }
     if (step instanceof MovePlan.HandOver handOver) {
       followers.handToFirstOf(handOver.candidates());
@@ -155,6 +161,14 @@ final class Mover {
     return unsettled.isEmpty()
         ? ReshapeResponse.newBuilder().setDone(true).build()
         : waiting("%s to take a snapshot with the new members", group.namesAt(unsettled));
+  }
+
+  /** Every restart waits for a learner, so a node that is down is not made one. */
+  private List<String> unreachedNewcomers(Lineup from, Lineup to) {
+    return to.learners().stream()
+        .filter(learner -> !from.learners().contains(learner))
+        .filter(learner -> !node.client().checkConnection(Group.peer(learner).getEndpoint()))
+        .toList();
   }
 
   private ReshapeResponse change(Lineup from, Lineup to) {

@@ -54,7 +54,7 @@ class MoveTest {
     try (Sites sites = new Sites(folder, 3, 4)) {
       sites.found();
       Site d = sites.get(3);
-      assertThat(sites.stepTowards("abd").getDone()).isFalse();
+      sites.addLearnerFor("abd");
       awaitAt(List.of(d), "first");
       assertThat(sites.leader().report().getLearnersList()).containsExactly("d");
       assertThat(sites.leader().log().votersForSplit()).isEmpty();
@@ -131,7 +131,7 @@ class MoveTest {
       sites.found();
       Site a = sites.get(0);
       Site d = sites.get(3);
-      sites.stepTowards("abd");
+      sites.addLearnerFor("abd");
       awaitAt(List.of(d), "first");
       await().until(() -> d.report().getLearnersList().contains("d"));
       d.stop();
@@ -193,13 +193,22 @@ class MoveTest {
   }
 
   @Test
+  void aNodeThatIsDownIsNotMadeALearner() throws IOException {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      sites.get(3).stop();
+      assertThat(sites.stepTowards("abd").getWaiting()).isEqualTo("[d] to answer");
+    }
+  }
+
+  @Test
   void noMoveBeginsWhileASplitIsBeingProposed() throws IOException {
     try (Sites sites = new Sites(folder, 3, 4)) {
       sites.found();
       assertThat(sites.get(0).log().votersForSplit())
           .contains(sites.charter.getMembersList().subList(0, 3));
       assertThat(sites.get(1).log().votersForSplit()).isEmpty();
-      assertThat(sites.stepTowards("abd").getWaiting()).isEqualTo("a split");
+      await().until(() -> sites.stepTowards("abd").getWaiting().equals("a split"));
     }
   }
 

@@ -102,7 +102,7 @@ class MovedGuardTest {
       sites.found();
       Site a = sites.get(0);
       Site b = sites.get(1);
-      sites.stepTowards("ab");
+      sites.addLearnerFor("ab");
       awaitAt(List.of(b), "first");
       keepOldDisk(a);
       sites.moveTo("ab");
@@ -124,7 +124,7 @@ class MovedGuardTest {
       sites.found();
       Site a = sites.get(0);
       Site d = sites.get(3);
-      sites.stepTowards("abd");
+      sites.addLearnerFor("abd");
       awaitAt(List.of(d), "first");
       long term = a.state().term;
       a.stopClock();
@@ -161,7 +161,7 @@ class MovedGuardTest {
     try (Sites sites = new Sites(folder, 3, 4)) {
       sites.found();
       Site a = sites.get(0);
-      sites.stepTowards("abd");
+      sites.addLearnerFor("abd");
       awaitAt(sites.named("d"), "first");
       long term = a.state().term;
       sites.holdUpChangesOf(a);

@@ -81,6 +81,11 @@ final class Sites implements AutoCloseable {
     return leader().log().moveTowards(names).join();
   }
 
+  /** Takes the first step, and no other. */
+  void addLearnerFor(String voters) {
+    await().until(() -> stepTowards(voters).getWaiting().startsWith("a change"));
+  }
+
   void moveTo(String voters) {
     await().untilAsserted(() -> assertThat(stepTowards(voters)).matches(ReshapeResponse::getDone));
   }
