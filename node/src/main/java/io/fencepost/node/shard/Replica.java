@@ -2,7 +2,6 @@ package io.fencepost.node.shard;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.Call;
-import io.fencepost.core.Failures;
 import io.fencepost.core.Shard;
 import io.fencepost.node.Fatal;
 import io.fencepost.node.replication.DamagedDataException;
@@ -17,7 +16,6 @@ import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReplicaReport.Role;
-import io.fencepost.protocol.Request;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.ShardLeader;
@@ -47,11 +45,6 @@ final class Replica implements LogListener {
   /** The log takes an entry that it has passed on for replayed, so that must be nearly true. */
   private static final int MAX_UNREPLAYED_BYTES = 2 << 20;
 
-  private static final int MAX_UNHANDLED_BYTES = 64 << 20;
-
-  /** What a request costs in memory beyond its own bytes. */
-  private static final int REQUEST_OVERHEAD_BYTES = 512;
-
   private static final long SCRUB_EVERY_HOURS = 6;
 
   /** Who opens and deletes replicas. */
@@ -73,15 +66,14 @@ final class Replica implements LogListener {
   private final TokenSkip tokenSkip;
   private final ShardThread thread;
   private final Shard shard;
+  private final Inbox inbox;
   private final ScheduledFuture<?> scrubs;
   private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
   private final CompletableFuture<Void> led = new CompletableFuture<>();
   private final Semaphore roomForEntries = new Semaphore(MAX_UNREPLAYED_BYTES);
-  private final Semaphore roomForRequests = new Semaphore(MAX_UNHANDLED_BYTES);
   private volatile HashRange range;
   private volatile boolean hasState;
   private volatile boolean leading;
-  private volatile boolean closing;
   private volatile long replayedIndex;
   private long replayingIndex;
   private long bytesSinceSnapshot;
@@ -111,13 +103,10 @@ final class Replica implements LogListener {
             databases,
             node.settings,
             RealPorts.of(log::join, store, node, this::divide, thread, this::crash));
+    inbox = new Inbox(thread, shard::handle);
     scrubs =
         node.scrubber.scheduleWithFixedDelay(
             this::scrub, SCRUB_EVERY_HOURS, SCRUB_EVERY_HOURS, TimeUnit.HOURS);
-  }
-
-  static int costOf(Request request) {
-    return request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
   }
 
   void start(Supplier<ReplicatedLog> opening) {
@@ -171,19 +160,7 @@ final class Replica implements LogListener {
   }
 
   void submit(Call call) {
-    int bytes = costOf(call.request());
-    if (!closing && roomForRequests.tryAcquire(bytes)) {
-      thread.execute(
-          () -> {
-            roomForRequests.release(bytes);
-            shard.handle(call);
-          });
-    } else if (!call.request().hasCancel()) {
-      call.fail(
-          closing
-              ? Failures.NOT_LEADER
-              : Failures.busy("The shard has more requests than it can take."));
-    }
+    inbox.submit(call);
   }
 
   CompletableFuture<Optional<Failure>> split(Split split) {
@@ -231,14 +208,9 @@ final class Replica implements LogListener {
   }
 
   /** Once the log has been closed. */
-  synchronized void close() {
-    if (closing) {
-      return;
-    }
-    closing = true;
+  void close() {
     scrubs.cancel(false);
-    // So no request is left behind in the inbox, unanswered.
-    roomForRequests.acquireUninterruptibly(MAX_UNHANDLED_BYTES);
+    inbox.close();
     thread.execute(shard::stoppedLeading);
     thread.stop();
     store.close();

@@ -168,7 +168,7 @@ public final class Shards implements AutoCloseable {
   }
 
   private void route(Request request, Caller caller, long keyHash) {
-    if (node.gaps.hold(keyHash, Replica.costOf(request), () -> route(request, caller, keyHash))) {
+    if (node.gaps.hold(keyHash, Inbox.costOf(request), () -> route(request, caller, keyHash))) {
       return;
     }
     Replica replica = holdings.ownerOf(keyHash);
