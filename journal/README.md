@@ -25,6 +25,7 @@ that it is arithmetic or somebody else's.
 | [Real processes](real-processes.md) | Tests kill what operators run, and the obvious test of the main rule would have proved nothing |
 | [The history checker](history-checker.md) | Tokens give the order and the databases settle unknown writes, so tens of millions of operations need no search |
 | [Measuring across machines](measuring-across-machines.md) | Merged histories on followed clocks, a rate search that first measured the warm-up, and what the generator costs |
+| [Checking on many machines](checking-on-many-machines.md) | A verdict on 175 million operations, divided by entity; a database in several stores; what `growth.json` needs |
 | [The alternatives](peers.md) | PostgreSQL, ZooKeeper and etcd on the same workload, each in two round trips, with doubts settled in their favour |
 | [The simulator](simulator.md) | The production core under seeded faults, a thousand runs a second, and planted defects to show that the checks can fail |
 | [Fault injection](fault-injection.md) | A preloaded library that really loses unsynced writes, and relays for the network. No root, and no switches in the product |

@@ -9,12 +9,12 @@ the history then comes from several clocks, and nobody may need a remote shell t
 ## Choices
 
 **The operator starts every process.** Load machines join the leading one over TCP, and can be told
-only four things: host these stores, connect, preload, and play this round. No message carries a path,
+only to host these stores, connect, preload, play this round, and check. No message carries a path,
 a JVM option or a command. A run on one machine is the same code with a crew of one.
 
 **Histories are merged, not histograms.** Figures could be added up, but a lost update between two
 machines' clients shows only in one history. Each machine hands in its rows after the traffic, so the
-transfer takes nothing from the measurement.
+transfer takes nothing from the measurement. Since then, they are merged [by entity, on all the machines](checking-on-many-machines.md).
 
 **Clocks are followed throughout.** One offset at the start was the first idea. By arithmetic, clocks
 that differ by 50 parts in a million are 80 ms apart at the end of `outage.json`; allowing for that

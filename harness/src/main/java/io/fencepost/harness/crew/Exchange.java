@@ -11,11 +11,14 @@ import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where the machines of a benchmark get from each other the evidence about their entities. */
 final class Exchange implements AutoCloseable {
   private static final int BACKLOG = 1_000;
+  private static final int MOST_ATTEMPTS = 3;
 
   private record LaidOut(Evidence evidence, ClockMap toNear) {}
 
@@ -47,8 +50,25 @@ final class Exchange implements AutoCloseable {
     laidOut = new LaidOut(evidence, toNear);
   }
 
-  /** Asks all the machines side by side, and throws unless each has sent all that it has. */
-  static void fetch(List<String> machines, Share entities, Evidence into) {
+  /**
+   * Asks all the machines side by side, until each has sent all that it has. A long run's verdict
+   * must not hang on one connection, so a failure makes it begin again with nothing.
+   */
+  static Evidence fetch(List<String> machines, Share entities, Supplier<Evidence> empty) {
+    for (int attempt = 1; ; attempt++) {
+      Evidence evidence = empty.get();
+      try {
+        fetchOnce(machines, entities, evidence);
+        return evidence;
+      } catch (CompletionException failure) {
+        if (attempt == MOST_ATTEMPTS) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private static void fetchOnce(List<String> machines, Share entities, Evidence into) {
     Background.onEach(
         machines,
         machine -> {

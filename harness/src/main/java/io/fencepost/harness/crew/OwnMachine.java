@@ -141,9 +141,8 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
 
   @Override
   public void fetch(Workload workload, List<String> machines, Share entities) {
-    Evidence fetched = Evidence.about(entities, new Draws(workload), folder);
-    Exchange.fetch(machines, entities, fetched);
-    evidence = fetched;
+    Draws draws = new Draws(workload);
+    evidence = Exchange.fetch(machines, entities, () -> Evidence.about(entities, draws, folder));
   }
 
   @Override

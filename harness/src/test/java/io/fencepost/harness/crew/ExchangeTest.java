@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,31 @@ class ExchangeTest {
   }
 
   @Test
+  void afterABrokenConnectionEachOperationStillComesOnce() throws IOException {
+    Exchange late = new Exchange("127.0.0.1", 0);
+    exchanges.add(late);
+    List<String> machines =
+        List.of(layOut(recorded(0, 1), ClockMap.SAME), "127.0.0.1:" + late.port());
+    AtomicInteger attempts = new AtomicInteger();
+
+    Evidence fetched =
+        Exchange.fetch(
+            machines,
+            Share.ALL,
+            () -> {
+              // Until then it hangs up on whoever asks.
+              if (attempts.incrementAndGet() == 2) {
+                late.layOut(recorded(1, 2), ClockMap.SAME);
+              }
+              return recorded(0, 0);
+            });
+
+    List<Long> ids = new ArrayList<>();
+    fetched.history().forEach(operation -> ids.add(operation.id()));
+    assertThat(ids).containsExactlyInAnyOrder(0L, 1L);
+  }
+
+  @Test
   void evidenceThatIsCutShortAnywhereIsRefused() throws IOException {
     ByteArrayOutputStream sent = new ByteArrayOutputStream();
     recorded(0, 2).send(Share.ALL, ClockMap.SAME, new DataOutputStream(sent));
@@ -116,8 +142,7 @@ class ExchangeTest {
   }
 
   private History fetch(List<String> machines, Share entities) {
-    Evidence evidence = Evidence.about(entities, DRAWS, scratch);
-    Exchange.fetch(machines, entities, evidence);
-    return evidence.history();
+    return Exchange.fetch(machines, entities, () -> Evidence.about(entities, DRAWS, scratch))
+        .history();
   }
 }
