@@ -265,3 +265,11 @@ Each was checked by someone who did not write the change, but for the last, whic
   of 90 on 32 cores the port was still taken, and the node was never started again.
 - **Found by:** `torture --growth --seed 4 --seconds 120 --rate 300`.
 - **Fix:** it waits until the port is free.
+
+## A rolled-back sole voter kept the other voter from being elected
+
+- **What:** its guard turned down each election that it held by itself, but each used up a term, so the voter that it had forgotten was
+  always a term behind. The shard took over 20 s to get a leader. Nothing was lost.
+- **Found by:** the running time of the test below, 31 s.
+- **Fix:** [its election timer is held back while it is below its floor](membership-safety.md#what-was-built). The test takes 8 s.
+- **Kept found by:** nothing, since no test asserts on speed. `MovedGuardTest.aRolledBackSoleVoterDoesNotElectItselfWhileItsLearnerMayVote` tells the story.
