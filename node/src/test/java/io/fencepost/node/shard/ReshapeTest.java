@@ -95,6 +95,26 @@ class ReshapeTest {
   }
 
   @Test
+  void aDiskFromBeforeTheSplitGetsBothHalvesBack() throws IOException {
+    begin(NO_SNAPSHOTS);
+    cluster.stop("c");
+    Path old = root.resolve("old");
+    copy(cluster.folder("c"), old);
+    cluster.start("c");
+    cluster.awaitWhole("c", 0);
+    cluster.split(0, 1, HALF);
+    cluster.awaitWhole("c", 1);
+    counters.awaitMoreWrites();
+    cluster.stop("c");
+    MoreFiles.deleteRecursively(cluster.folder("c"));
+    Files.move(old, cluster.folder("c"));
+
+    cluster.start("c");
+
+    checkThatTheShardsCanCountOn("c");
+  }
+
+  @Test
   void aNodeThatCrashedBeforeItsChildWasDurableFoundsItAgain() throws IOException {
     begin(NO_SNAPSHOTS);
     cluster.split(0, 1, HALF);
@@ -153,6 +173,12 @@ class ReshapeTest {
             () ->
                 MoreFiles.listFiles(snapshots).stream()
                     .anyMatch(it -> !it.endsWith("temp") && !before.contains(it)));
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    for (Path each : MoreFiles.fileTraverser().depthFirstPreOrder(from)) {
+      Files.copy(each, to.resolve(from.relativize(each)));
+    }
   }
 
   private void checkThatTheShardsCanCountOn(String node) {
