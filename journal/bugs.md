@@ -252,12 +252,12 @@ Each was checked by someone who did not write the change, but for the last, whic
 - **What:** a node was cut off during a split, and later took a snapshot of the parent that had passed the record. Its replica
   of the child thus began empty, which the guard takes for a lost disk. When one other disk was then really lost, the child
   saw two and waited for an operator, although the third replica had everything.
-- **Found by:** `torture --growth --seed 8 --seconds 120 --rate 300`, in the first eight seeds.
+- **Found by:** `torture --growth --seed 8 --seconds 120 --rate 300`, and again by seed 10 in 100 s.
 - **Fix:** when a running node learns of a new shard that names it, it notes that it has never held that one (`Newborns`). The
   replica then starts as a founder's does: empty, guarded, and with nothing lost. A node that starts on an empty disk notes
   nothing for the shards that exist by then. Taking any absent folder for "never held" would have been simpler, but would have
   let two deleted folders pass unnoticed.
-- **Kept found by:** `GrowthOutagesTest.aNodeThatMissedASplitDoesNotCountAsALostDisk`.
+- **Kept found by:** `MissedSplitTest`.
 
 ## Torture could not restart a node on its own port
 

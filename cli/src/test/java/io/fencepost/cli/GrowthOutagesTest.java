@@ -14,7 +14,6 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.ShardLayout;
-import io.fencepost.protocol.SplitWish;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,9 +21,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A database, or the placement group, is down while the cluster is not as it was founded. */
 class GrowthOutagesTest {
-  @RegisterExtension
-  final TestCluster cluster =
-      new TestCluster(spec -> TestCluster.forManyNodes(spec.setting("snapshot_bytes", 100_000)));
+  @RegisterExtension final TestCluster cluster = new TestCluster(TestCluster::forManyNodes);
 
   @Test
   void aDatabaseThatMissesASplitAndAMoveGetsEverythingOnceParkedChainsIncluded() throws Exception {
@@ -99,27 +96,6 @@ class GrowthOutagesTest {
     assertThat(cluster.audit().checkReads(cluster.connect())).isEmpty();
 
     processes.up();
-    operator.awaitRest(PATIENCE);
-    cluster.assertEveryUpdateArrivedOnceAndInOrder();
-  }
-
-  @Test
-  void aNodeThatMissedASplitDoesNotCountAsALostDisk() throws Exception {
-    LocalCluster processes = cluster.processes();
-    Operator operator = processes.operator();
-    try (Writers writers = cluster.writers(patients(200)).add(4, cluster.connect())) {
-      writers.awaitMore(200);
-      processes.kill("node-3");
-      operator.change(PlacementChange.newBuilder().setSplit(SplitWish.newBuilder().setShard(0)));
-      eventually().until(() -> operator.describe().getCharter().getShardsCount() == 4);
-      // Enough for the parent's log to have left the split behind.
-      writers.awaitMore(3_000);
-    }
-    processes.kill("node-1");
-    cluster.wipe("node-1");
-
-    processes.up();
-
     operator.awaitRest(PATIENCE);
     cluster.assertEveryUpdateArrivedOnceAndInOrder();
   }

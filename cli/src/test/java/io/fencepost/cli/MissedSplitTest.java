@@ -1,0 +1,47 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.PATIENCE;
+import static io.fencepost.cli.TestCluster.eventually;
+import static io.fencepost.cli.TestCluster.patients;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.harness.audit.Writers;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.cluster.Operator;
+import io.fencepost.harness.cluster.Polling;
+import io.fencepost.protocol.PlacementChange;
+import io.fencepost.protocol.SplitWish;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class MissedSplitTest {
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster(spec -> spec.setting("snapshot_bytes", 5_000));
+
+  @Test
+  void aNodeThatMissedASplitDoesNotCountAsALostDisk() throws Exception {
+    LocalCluster processes = cluster.processes();
+    Operator operator = processes.operator();
+    try (Writers writers = cluster.writers(patients(200)).add(4, cluster.connect())) {
+      writers.awaitMore(200);
+      processes.kill("node-3");
+      operator.change(PlacementChange.newBuilder().setSplit(SplitWish.newBuilder().setShard(0)));
+      eventually().until(() -> operator.describe().getCharter().getShardsCount() == 4);
+      // A leader keeps its log for a follower only until that has been silent for a while.
+      Polling.sleep(Duration.ofSeconds(3));
+      for (int i = 0; i < 10; i++) {
+        writers.awaitMore(300);
+        Polling.sleep(Duration.ofMillis(200));
+      }
+    }
+    processes.kill("node-1");
+    cluster.wipe("node-1");
+
+    processes.up();
+
+    operator.awaitRest(PATIENCE);
+    assertThat(processes.process("node-3").log()).content().doesNotContain("has split off");
+    cluster.assertEveryUpdateArrivedOnceAndInOrder();
+  }
+}
