@@ -1,11 +1,15 @@
-"""python3 -m checker record|check|local. See README.md."""
+"""python3 -m checker record|follow|check|local|grow. See README.md."""
 
 import argparse
 import json
 import os
 import sys
+import time
 from pathlib import Path
 
+from .growth.network import enter_own_network
+from .growth.plans import PLANS, record_plan
+from .growth.session import Session
 from .local import record_local_run
 from .observe import record_run
 from .record import Clock, read_lines
@@ -22,21 +26,37 @@ def parse_options():
     record = commands.add_parser("record", help="load a fresh cluster, and record what happens")
     check = commands.add_parser("check", help="compare a record with the promises")
     local = commands.add_parser("local", help="start, load, break and check a local cluster")
-    for name in ("--nodes", "--databases"):
-        record.add_argument(name, type=addresses, required=True, metavar="NAME=HOST:PORT,...")
-    for command in (record, check):
+    follow = commands.add_parser("follow", help="record while an operator changes the members")
+    grow = commands.add_parser("grow", help="as local, while nodes come and go; needs root")
+    for command in (record, follow):
+        for name in ("--nodes", "--databases"):
+            command.add_argument(name, type=addresses, required=True, metavar="NAME=HOST:PORT,...")
+    for command in (record, follow, check):
         command.add_argument("--record", type=Path, required=True, help="the record's folder")
     check.add_argument("--faults", type=Path, required=True, help="a JSON line for each fault")
-    local.add_argument("--dir", type=Path, required=True, help="a new folder for everything")
-    local.add_argument("--port", type=int, default=0)
-    for command in (record, local):
+    follow.add_argument("--members", required=True, metavar="NAME,...", help="in the end")
+    grow.add_argument("--plan", choices=PLANS, required=True)
+    grow.add_argument("--zones", action="store_true", help="put the nodes in three zones")
+    for command, port in ((local, 0), (grow, 7400)):
+        command.add_argument("--dir", type=Path, required=True, help="a new folder for everything")
+        command.add_argument("--port", type=int, default=port)
+    for command in (record, follow, local):
         command.add_argument("--fencepost", default="./fencepost", help="how to run the command")
         command.add_argument("--seconds", type=float, default=90)
+    for command in (follow, grow):
+        command.add_argument("--jars", type=os.path.abspath, required=True, help="a build's folder")
+        command.add_argument("--rest-ms", type=int, default=30, help="between a client's requests")
+    for command in (record, follow, local, grow):
         command.add_argument("--clients", type=int, default=12, help="in each process")
         command.add_argument("--seed", type=int, default=1)
-    for command in (record, check, local):
+    for command in (record, follow, check, local, grow):
         command.add_argument("--processes", type=int, default=min(2, os.cpu_count()))
     return parser.parse_args()
+
+
+def wait_for_operator(options):
+    time.sleep(options.seconds)
+    return options.members.split(",")
 
 
 def main():
@@ -44,6 +64,14 @@ def main():
     if options.command == "record":
         record_run(options, Clock())
         return 0
+    if options.command == "follow":
+        Session(options, Clock()).record(lambda: wait_for_operator(options))
+        return 0
+    if options.command == "grow":
+        enter_own_network()
+        options.record = options.dir / "record"
+        options.faults = options.record / "faults.jsonl"
+        record_plan(options, Clock())
     if options.command == "local":
         options.record, options.faults = options.dir / "record", options.dir / "faults.jsonl"
         record_local_run(options, Clock())

@@ -7,6 +7,7 @@ from multiprocessing import Pool
 
 from . import answers, lag
 from .entity import Entity
+from .growth import rules
 from .outcomes import outcome_of
 from .record import BUCKETS, read_lines
 
@@ -43,6 +44,7 @@ def by_entity(folder, pattern):
 def check_bucket(folder, faults, unapplied, bucket):
     findings = Findings()
     cuts = [fault for fault in faults if fault["fault"] == "cut"]
+    promises = rules.Promises(folder, faults)
     requests = by_entity(folder, f"requests-{bucket}-*")
     rows = by_entity(folder, f"applied-{bucket}-*")
     for key in requests.keys() | rows.keys():
@@ -50,6 +52,7 @@ def check_bucket(folder, faults, unapplied, bucket):
         entity.check()
         for request in entity.requests:
             answers.check_form(request, findings.report)
+            promises.check(request, findings)
             findings.counts["requests"] += 1
             findings.counts[f"{request['kind']} {request['status']}"] += 1
             findings.counts["copies sent again"] += "resent" in request
@@ -99,6 +102,8 @@ def check_record(folder, faults, processes):
     for status in statuses:
         if any(database["parked"] for database in status["databases"]):
             findings.report("parked although no database went back in time", status["databases"])
+    if run.get("growth"):
+        rules.check_seen(folder, statuses, findings)
     if not run["drained"]:
         findings.report("did not recover and drain by itself", run)
     if not findings.saved_at:

@@ -1,0 +1,1 @@
+"""Checks a cluster whose nodes and shards change. See ../README.md."""
