@@ -44,7 +44,8 @@ public final class JavaLoad {
     try (Fencepost fencepost = Fencepost.connect(arguments[0])) {
       List<Thread> threads = new ArrayList<>();
       for (int n = 0; n < Integer.parseInt(arguments[3]); n++) {
-        JavaLoad caller = new JavaLoad(fencepost, arguments[1], Long.parseLong(arguments[2]) * 1000 + n);
+        long seed = Long.parseLong(arguments[2]) * 1000 + n;
+        JavaLoad caller = new JavaLoad(fencepost, arguments[1], seed);
         String name = "java." + n;
         Thread thread = new Thread(() -> caller.run(name, Long.parseLong(arguments[4])));
         thread.setUncaughtExceptionHandler(

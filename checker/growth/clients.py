@@ -13,7 +13,7 @@ from ..record import Recorder, read_lines
 JAVA = "java"
 JAVA_CALLERS = 12
 AUDITED = 4000
-AUDITORS = 8
+AUDITORS = 24
 # Receipts last 10 minutes, and the audit itself takes some of them.
 RECEIPT_S = 480
 

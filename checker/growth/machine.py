@@ -55,14 +55,14 @@ class Machine:
                 stderr=log,
             )
 
-    def signal(self, names, how):
+    def send(self, names, how):
         for name in names:
             self.processes[name].send_signal(how)
 
     def stop(self, names, how=signal.SIGKILL):
         """Returns the exit codes of those that had ended before."""
         ended = self.ended(names)
-        self.signal(names, how)
+        self.send(names, how)
         for name in names:
             self.processes.pop(name).wait()
         return ended
@@ -73,12 +73,12 @@ class Machine:
 
     def keep_disk(self, node):
         shutil.rmtree(self.folder / f"{node}.old", ignore_errors=True)
-        self.signal([node], signal.SIGSTOP)
+        self.send([node], signal.SIGSTOP)
         os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         try:
             self.copy(node, f"{node}.old")
         finally:
-            self.signal([node], signal.SIGCONT)
+            self.send([node], signal.SIGCONT)
 
     def empty_disk(self, node):
         shutil.rmtree(self.folder / node, ignore_errors=True)

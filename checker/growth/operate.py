@@ -1,11 +1,12 @@
 """Does what docs/growing.md tells an operator to do, and notes how each command ended."""
 
+import re
 import subprocess
 import time
 from contextlib import contextmanager
 
 from . import rules
-from .session import SETTLE_LIMIT_S
+from .session import SETTLE_LIMIT_S, answers
 
 STOP_LIMIT_S = 30
 
@@ -25,7 +26,9 @@ class Operator:
         command, sent = [*self.machine.command, *words, "--endpoints", endpoints], self.clock.now()
         done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
         line = {"words": words, "sent": sent, "got": self.clock.now(), "exit": done.returncode}
-        line["said"] = (done.stdout + done.stderr)[-600:]
+        # A network with only loopback draws a warning, which is no reason for anything.
+        lines = (done.stdout + done.stderr).splitlines()
+        line["said"] = "\n".join(text for text in lines if "MacAddressUtil" not in text)
         self.session.note("commands", line)
         return line
 
@@ -39,8 +42,9 @@ class Operator:
             time.sleep(1)
 
     def expect_refusal(self, why, *words, via=None):
+        """The reason given must match the pattern `why`."""
         line = self.command(*words, via=via)
-        if line["exit"] == 0 or not line["said"].strip():
+        if line["exit"] == 0 or not re.search(why, line["said"]):
             self.session.report("an unsafe command was not refused with a reason", why, line)
         self.session.count("commands refused", why, line["said"])
 
@@ -65,13 +69,9 @@ class Operator:
         node = self.spare.pop(0)
         self.machine.configure(node, self.members, name)
         self.machine.start(node)
-        while not self.is_listening(node):
+        while not (answers(self.machine.nodes[node], "/healthz") or self.machine.ended([node])):
             time.sleep(0.2)
         return node
-
-    def is_listening(self, node):
-        port = self.machine.ports[node]
-        return subprocess.run(["ss", "-Hltn", f"sport = {port}"], capture_output=True).stdout
 
     def set_members(self, members):
         self.members = members

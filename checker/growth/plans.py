@@ -54,7 +54,9 @@ def calm(operator, seed):
 
 def refuse_strangers(operator, removed):
     machine, member = operator.machine, operator.members[0]
-    for why, name in (("a member's name", member), ("a removed name", removed), ("foreign", None)):
+    # A node with a removed name may learn that from its peers, and stop before it is added.
+    strangers = {member: "already called", removed: "removed|No node answers", None: "cluster"}
+    for name, why in strangers.items():
         node = operator.start_spare(name)
         if name is None:
             found(machine, [node])
@@ -62,17 +64,17 @@ def refuse_strangers(operator, removed):
         machine.stop([node])
         machine.empty_disk(node)
         operator.spare.insert(0, node)
-    operator.expect_refusal("nothing answers", "nodes", "add", machine.nodes[operator.spare[0]])
+    operator.expect_refusal("No node answers", "nodes", "add", machine.nodes[operator.spare[0]])
     operator.expect_refusal("holds replicas", "nodes", "remove", member, "--yes")
-    operator.expect_refusal("answers", "nodes", "remove", member, "--gone", "--yes")
-    operator.expect_refusal("removed", "nodes", "drain", removed, "--undo")
+    operator.expect_refusal("not gone", "nodes", "remove", member, "--gone", "--yes")
+    operator.expect_refusal("No member", "nodes", "drain", removed, "--undo")
     operator.settle()
 
 
 def headless(operator, seed):
-    """Placement loses its majority in mid-move. Shards that keep theirs serve, elect and restart."""
+    """Placement loses its majority in mid-move. Shards that keep theirs must go on."""
     session, machine = operator.session, operator.machine
-    operator.expect_refusal("two would stay", "nodes", "drain", operator.members[0])
+    operator.expect_refusal("three|3", "nodes", "drain", operator.members[0])
     operator.add([operator.start_spare() for _ in range(4)])
     operator.settle()
     operator.add([operator.start_spare()])
@@ -86,8 +88,10 @@ def headless(operator, seed):
         time.sleep(ELECTION_S)
         status = session.status(alive[0])
         with must_serve(operator, "without placement", shards_without(status, dead, 1), dead):
-            operator.expect_refusal("no placement", "nodes", "drain", alive[0], via=alive)
-            operator.expect_refusal("needed", "nodes", "remove", dead[0], "--gone", "--yes", via=alive)
+            operator.expect_refusal("majority|leader", "nodes", "drain", alive[0], via=alive)
+            operator.expect_refusal(
+                "majority|leader", "nodes", "remove", dead[0], "--gone", "--yes", via=alive
+            )
             for words in (["nodes", "list"], ["shards", "list"]):
                 if (line := operator.command(*words, via=alive))["exit"]:
                     session.report("no list without placement", line)
@@ -108,7 +112,10 @@ def restart_whole_shards(operator, shards, dead, alive):
         ids = {shard["id"] for shard in shards}
         deadline = time.monotonic() + 60
         while time.monotonic() < deadline and not all(
-            ids <= {s["id"] for s in (operator.session.status(n) or {}).get("shards", []) if s["leader"]}
+            ids
+            <= {
+                s["id"] for s in (operator.session.status(n) or {}).get("shards", []) if s["leader"]
+            }
             for n in alive
         ):
             time.sleep(1)

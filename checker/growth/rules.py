@@ -43,7 +43,9 @@ def check_complete(status, report):
     ranges.sort(key=lambda owned: owned["from"])
     starts, ends = [r["from"] for r in ranges], [r["until"] for r in ranges]
     if status.get("complete") and [*starts, HASHES] != [0, *ends]:
-        report("complete, but the ranges have a gap or overlap", status["node"], status["sent"], ranges)
+        report(
+            "complete, but the ranges have a gap or overlap", status["node"], status["sent"], ranges
+        )
 
 
 def has_failed(request):

@@ -4,14 +4,23 @@ import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
 
-from ..observe import fetch_status, is_drained, save_history, watch_database, watch_status
+from ..observe import DIRECT, fetch_status, is_drained, save_history, watch_database, watch_status
 from ..record import write_line
 from . import rules
 from .clients import Load, Roster, audit
 
 SETTLE_LIMIT_S = 120
 LOOK_EVERY_S = 0.25
+
+
+def answers(address, path):
+    try:
+        DIRECT.open(f"http://{address}{path}", timeout=5).close()
+    except (OSError, HTTPException):
+        return False
+    return True
 
 
 class Session:
@@ -21,7 +30,7 @@ class Session:
         self.options, self.clock = options, clock
         self.roster = Roster(options.nodes)
         self.members = self.roster.names()
-        self.strays = set()
+        self.strays, self.admitted = set(), set(self.members)
         self.charter_version = 0
         self.lock = threading.Lock()
 
@@ -43,7 +52,10 @@ class Session:
         return next(filter(None, map(self.status, self.members)), None)
 
     def follow(self, node, stop):
+        """Like a load balancer, it sends nothing to a new node until that has once been ready."""
         while not stop.wait(1):
+            if node not in self.admitted and answers(self.options.nodes[node], "/readyz"):
+                self.admitted.add(node)
             if status := self.status(node):
                 self.learn(status)
 
@@ -52,7 +64,7 @@ class Session:
             if status["placement"]["charter_version"] >= self.charter_version:
                 self.charter_version = status["placement"]["charter_version"]
                 self.members = [n["name"] for n in status["nodes"] if n["standing"] != "gone"]
-                self.roster.set([*self.members, *self.strays])
+                self.roster.set([*self.admitted.intersection(self.members), *self.strays])
 
     def wait_for(self, condition, limit_s=SETTLE_LIMIT_S):
         """Returns a status once every member's own meets the condition, or None at the limit."""

@@ -138,7 +138,7 @@ class Storm:
         return None
 
     def choose_victim(self, status):
-        """The leader, a learner or a voter of a shard that is taking a step, or placement's leader."""
+        """The leader, a learner or a voter of a shard in mid-step, or placement's leader."""
         role, share = self.random.randrange(4), self.random.random()
         names = []
         if status:
@@ -159,14 +159,16 @@ class Storm:
         if kind == "old" and not self.machine.has_old_disk(victim):
             kind = "empty"
         steps = status["placement"]["steps"] if status else []
-        self.session.count(f"faults {'in a step' if steps else 'between steps'}", kind, victim, steps)
+        self.session.count(
+            f"faults {'in a step' if steps else 'between steps'}", kind, victim, steps
+        )
         if kind in WITH_RESTART:
             self.crash(kind, self.running() if kind == "kill_all" else [victim], hold_s)
         elif kind == "pause":
             with self.operator.fault(kind, [victim]):
-                self.machine.signal([victim], signal.SIGSTOP)
+                self.machine.send([victim], signal.SIGSTOP)
                 time.sleep(hold_s)
-                self.machine.signal([victim], signal.SIGCONT)
+                self.machine.send([victim], signal.SIGCONT)
         else:
             self.partition(kind, victim, hold_s)
 
