@@ -59,3 +59,30 @@ Arrivals were on time at 40,000 a second, yet the median wait had risen from 0.4
 with the client's two threads each 72% busy. Whether that was they or the throwaway server was not
 separated. Either way, lateness alone does not clear the generator, since it misses a queue in the
 client's threads. Reports and each step of a search therefore also give the busiest thread's share of a core.
+
+## Two misses on separate machines
+
+Both are of `858fa8c`, and neither is fixed. The machines are in [performance](../docs/performance.md).
+
+**`peak.json` does not fit on 24 GB.** A node's disk grew by 38 MB a second, and slowed only in the last minute. The
+cleaner waits until the files are 1.5 times what is live, whatever room is left. At 434 s two nodes stopped with "No space left on
+device" within a second of each other, and 6.6 of 24 million updates failed. Given 57 MB each, they were ready 23 s after
+a restart. The verdict had `too_many_failures` and no other rule.
+
+**`failover.json` lost a shard for 41 s.** The follower that is rolled back at 120 s needs a snapshot of every shard,
+over 4 GB in all. It reuses none of its files, a node copies 100 MiB a second at most, and each change of leader cancels the copy.
+The busiest shard's was cancelled at 145 s, when its leadership was handed back. The wipe at 170 s therefore left one whole replica,
+and the shard rightly waited for a second. The verdict was clean.
+
+An earlier run gave 55 s, but its rollback was our mistake: the copy was unfinished, so the node set it aside as damaged and
+rebuilt everything. The second run linked the record files, as `FolderCopy` does. Its copy was 15 s old, not 20, and its
+victim was no follower: it still led the busiest shard, 25 s after the partition had healed.
+
+| fault | longest wait of a shard, ms: first run, second | p99 in the median 100 ms window while it lasted, ms |
+| --- | --- | --- |
+| none yet | | 47, 1,469 |
+| kill | 597, 492 | 4,195, 4,481 |
+| pause | 441, 491 | 4,340, 10,449 |
+| isolate | 618, 546 | 3,330, 5,917 |
+| rollback | 473, 631 | 913, 28,254 |
+| wipe | 54,694, 41,053 | failures |
