@@ -91,10 +91,17 @@ public final class RecordFiles implements AutoCloseable {
 
   /** The same for the files in use. */
   public void scrub() {
-    for (Segment segment : segments.sealed()) {
-      if (segment.isOnDisk() && !closing) {
-        scrub(segment.file);
-        scrub(segment.file, segment::checkLength);
+    try {
+      for (Segment segment : segments.sealed()) {
+        if (segment.isOnDisk() && !closing) {
+          scrub(segment.file);
+          scrub(segment.file, segment::checkLength);
+        }
+      }
+    } catch (DamagedDataException damage) {
+      // Once it is closed, a snapshot's files may have taken the same names.
+      if (!closing) {
+        throw damage;
       }
     }
   }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import io.fencepost.node.replication.DamagedDataException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,10 +154,40 @@ class RecordFilesTest {
     }
   }
 
+  @Test
+  void aScrubThatIsOvertakenByALoadDoesNotCallTheNewFilesDamaged() throws Exception {
+    Path folder = folder("live");
+    RecordFiles replaced = new RecordFiles(folder, Ranges.ALL);
+    write(replaced, 1, 1);
+    Path file = folder.resolve(snapshot(replaced, "snapshot").names().join().get(0));
+    byte[] rows = Files.readAllBytes(file);
+    // A pipe holds the scrub up in the middle of its reading.
+    Files.delete(file);
+    assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+
+    CompletableFuture<Void> scrub = CompletableFuture.runAsync(replaced::scrub);
+    try (OutputStream pipe = Files.newOutputStream(file)) {
+      replaced.close();
+      Files.delete(file);
+      Files.write(file, Bytes.concat(rows, rows));
+      pipe.write(rows);
+    }
+
+    scrub.join();
+  }
+
   /** A fold keeps only the last value. */
   private static boolean write(RecordFiles records, int key, int version) {
     byte[] value = value(key, version);
-    return records.amend(key(key), version - 1, version, value, joined -> value);
+    return records.amend(
+        key(key),
+        version - 1,
+        version,
+        value,
+        joined -> {
+          assertThat(checkedVersion(key, joined)).isEqualTo(version);
+          return value;
+        });
   }
 
   /** Of the last in a run of values, which must be exactly as written and have none missing. */
