@@ -1,6 +1,7 @@
 package io.fencepost.node.storage.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -16,6 +17,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
@@ -55,6 +58,40 @@ class RecordSplitTest {
       }
     }
     parts.forEach(this::check);
+  }
+
+  @Test
+  void neitherReadersNorOldSnapshotsNoticeSplitsOrTheReuseOfFiles() throws IOException {
+    begin();
+    write(30_000);
+    Part first = parts.get(0);
+    int[] before = versions.clone();
+    Path snapshot = newFolder();
+    List<String> names = first.records().snapshot(snapshot).join();
+    int rounds = 4;
+    HashRange kept = Ranges.of(0, KeyHash.SPACE >> rounds);
+    AtomicBoolean splitting = new AtomicBoolean(true);
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> read(new Part(kept, first.records(), first.folder()), before, splitting));
+
+    try {
+      for (int round = 1; round <= rounds; round++) {
+        split(parts.get(0), KeyHash.SPACE >> round);
+        write(30_000);
+      }
+    } finally {
+      splitting.set(false);
+    }
+
+    reader.join();
+    parts.forEach(this::check);
+    System.arraycopy(before, 0, versions, 0, KEYS);
+    Path folder = newFolder();
+    try (RecordFiles loaded = new RecordFiles(folder, Ranges.ALL)) {
+      loaded.load(names.stream().map(snapshot::resolve).toList());
+      check(new Part(Ranges.ALL, loaded, folder));
+    }
   }
 
   @Test
@@ -126,6 +163,19 @@ class RecordSplitTest {
       byte[] value = value(key, version);
       assertThat(owner.records().amend(keys.get(key), version - 1, version, value, all -> value))
           .isTrue();
+    }
+  }
+
+  private void read(Part part, int[] leastVersions, AtomicBoolean goOn) {
+    int[] seen = leastVersions.clone();
+    for (int key = 0; goOn.get(); key = (key + 1) % KEYS) {
+      if (owns(part, key) && seen[key] > 0) {
+        byte[] joined = requireNonNull(part.records().get(keys.get(key)));
+        int version = ByteBuffer.wrap(joined).getInt(joined.length - VALUE_BYTES + Integer.BYTES);
+        assertThat(version).isGreaterThanOrEqualTo(seen[key]);
+        assertThat(joined).endsWith(value(key, version));
+        seen[key] = version;
+      }
     }
   }
 
