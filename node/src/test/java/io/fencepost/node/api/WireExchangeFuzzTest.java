@@ -3,6 +3,7 @@ package io.fencepost.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.google.protobuf.CodedInputStream;
 import io.fencepost.node.placement.Placement;
 import io.fencepost.node.routing.Router;
 import io.fencepost.protocol.Charter;
@@ -14,6 +15,7 @@ import io.fencepost.protocol.wire.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +51,23 @@ class WireExchangeFuzzTest {
       // A Cancel is not passed on once its Lock is answered, so here there may be fewer requests.
       Ending answered = serve(wire, pieceBytes, true);
       assertThat(answered.open()).isEqualTo(whole.open());
-      assertThat(answered.requests()).isLessThanOrEqualTo(whole.requests());
+      assertThat(answered.requests())
+          .isBetween(whole.requests() - cancelsIn(wire), whole.requests());
+    }
+  }
+
+  private static int cancelsIn(byte[] wire) {
+    CodedInputStream frames = CodedInputStream.newInstance(wire);
+    int cancels = 0;
+    try {
+      while (!frames.isAtEnd()) {
+        int kind = frames.readRawByte();
+        byte[] body = frames.readRawBytes(Integer.reverseBytes(frames.readFixed32()));
+        cancels += kind == Frame.MESSAGE && Request.parseFrom(body).hasCancel() ? 1 : 0;
+      }
+      return cancels;
+    } catch (IOException endsTheStream) {
+      return cancels;
     }
   }
 

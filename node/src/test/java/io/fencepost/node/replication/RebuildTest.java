@@ -175,6 +175,25 @@ class RebuildTest {
     }
   }
 
+  /** The two may have saved updates without the first, and then lost their disks. */
+  @Test
+  void oneFounderThatStopsBesideTwoEmptyDisksFoundsOnlyAfterAnOverride() throws IOException {
+    try (Sites sites = new Sites(folder, 3)) {
+      sites.get(0).found();
+      sites.get(0).stop();
+      sites.all.forEach(Site::start);
+      for (Site empty : sites.named("bc")) {
+        await().until(() -> empty.report().getLostDisksList().equals(List.of("b", "c")));
+      }
+      forAWhile(() -> sites.all.stream().noneMatch(Site::leads));
+
+      await().until(() -> sites.get(0).report().getRole() != Role.WAITING);
+      sites.all.forEach(site -> site.replication().overrideGuard(List.of()));
+      sites.write("first");
+      sites.awaitEverywhere("first");
+    }
+  }
+
   @Test
   void foundersThatStopBeforeTheirFirstWriteStillFound() throws IOException {
     try (Sites sites = new Sites(folder, 3)) {

@@ -21,7 +21,9 @@ class RowsFuzzTest {
 
   static Stream<byte[]> seeds() {
     byte[] row = rowOf(KEY, "{}".getBytes(UTF_8));
-    return Stream.of(row, Bytes.concat(rowOf(new byte[1], new byte[40]), row), new byte[32]);
+    byte[] change = withGoodChecksum(ByteBuffer.wrap(row.clone()).putLong(FOLLOWS_AT, 1).array());
+    return Stream.of(
+        row, change, Bytes.concat(rowOf(new byte[1], new byte[40]), row), new byte[32]);
   }
 
   @MethodSource("seeds")
@@ -52,6 +54,7 @@ class RowsFuzzTest {
     if (ByteBuffer.wrap(row).getLong(FOLLOWS_AT) != 0) {
       assertThatThrownBy(() -> Rows.joinValues(row, key, Rows.version(row, 0)))
           .isInstanceOf(DamagedDataException.class);
+      checkRow(withGoodChecksum(ByteBuffer.wrap(row).putLong(FOLLOWS_AT, 0).array()));
       return;
     }
     byte[] value = Rows.joinValues(row.clone(), key, Rows.version(row, 0));
