@@ -1,10 +1,20 @@
 package io.fencepost.harness.torture;
 
 import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.protocol.Charter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The cast of a cluster that keeps its three nodes, each of which holds every group. */
-record Founders(LocalCluster cluster) implements Cast {
+record Founders(LocalCluster cluster, Set<Integer> groups) implements Cast {
+  static Founders of(LocalCluster cluster) {
+    Charter charter = cluster.charter();
+    Set<Integer> groups = new HashSet<>(Set.of(charter.getPlacement().getId()));
+    charter.getShardsList().forEach(shard -> groups.add(shard.getId()));
+    return new Founders(cluster, groups);
+  }
+
   @Override
   public List<String> nodes() {
     return Plan.NODES;
@@ -20,7 +30,7 @@ record Founders(LocalCluster cluster) implements Cast {
 
   @Override
   public boolean hasCaughtUp(String node) {
-    return Replicas.of(cluster, node).haveCaughtUp();
+    return Replicas.of(cluster, node).haveCaughtUpWith(groups);
   }
 
   @Override

@@ -15,10 +15,6 @@ record Replicas(boolean answered, List<ReplicaReport> reports) {
         .orElse(new Replicas(false, List.of()));
   }
 
-  boolean haveCaughtUp() {
-    return !reports.isEmpty() && reports.stream().allMatch(Replicas::isLevel);
-  }
-
   /** Whether these groups are among the replicas, and all have caught up. */
   boolean haveCaughtUpWith(Set<Integer> groups) {
     return answered

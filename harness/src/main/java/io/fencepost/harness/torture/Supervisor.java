@@ -51,7 +51,8 @@ final class Supervisor implements AutoCloseable {
   }
 
   private boolean isRetirement(Halt halt) {
-    return toBeRemoved.contains(halt.process()) && halt.logTail().contains("has been removed");
+    return toBeRemoved.contains(halt.process())
+        && halt.logTail().contains(halt.process() + " has been removed from cluster");
   }
 
   private int watch() throws IOException, InterruptedException {

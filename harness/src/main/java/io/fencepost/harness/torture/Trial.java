@@ -48,7 +48,7 @@ final class Trial {
     try (Supervisor supervisor = new Supervisor(machines(), findings);
         Tally tally = new Tally(cluster);
         StatusWatch status = new StatusWatch(cluster::endpoints);
-        Cast cast = plan.reforms().isEmpty() ? new Founders(cluster) : new ChangingCast(cluster)) {
+        Cast cast = plan.reforms().isEmpty() ? Founders.of(cluster) : new ChangingCast(cluster)) {
       Outage torment = torment(cast, supervisor, tally);
       long checkedUpdates = 0;
       if (recovers(cast)) {
