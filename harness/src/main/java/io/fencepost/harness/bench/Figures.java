@@ -23,13 +23,15 @@ final class Figures {
       List<StreamFigures.Sums> streams,
       List<FaultFigures.Sums> faults,
       Waits.Packed lateness,
-      long untimedFailures) {}
+      long untimedFailures,
+      long preloadFailures) {}
 
   private final Recording recording;
   private final List<StreamFigures> streams = new ArrayList<>();
   private final FaultFigures faults;
   private final Waits lateness = new Waits();
   private long untimedFailures;
+  private long preloadFailures;
 
   /** Empty, until it is given a history or other figures' sums. */
   Figures(Recording recording, Charter charter) {
@@ -54,7 +56,8 @@ final class Figures {
         streams.stream().map(StreamFigures::sums).toList(),
         faults.sums(),
         lateness.packed(),
-        untimedFailures);
+        untimedFailures,
+        preloadFailures);
   }
 
   void add(Sums share) {
@@ -64,6 +67,7 @@ final class Figures {
     share.faults().forEach(faults::add);
     lateness.add(share.lateness());
     untimedFailures += share.untimedFailures();
+    preloadFailures += share.preloadFailures();
   }
 
   Map<String, Report.Stream> streams() {
@@ -90,6 +94,11 @@ final class Figures {
 
   /** Without faults, a system that keeps its promises by refusing work is not clean either. */
   Verdict judgeFailures(Verdict verdict) {
+    if (preloadFailures > 0) {
+      return verdict.and(
+          Rule.TOO_MANY_FAILURES,
+          "%,d writes of the preload failed, and were tried again".formatted(preloadFailures));
+    }
     long failed = streams().values().stream().mapToLong(Report.Stream::failed).sum();
     long all = failed + completed();
     if (!recording.workload().faults().stream().allMatch(Fault::addsNode)
@@ -112,6 +121,7 @@ final class Figures {
         && Recording.isLastRun(operation)
         && !StreamFigures.isCountedApart(operation)) {
       untimedFailures++;
+      preloadFailures += WriteIds.stream(operation.id()) == WriteIds.PRELOAD ? 1 : 0;
     }
   }
 }

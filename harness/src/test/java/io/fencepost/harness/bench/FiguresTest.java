@@ -69,6 +69,19 @@ class FiguresTest {
   }
 
   @Test
+  void oneFailedWriteOfThePreloadSpoilsTheRun() {
+    Verdict clean = new Verdict(0, 0, 0, List.of());
+    begin(Conduct.NORMAL, -500, -500).recordEnded(Outcome.REFUSED, Code.BUSY, micros(-499));
+    assertThat(figures().judgeFailures(clean).ok()).as("but not one of the warm-up").isTrue();
+
+    long id = WriteIds.of(WriteIds.PRELOAD, 0);
+    history
+        .begin(new Call(id, Op.UPDATE, Conduct.NORMAL, 0, 0, micros(-900)), 0, micros(-900))
+        .recordEnded(Outcome.REFUSED, Code.BUSY, micros(-899));
+    assertThat(figures().judgeFailures(clean).ok()).isFalse();
+  }
+
+  @Test
   void handoffsRunFromTheCommitOrTheLeasesEndToTheNextWaitersGrant() {
     Operation abandoning = begin(Conduct.ABANDON, 0, 0);
     hold(abandoning, 10);
