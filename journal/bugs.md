@@ -230,6 +230,32 @@ Each was checked by someone who did not write the change, but for the last, whic
 | `LeaseCheck` as tightened in the first row (`8fee74d`) | It replaced a check that was too weak | Yes. It catches a lease that is 1 ms too long, in 13 of 300 seeds. It does not see a leader that ticks late, but `StoriesTest` fails on 50 ms of that |
 | `BenchMachinesTest` keeps its ports claimed | Yes. It gave up its claim before it used them, and they were taken | Yes. Only the port numbers changed |
 
+### Tests that changed with growth, the plain wire and the divided check
+
+Not all of these followed a failure. Someone who wrote none of them read every change to a test, a mutant or a check since `5344d9b`.
+
+| test and change | is the new one as strict? |
+| --- | --- |
+| `RestartTest`: two empty disks wait for an override | Stricter. It also requires the wait, and ends with the same values |
+| `RebuildTest`: all three founders stop, not one | **It was not:** one founder beside two empty disks was no longer tried. That case is back, and must wait for an override |
+| The preload tries a failed write twice more | **It was not:** any number of failures passed. The run still goes on, but one failure now spoils its verdict |
+| Torture's wait for recovery counts the placement group's replica | **It was not:** that replica alone passed for a whole node. Every group must now be there. And a halt passed as a removal on words that other lines of a log have too |
+| `WireExchangeFuzzTest` allows fewer requests when answers come between the pieces | **It was not:** any number could go missing. Now only as many as there are Cancels |
+| `RowsFuzzTest` and `RecordFilesTest` know rows of changes | **Not quite:** the first skipped such a row's key and length, and the second never looked at what a fold is given. Both now do |
+| `ShortFileTest`, `PeerClientTest`, `StreamLimitsTest`, `FarClockTest`, `MoveTest`, `MissedSplitTest` | Yes. Cases that moved kept their assertions, and the limits now run on both wires |
+| The simulator has many shards | Yes. The same 8,000 seeds run without growth, and the three that once found a bug give the same events at the same times. Seed 1 catches `no-receipts` |
+| `CheckerTest` goes through the divided check | Stricter. Each story must get the same verdict whole and divided |
+
+No restored check found a fault in the system.
+
+## A scrub could call a healthy replica damaged
+
+- **What:** a snapshot from the leader replaces the record files by others of the same names. A scrub that was just then
+  between reading a file and checking its length took the new file for damage. The node would have stopped, and set the replica aside.
+- **Found by:** reasoning. A scrub runs every six hours, and the window is the reading of one file.
+- **Fix:** what a scrub finds after its files were closed does not count.
+- **Kept found by:** `RecordFilesTest.aScrubThatIsOvertakenByALoadDoesNotCallTheNewFilesDamaged`.
+
 ## Two empty disks gave tokens out twice
 
 - **What:** two of three replicas came back empty, and the shard went on by itself from the third, without the

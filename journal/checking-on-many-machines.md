@@ -72,7 +72,7 @@ stayed within its 256 MiB of heap, with a pause of 0.2 s about once a second.
 
 - **The preload** went through all 6,000 clients, so nearly every request was a packet of its own. It now uses one client for each core.
   Three nodes on an uncrowded machine then took 120,000 a second; the old way was not measured beside it. One failed write used to end
-  the run, which among 90 million is too likely, so it is tried twice more.
+  the run, which among 90 million is too likely, so it is tried twice more. The run then gives its figures, but its verdict is not clean.
 - **Connections** are opened at 2,000 a second, and a file limit that is too low is refused by name. Two processes with 7,500 each
   connected in 10 s. They use under half of 16,384 ephemeral ports, and a client pings only while it is owed an answer.
 - **A node's disk.** With 1.8 million entities and 1.68 million updates, 0.16 of a node's share, its state was 2.9 GiB and its logs 0.6.
