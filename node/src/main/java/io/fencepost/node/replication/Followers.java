@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 /** What a leader knows of its followers and does for them. Nothing happens unless it leads. */
 final class Followers {
   private static final Logger LOG = LoggerFactory.getLogger(Followers.class);
+  private static final Duration COPIER_SILENCE = Duration.ofSeconds(2);
 
   private final Group group;
   private final GuardedNode node;
@@ -76,10 +77,16 @@ final class Followers {
         });
   }
 
-  /** Not in mid-move, when the one who asks may be the one that is leaving. */
-  void handTo(String follower) {
+  /**
+   * Not in mid-move, when the one who asks may be the one that is leaving. Nor while a follower may
+   * be copying the snapshot, which it would have to begin again.
+   */
+  void handTo(String follower, long snapshotIndex) {
     PeerId peer = Group.peer(follower);
-    if (node.isLeader(false) && configurations.latest().learners().isEmpty() && isAlive(peer)) {
+    if (node.isLeader(false)
+        && configurations.latest().learners().isEmpty()
+        && isAlive(peer)
+        && !anyNeeds(snapshotIndex, COPIER_SILENCE)) {
       node.transferLeadershipTo(peer);
     }
   }

@@ -236,7 +236,7 @@ final class Replica implements ReplicatedLog {
       return answers.toConfirm(call.getTerm());
     }
     switch (call.getPurpose()) {
-      case TAKE_OVER -> followers.handTo(call.getSender());
+      case TAKE_OVER -> followers.handTo(call.getSender(), storage.snapshotIndex());
       case RESUME_SENDING -> followers.restartSending(call.getSender());
       default -> {}
     }

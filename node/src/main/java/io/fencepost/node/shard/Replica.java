@@ -64,6 +64,7 @@ final class Replica implements LogListener {
   private final ShardFolder folder;
   private final StateStore store;
   private final TokenSkip tokenSkip;
+  private final SnapshotPace snapshotPace;
   private final ShardThread thread;
   private final Shard shard;
   private final Inbox inbox;
@@ -76,7 +77,6 @@ final class Replica implements LogListener {
   private volatile boolean leading;
   private volatile long replayedIndex;
   private long replayingIndex;
-  private long bytesSinceSnapshot;
   private CompletableFuture<Void> childrenFounded = CompletableFuture.completedFuture(null);
 
   /**
@@ -96,6 +96,7 @@ final class Replica implements LogListener {
     id = layout.getId();
     range = layout.getRange();
     tokenSkip = new TokenSkip(folder);
+    snapshotPace = new SnapshotPace(node.settings.snapshotBytes(), store::recordBytes);
     thread = new ShardThread("shard-" + id, this::tick, this::crash);
     shard =
         new Shard(
@@ -320,9 +321,7 @@ final class Replica implements LogListener {
         beganServing(entry);
       }
     }
-    bytesSinceSnapshot += bytes;
-    if (bytesSinceSnapshot >= node.settings.snapshotBytes() && log.isDone()) {
-      bytesSinceSnapshot = 0;
+    if (snapshotPace.isDueAfter(bytes) && log.isDone()) {
       log.join().snapshot();
     }
   }

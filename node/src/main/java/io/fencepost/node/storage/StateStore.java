@@ -65,6 +65,10 @@ public final class StateStore implements Storage, AutoCloseable {
     records.checkHealth();
   }
 
+  public long recordBytes() {
+    return records.bytes();
+  }
+
   /** Empty if the store has been closed. */
   public <T> Optional<T> whileOpen(Supplier<T> work) {
     inUse.readLock().lock();

@@ -1,5 +1,6 @@
 package io.fencepost.node.storage.records;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,15 +9,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Wins back the room of superseded rows, by copying what is live out of the emptiest segments. */
 final class Cleaner {
-  /** More slack would mean less copying, and more disk. */
-  private static final double MAX_BYTES_PER_LIVE_BYTE = 1.5;
+  /** Dead bytes for each live one. More would mean less copying, and more disk. */
+  private static final double MOST_SLACK = 0.5;
 
-  /** Beyond this it makes no pauses for the sake of the intent log. */
-  private static final double URGENT_BYTES_PER_LIVE_BYTE = 1.75;
+  /** On a disk that is nearly full. Less would mean copying ten times what is written. */
+  private static final double LEAST_SLACK = 0.1;
+
+  /** Other replicas share the disk, and want room as well. */
+  private static final double SHARE_OF_FREE_DISK = 0.3;
+
+  /** At this many times its slack it makes no pauses for the sake of the intent log. */
+  private static final double URGENT_SLACKS = 1.5;
 
   /** But while it sheds what it inherited, only if the files have also grown by this much. */
   private static final double URGENT_GROWTH = 1.2;
@@ -33,6 +41,7 @@ final class Cleaner {
   private final Segments segments;
   private final Index index;
   private final SegmentFiles files;
+  private final LongSupplier freeDiskBytes;
   private final Consumer<List<Segment>> retire;
 
   /** The files' size at a split or a load, until the cleaner has caught up. Otherwise 0. */
@@ -41,10 +50,16 @@ final class Cleaner {
   /**
    * @param retire is given segments that nothing points to any more
    */
-  Cleaner(Segments segments, Index index, SegmentFiles files, Consumer<List<Segment>> retire) {
+  Cleaner(
+      Segments segments,
+      Index index,
+      SegmentFiles files,
+      LongSupplier freeDiskBytes,
+      Consumer<List<Segment>> retire) {
     this.segments = segments;
     this.index = index;
     this.files = files;
+    this.freeDiskBytes = freeDiskBytes;
     this.retire = retire;
   }
 
@@ -62,7 +77,8 @@ final class Cleaner {
   boolean cleanSome() throws IOException {
     long inherited = inheritedBytes.get();
     List<Candidate> candidates = countedAndEmptiestFirst();
-    List<Segment> sources = choose(candidates);
+    double slack = slackFor(liveBytes(candidates), freeDiskBytes.getAsLong());
+    List<Segment> sources = choose(candidates, slack);
     if (sources.isEmpty()) {
       inheritedBytes.compareAndSet(inherited, 0);
       return false;
@@ -74,7 +90,7 @@ final class Cleaner {
     }
     if (copy.bytes() > 0) {
       boolean urgent =
-          exceed(candidates, URGENT_BYTES_PER_LIVE_BYTE)
+          exceed(candidates, slack * URGENT_SLACKS)
               && costBytes(candidates) > inheritedBytes.get() * URGENT_GROWTH;
       copy.writeOut(files, () -> urgent);
     }
@@ -118,18 +134,26 @@ final class Cleaner {
         .toList();
   }
 
-  private static boolean exceed(List<Candidate> candidates, double bytesPerLiveByte) {
-    long liveBytes = candidates.stream().mapToLong(Candidate::liveBytes).sum();
-    return costBytes(candidates) > liveBytes * bytesPerLiveByte + SLACK_BYTES;
+  private static double slackFor(long liveBytes, long freeBytes) {
+    double affordable = freeBytes * SHARE_OF_FREE_DISK / Math.max(1, liveBytes);
+    return Doubles.constrainToRange(affordable, LEAST_SLACK, MOST_SLACK);
   }
 
-  private static List<Segment> choose(List<Candidate> candidates) {
+  private static long liveBytes(List<Candidate> candidates) {
+    return candidates.stream().mapToLong(Candidate::liveBytes).sum();
+  }
+
+  private static boolean exceed(List<Candidate> candidates, double slack) {
+    return costBytes(candidates) > liveBytes(candidates) * (1 + slack) + SLACK_BYTES;
+  }
+
+  private static List<Segment> choose(List<Candidate> candidates, double slack) {
     List<Segment> sources = new ArrayList<>();
-    if (exceed(candidates, MAX_BYTES_PER_LIVE_BYTE)) {
+    if (exceed(candidates, slack)) {
       long copyBytes = 0;
       for (Candidate candidate : candidates) {
         copyBytes += candidate.liveBytes();
-        boolean worthIt = candidate.liveBytes() * MAX_BYTES_PER_LIVE_BYTE < candidate.costBytes();
+        boolean worthIt = candidate.liveBytes() * (1 + slack) < candidate.costBytes();
         if (!worthIt || copyBytes > Segment.FULL_BYTES) {
           break;
         }

@@ -26,6 +26,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -63,17 +64,21 @@ public final class RecordFiles implements AutoCloseable {
 
   /** Starts empty, for the keys of that range. */
   public RecordFiles(Path folder, HashRange range) {
-    this(new Segments(folder), range);
+    this(folder, range, folder.toFile()::getUsableSpace);
   }
 
-  private RecordFiles(Segments segments, HashRange range) {
-    this(segments, new Index(range, segments));
+  RecordFiles(Path folder, HashRange range, LongSupplier freeDiskBytes) {
+    this(new Segments(folder), range, freeDiskBytes);
   }
 
-  private RecordFiles(Segments segments, Index index) {
+  private RecordFiles(Segments segments, HashRange range, LongSupplier freeDiskBytes) {
+    this(segments, new Index(range, segments), freeDiskBytes);
+  }
+
+  private RecordFiles(Segments segments, Index index, LongSupplier freeDiskBytes) {
     this.segments = segments;
     this.index = index;
-    cleaner = new Cleaner(segments, index, files, this::retire);
+    cleaner = new Cleaner(segments, index, files, freeDiskBytes, this::retire);
     writing.scheduleWithFixedDelay(
         () -> attempt(files::trim), TRIM_MILLIS, TRIM_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -133,6 +138,11 @@ public final class RecordFiles implements AutoCloseable {
                 fold.apply(Bytes.concat(requireNonNull(read(key, fingerprint, chain)), change)));
     index.put(fingerprint, version, row.depth(), append(row));
     return true;
+  }
+
+  /** Of all files in use, superseded rows included. */
+  public long bytes() {
+    return segments.sealed().stream().mapToLong(Segment::bytes).sum();
   }
 
   /** Throws what writing or cleaning has met, if anything. */
@@ -210,7 +220,7 @@ public final class RecordFiles implements AutoCloseable {
       attempt(() -> ofChild.share(segment));
     }
     checkHealth();
-    RecordFiles child = new RecordFiles(ofChild, upper);
+    RecordFiles child = new RecordFiles(ofChild, upper, ofChild::freeDiskBytes);
     child.beginShedding();
     return child;
   }
