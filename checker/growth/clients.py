@@ -5,10 +5,12 @@ import json
 import multiprocessing
 import random
 import subprocess
+import threading
 from pathlib import Path
 
 from ..load import Client
 from ..record import Recorder, read_lines
+from .rules import is_in
 
 JAVA = "java"
 JAVA_CALLERS = 12
@@ -40,6 +42,17 @@ class Follower(Client):
                 (25, 38, 27, 7, 3),
             )[0]
             await action(self.draw_entity())
+
+
+class Prober(Follower):
+    """Keeps to some ranges, so that shards without a majority do not hold it up."""
+
+    ranges = ()
+
+    def draw_entity(self):
+        while not is_in(entity := super().draw_entity(), self.ranges):
+            pass
+        return entity
 
 
 class Roster:
@@ -105,6 +118,24 @@ class Load:
             recorder.add({**call, **times, "node": JAVA, "etag": etag})
         recorder.close()
         self.calls.unlink()
+
+
+def probe(nodes, ranges, seconds, options, clock):
+    name, roster, stop = f"probe{int(clock.now())}", Roster(options.nodes), threading.Event()
+    roster.set(nodes)
+    recorder = Recorder(options.record, name)
+
+    async def run_one(place):
+        client = Prober(f"{name}.{place}", place, roster, options, clock, recorder)
+        client.ranges = ranges
+        await client.run_until(stop)
+
+    async def run_all():
+        asyncio.get_running_loop().call_later(seconds, stop.set)
+        await asyncio.gather(*map(run_one, range(options.clients)))
+
+    asyncio.run(run_all())
+    recorder.close()
 
 
 def has_receipt(request, now):

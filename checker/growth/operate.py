@@ -69,9 +69,12 @@ class Operator:
         node = self.spare.pop(0)
         self.machine.configure(node, self.members, name)
         self.machine.start(node)
+        self.wait_until_listening(node)
+        return node
+
+    def wait_until_listening(self, node):
         while not (answers(self.machine.nodes[node], "/healthz") or self.machine.ended([node])):
             time.sleep(0.2)
-        return node
 
     def set_members(self, members):
         self.members = members

@@ -6,8 +6,11 @@ import shlex
 import signal
 import subprocess
 import time
+from contextlib import contextmanager
 
+from ..observe import history_command
 from . import rules
+from .clients import probe
 from .machine import Machine
 from .operate import Operator, Stuck
 from .session import Session
@@ -95,7 +98,6 @@ def headless(operator, seed):
             for words in (["nodes", "list"], ["shards", "list"]):
                 if (line := operator.command(*words, via=alive))["exit"]:
                     session.report("no list without placement", line)
-            time.sleep(SERVE_S)
         if set(status["unanswered"]) != set(dead):
             session.report("status did not name the silent nodes", dead, status["unanswered"])
         restart_whole_shards(operator, shards_without(status, dead, 0), dead, alive)
@@ -122,12 +124,42 @@ def restart_whole_shards(operator, shards, dead, alive):
     with must_serve(operator, "after a restart without placement", shards, dead):
         for shard in shards:
             keys = (f"probe/{n}" for n in itertools.count())
-            owned = range(shard["range"]["from"], shard["range"]["until"])
-            key = next(key for key in keys if rules.crc32c(key.encode()) in owned)
+            key = next(key for key in keys if rules.is_in(key, [shard["range"]]))
             line = operator.command("get", key, via=alive[-1:])
             if "never written" not in line["said"]:
                 operator.session.report("a new client did not find a shard", shard, line)
+
+
+def paused(operator, seed):
+    """A paused database's backlog is split and moved. Then a majority's node is declared gone."""
+    database = random.Random(seed).choice(list(operator.machine.databases))
+    with operator.fault("pausing", [database]):
+        operator.insist("database", "pause", database)
+        time.sleep(ELECTION_S)
+    with operator.fault("down", [database]):
+        before = history_length(operator, database)
+        operator.add([operator.start_spare() for _ in range(3)])
+        status = operator.settle()
         time.sleep(SERVE_S)
+        if (after := history_length(operator, database)) != before:
+            operator.session.report("a paused database was written to", before, after)
+    with operator.fault("resuming", [database]):
+        operator.insist("database", "resume", database)
+    placement = set(status["placement"]["voters"])
+    pairs = (pair for s in status["shards"] for pair in itertools.combinations(s["voters"], 2))
+    dead = next(pair for pair in pairs if not set(pair) <= placement)
+    with operator.fault("kill", dead):
+        operator.note_ended(operator.machine.stop(dead))
+        time.sleep(ELECTION_S)
+        operator.expect_refusal("majority", "nodes", "remove", dead[0], "--gone", "--yes")
+        for node in dead:
+            operator.machine.start(node)
+    operator.settle()
+
+
+def history_length(operator, database):
+    command = history_command(operator.session.options, database)
+    return subprocess.run(command, capture_output=True, check=True).stdout.count(b"\n")
 
 
 def shards_without(status, dead, tolerated):
@@ -141,12 +173,22 @@ def shards_without(status, dead, tolerated):
     ]
 
 
+@contextmanager
 def must_serve(operator, circumstance, shards, dead):
     ranges = [shard["range"] for shard in shards]
-    return operator.noted("promised", {"while": circumstance, "ranges": ranges, "except": dead})
+    alive = [node for node in operator.members if node not in dead]
+    with operator.noted("promised", {"while": circumstance, "ranges": ranges, "except": dead}):
+        yield
+        if ranges:
+            probe(alive, ranges, SERVE_S, operator.session.options, operator.clock)
 
 
-PLANS = {"calm": calm, "headless": headless, "storm": lambda *given: Storm(*given).run()}
+PLANS = {
+    "calm": calm,
+    "headless": headless,
+    "paused": paused,
+    "storm": lambda *given: Storm(*given).run(),
+}
 
 
 def found(machine, nodes):

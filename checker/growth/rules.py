@@ -61,10 +61,12 @@ def is_promised(request, window):
         return False
     if request["node"] in window.get("except", ()):
         return False
-    if "ranges" not in window:
-        return True
-    place = crc32c(request["entity"].encode())
-    return any(owned["from"] <= place < owned["until"] for owned in window["ranges"])
+    return "ranges" not in window or is_in(request["entity"], window["ranges"])
+
+
+def is_in(entity, ranges):
+    place = crc32c(entity.encode())
+    return any(owned["from"] <= place < owned["until"] for owned in ranges)
 
 
 class Promises:

@@ -104,6 +104,7 @@ class Storm:
         """A removed node starts on a disk from when it was a member, and clients ask it."""
         self.machine.old_disk(node)
         self.machine.start(node)
+        self.operator.wait_until_listening(node)
         self.session.strays.add(node)
         time.sleep(ZOMBIE_S)
         self.session.strays.clear()
