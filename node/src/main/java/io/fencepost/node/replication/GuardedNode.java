@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.impl.AbstractClientService;
+import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import java.util.List;
 import java.util.Optional;
@@ -183,6 +184,11 @@ final class GuardedNode extends NodeImpl {
   public Message handleInstallSnapshot(InstallSnapshotRequest request, RpcRequestClosure done) {
     if (!guard.mayFollow(request.getTerm())) {
       return NOT_NOW;
+    }
+    Endpoint leader = Group.peer(request.getServerId()).getEndpoint();
+    client().connect(leader);
+    if (!client().checkConnection(leader)) {
+      return NOT_NOW; // A new replica has no wire to fetch on yet. The leader tries again.
     }
     snapshotTargetIndex = request.getMeta().getLastIncludedIndex();
     try {
