@@ -136,6 +136,16 @@ public final class Shard {
     }
   }
 
+  /** For a split that a change of members overtook in the log. It only begins a reign. */
+  public void replayWithoutSplit(LogEntry entry) {
+    BeginReign begin = entry.getBeginReign().toBuilder().clearSplit().build();
+    if (entry.getBeginReign().equals(claim)) {
+      endClaim(Optional.of(Failures.busy("The shard's members changed before it could split.")));
+      claim = begin;
+    }
+    replay(entry.toBuilder().setBeginReign(begin).build());
+  }
+
   public void handle(Call call) {
     if (reign == null) {
       refuse(call, Failures.NOT_LEADER);

@@ -4,13 +4,15 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
 import java.lang.reflect.Field;
 
-/** The two things that moves need of JRaft's private fields. Its version is pinned. */
+/** What moves and splits need of JRaft's private fields. Its version is pinned. */
 final class EngineFields {
   private static final Field ELECTION_TIMER = field("electionTimer");
   private static final Field CONFIGURATION = field("conf");
+  private static final Field LOG = field("logManager");
 
   private EngineFields() {}
 
@@ -39,6 +41,11 @@ final class EngineFields {
     } finally {
       write(node, present);
     }
+  }
+
+  /** {@link Configurations} will not do: an entry may be replayed before it reaches this disk. */
+  static ConfigurationEntry configurationAt(NodeImpl node, long index) {
+    return ((LogManager) read(LOG, node)).getConfiguration(index);
   }
 
   private static Field field(String name) {

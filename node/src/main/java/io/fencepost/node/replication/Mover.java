@@ -25,13 +25,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries out a leader's {@link MovePlan}, one change of configuration at a time, and keeps moves
- * and splits apart. It decides under JRaft's lock, so its leadership and configuration hold still.
+ * Carries out a leader's {@link MovePlan}, one change of configuration at a time. It decides under
+ * JRaft's lock, so its leadership and configuration hold still.
  */
 final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
   private static final Duration GONE = Duration.ofSeconds(5);
-  private static final Duration SPLIT_HOLD = Duration.ofSeconds(10);
   private static final Duration PROMOTION_WAIT = Duration.ofSeconds(1);
 
   private record Underway(Lineup from, Lineup to, long beganNanos) {}
@@ -48,7 +47,6 @@ final class Mover {
   private long silenceTerm;
   private volatile List<String> latestGoal = List.of();
   private volatile @Nullable Underway underway;
-  private volatile long heldUntilNanos = System.nanoTime();
 
   Mover(
       Group group,
@@ -174,12 +172,7 @@ final class Mover {
   private ReshapeResponse change(Lineup from, Lineup to) {
     long term = storage.term();
     Underway change = new Underway(from, to, System.nanoTime());
-    synchronized (this) {
-      if (change.beganNanos() - heldUntilNanos < 0) {
-        return waiting("a split");
-      }
-      underway = change;
-    }
+    underway = change;
     LOG.info(
         "Shard {} changes to voters {} and learners {}",
         group.shard(),
@@ -228,7 +221,7 @@ final class Mover {
     return change.from().learners().stream().filter(change.to()::votes).map(Group::peer).toList();
   }
 
-  synchronized Optional<List<Member>> votersForSplit() {
+  Optional<List<Member>> votersForSplit() {
     Lineup latest = storage.configurations().latest();
     List<Member> voters =
         latest.voters().stream().map(group.roster()::memberAt).flatMap(Optional::stream).toList();
@@ -238,12 +231,7 @@ final class Mover {
         || voters.size() < latest.voters().size()) {
       return Optional.empty();
     }
-    heldUntilNanos = System.nanoTime() + SPLIT_HOLD.toNanos();
     return Optional.of(voters);
-  }
-
-  void splitReplayed() {
-    heldUntilNanos = System.nanoTime();
   }
 
   @FormatMethod

@@ -1,5 +1,6 @@
 package io.fencepost.node.replication;
 
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.protocol.Member;
@@ -158,9 +159,15 @@ final class Replica implements ReplicatedLog {
     return mover.votersForSplit();
   }
 
+  @Override
+  public boolean hasOnlyVotersAt(long index, List<Member> voters) {
+    ConfigurationEntry inForce = EngineFields.configurationAt(node, index);
+    Lineup listed = Lineup.of(voters.stream().map(Roster::addressOf).toList());
+    return inForce.isStable() && Lineup.of(inForce.getConf()).equals(listed);
+  }
+
   /** What the child of the split record at that index takes over from this replica. */
   Child.Parent asParentAt(long recordIndex) {
-    mover.splitReplayed();
     return new Child.Parent(
         guard.mayHaveReplayedBefore(recordIndex), startedRebuilding, node.isLeader(false));
   }

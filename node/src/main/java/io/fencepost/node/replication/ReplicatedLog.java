@@ -41,9 +41,15 @@ public interface ReplicatedLog {
 
   /**
    * The voters for a split record that is proposed next. Empty unless this replica leads, with no
-   * learner and no change under way. For some seconds afterwards no move begins.
+   * learner and no change under way. A move may still get into the log before the record.
    */
   Optional<List<Member>> votersForSplit();
+
+  /**
+   * Whether exactly those vote at that entry, with no learner and no joint configuration. Every
+   * replica says the same. Call it only from {@link LogListener#committed} of that entry.
+   */
+  boolean hasOnlyVotersAt(long index, List<Member> voters);
 
   /** The leader, as far as this replica knows. Only ever a hint. */
   Optional<ShardLeader> leader();

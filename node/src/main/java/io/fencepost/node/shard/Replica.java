@@ -226,11 +226,12 @@ final class Replica implements LogListener {
     } catch (InvalidProtocolBufferException e) {
       throw new DamagedDataException("Entry " + index + " of the log cannot be read", e);
     }
+    boolean overtaken = isOvertakenSplit(index, entry);
     int room = Math.min(size, MAX_UNREPLAYED_BYTES);
     roomForEntries.acquireUninterruptibly(room);
     Runnable replay =
         () -> {
-          replay(index, entry, size);
+          replay(index, entry, size, overtaken);
           roomForEntries.release(room);
         };
     // Nobody waits for a follower's replay.
@@ -289,6 +290,12 @@ final class Replica implements LogListener {
     owner.removed(this);
   }
 
+  /** Those whom it lists may have left the shard, and would then never found the child. */
+  private boolean isOvertakenSplit(long index, LogEntry entry) {
+    return entry.getBeginReign().hasSplit()
+        && !log().hasOnlyVotersAt(index, entry.getBeginReign().getSplit().getVotersList());
+  }
+
   private long tick() {
     if (!leading && leader().filter(it -> !it.getNode().equals(node.nodeName)).isPresent()) {
       shard.sawLeader();
@@ -309,10 +316,14 @@ final class Replica implements LogListener {
     range = shard.range().toBuilder().setUntil(split.getAt()).build();
   }
 
-  private void replay(long index, LogEntry entry, int bytes) {
+  private void replay(long index, LogEntry entry, int bytes, boolean overtaken) {
     store.beginEntry(index);
     replayingIndex = index;
-    shard.replay(entry);
+    if (overtaken) {
+      shard.replayWithoutSplit(entry);
+    } else {
+      shard.replay(entry);
+    }
     replayedIndex = index;
     if (entry.hasBeginReign()) {
       range = shard.range();
