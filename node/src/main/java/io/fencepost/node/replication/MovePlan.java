@@ -50,9 +50,10 @@ record MovePlan(
       boolean grows = present.voters().size() < goal.size();
       return exchange(present.learners(), grows ? List.of() : dead.map(List::of).orElse(leaving));
     }
-    if (dead.isPresent()) {
-      // A learner's guard must hear every voter, so a dead one has to go first.
-      List<String> living = without(present.voters(), List.of(dead.get()));
+    List<String> living = without(present.voters(), dead.stream().toList());
+    // A learner's guard must hear every voter, so a dead one has to go first. It may only be slow
+    // to answer, though, and be all that makes up for another that is down.
+    if (dead.isPresent() && without(living, List.of(leader)).stream().allMatch(this::mayVote)) {
       return new Change(new Lineup(living, List.of(), present.learners()));
     }
     if (learner.isPresent()) {
@@ -68,8 +69,8 @@ record MovePlan(
   /**
    * That its log names it is not enough: that may be from an earlier stay, which it is deleting.
    */
-  private boolean mayVote(String learner) {
-    ReplicaMark answer = answers.get(learner);
+  private boolean mayVote(String node) {
+    ReplicaMark answer = answers.get(node);
     return answer != null
         && !answer.getLostDisk()
         && !Mark.of(answer).logIsBehind(presentAt)
