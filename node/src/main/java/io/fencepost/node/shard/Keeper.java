@@ -201,13 +201,22 @@ final class Keeper implements Replica.Owner, AutoCloseable {
    * would then copy gigabytes that this node has, and count as a lost disk until it had.
    */
   private boolean mayYetBeFounded(int shard) {
-    Optional<ShardLayout> layout = layoutOf(shard);
-    if (layout.isPresent()) {
-      long at = layout.get().getRange().getFrom();
-      return holdings.all().stream().anyMatch(replica -> mayYetSplit(replica, at));
+    Optional<Long> at = firstHashOf(shard);
+    if (at.isPresent()) {
+      return holdings.all().stream().anyMatch(replica -> mayYetSplit(replica, at.get()));
     }
     return holdings.all().stream()
         .anyMatch(replica -> !openedEmpty.contains(replica.id()) && !replica.keepsUp());
+  }
+
+  /** A split is recorded only once the child has a leader, which may have to wait for this node. */
+  private Optional<Long> firstHashOf(int shard) {
+    Optional<Long> planned =
+        charter.getStepsList().stream()
+            .filter(step -> step.hasSplit() && step.getSplit().getChild() == shard)
+            .map(step -> step.getSplit().getAt())
+            .findAny();
+    return planned.or(() -> layoutOf(shard).map(layout -> layout.getRange().getFrom()));
   }
 
   /** Before it has replayed anything, a replica's range is only the charter's latest word. */
