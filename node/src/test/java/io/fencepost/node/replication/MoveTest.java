@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.ReplicaCall;
 import io.fencepost.protocol.ReplicaReport.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -97,6 +102,72 @@ class MoveTest {
       sites.moveTo(voters);
       restartAllAndWrite(sites, "settled");
       awaitAt(sites.named(voters), "first", "added", "filled", "joint", "changed", "settled");
+    }
+  }
+
+  @Test
+  void aLeaderMovesAwayWhenEveryNodeStopsAtItsHandOverAndInMidChange() throws Exception {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      Site a = sites.get(0);
+      await().until(() -> sites.stepTowards("dbc").getWaiting().endsWith("take over as leader"));
+      restartAllAndWrite(sites, "handed over");
+
+      // Only a is asked, since its heir would begin the change before that can be held up.
+      await()
+          .until(
+              () -> {
+                a.log().moveTowards(List.of("d", "b", "c")).join();
+                return sites.leader() != a;
+              });
+      Site leader = sites.leader();
+      sites.holdUpChangesOf(leader);
+      stepUntil(sites, "dbc", () -> leader.report().getVotersCount() == 4);
+      restartAllAndWrite(sites, "joint");
+
+      sites.moveTo("dbc");
+      restartAllAndWrite(sites, "settled");
+      awaitAt(sites.named("dbc"), "first", "handed over", "joint", "settled");
+      await().until(a::hasTombstoneOnly);
+    }
+  }
+
+  @Test
+  void aSilentVoterIsNotDroppedWhileTheShardNeedsIt() throws IOException {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      Site a = sites.get(0);
+      sites.get(1).stop();
+      // c still takes entries, but answers no question in time, as with a slow disk.
+      a.cutTo(sites.get(2), ReplicaCall.class);
+
+      await().during(Duration.ofSeconds(7)).until(() -> !sites.stepTowards("abd").getDone());
+
+      sites.write("second");
+      awaitAt(sites.named("ac"), "first", "second");
+    }
+  }
+
+  @Test
+  void aVoterThatWasDroppedWhileCutOffConfirmsNothingAndDeletesItself() throws Exception {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      Site a = sites.get(0);
+      long term = a.state().term;
+      a.stopClock();
+      sites.cutOff(a);
+      a.state().term = 0; // So that the test asks the real leader for steps.
+      stepUntil(sites, "dbc", () -> sites.leader().report().getVotersCount() == 2);
+      sites.write("second");
+
+      sites.heal();
+      AtomicBoolean confirmed = new AtomicBoolean();
+      a.log().confirm(term, () -> confirmed.set(true));
+      sites.moveTo("dbc");
+
+      await().until(() -> a.state().removed);
+      assertThat(confirmed).isFalse();
+      awaitAt(sites.named("dbc"), "first", "second");
     }
   }
 
@@ -202,13 +273,25 @@ class MoveTest {
   }
 
   @Test
-  void noMoveBeginsWhileASplitIsBeingProposed() throws IOException {
+  void aSplitRecordHoldsOnlyWhereItsVotersAreTheOnlyMembers() throws IOException {
     try (Sites sites = new Sites(folder, 3, 4)) {
       sites.found();
-      assertThat(sites.get(0).log().votersForSplit())
-          .contains(sites.charter.getMembersList().subList(0, 3));
+      List<Member> voters = sites.get(0).log().votersForSplit().orElseThrow();
+      assertThat(voters).isEqualTo(sites.charter.getMembersList().subList(0, 3));
       assertThat(sites.get(1).log().votersForSplit()).isEmpty();
-      await().until(() -> sites.stepTowards("abd").getWaiting().equals("a split"));
+      Site b = sites.get(1);
+      Map<String, Boolean> verdicts = new ConcurrentHashMap<>();
+      b.state().onValue =
+          (index, value) -> verdicts.put(value, b.log().hasOnlyVotersAt(index, voters));
+
+      sites.write("before");
+      sites.addLearnerFor("abd");
+      sites.write("learner");
+      sites.moveTo("abd");
+      sites.write("moved");
+
+      await().until(() -> verdicts.containsKey("moved"));
+      assertThat(verdicts).isEqualTo(Map.of("before", true, "learner", false, "moved", false));
     }
   }
 

@@ -37,7 +37,7 @@ final class Counters implements AutoCloseable {
   private static final ByteString BEGIN =
       ByteString.copyFromUtf8("[{\"op\": \"add\", \"path\": \"\", \"value\": {\"count\":1}}]");
 
-  private record Answer(CompletableFuture<Response> response) implements Caller {
+  record Answer(CompletableFuture<Response> response) implements Caller {
     @Override
     public void answer(Response given) {
       response.complete(given);
@@ -103,6 +103,17 @@ final class Counters implements AutoCloseable {
     Uninterruptibles.awaitTerminationUninterruptibly(threads);
   }
 
+  static Request write(String entity, int number) {
+    Part part =
+        Part.newBuilder()
+            .setDatabase(LocalShards.DATABASE)
+            .setValue(number == 1 ? BEGIN : INCREMENT)
+            .build();
+    Patch.Builder patch =
+        Patch.newBuilder().addParts(part).setReturnParts(true).setIdempotencyKey("n" + number);
+    return Request.newBuilder().setId(number).setEntity(entity).setPatch(patch).build();
+  }
+
   private static ByteString value(int count) {
     return ByteString.copyFromUtf8("{\"count\":" + count + "}");
   }
@@ -131,15 +142,7 @@ final class Counters implements AutoCloseable {
     }
 
     Saved save(int number) {
-      Part part =
-          Part.newBuilder()
-              .setDatabase(LocalShards.DATABASE)
-              .setValue(number == 1 ? BEGIN : INCREMENT)
-              .build();
-      Patch.Builder patch =
-          Patch.newBuilder().addParts(part).setReturnParts(true).setIdempotencyKey("n" + number);
-      Request request =
-          Request.newBuilder().setId(number).setEntity(entity).setPatch(patch).build();
+      Request request = write(entity, number);
       long startNanos = System.nanoTime();
       while (System.nanoTime() - startNanos < LocalShards.PATIENCE.toNanos()) {
         Optional<Response> response = cluster.on(node).map(shards -> send(shards, request));

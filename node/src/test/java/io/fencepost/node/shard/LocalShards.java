@@ -37,11 +37,11 @@ final class LocalShards implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
   final StoreServer database;
+  final Charter charter;
 
   private final Path root;
   private final Settings settings;
   private final ClaimedPorts ports = new ClaimedPorts();
-  private final Charter charter;
   private final Map<String, Shards> running = new ConcurrentHashMap<>();
 
   LocalShards(Path root, long snapshotBytes) throws IOException {
@@ -88,19 +88,25 @@ final class LocalShards implements AutoCloseable {
   }
 
   void split(int shard, int child, long at) {
-    reshape(
-        ReshapeRequest.newBuilder()
-            .setShard(shard)
-            .setSplit(Split.newBuilder().setChild(child).setAt(at))
-            .build());
+    reshape(toSplit(shard, child, at));
   }
 
   void move(int shard, String... voters) {
-    reshape(
-        ReshapeRequest.newBuilder()
-            .setShard(shard)
-            .setVoters(Voters.newBuilder().addAllNodes(List.of(voters)))
-            .build());
+    reshape(toMove(shard, voters));
+  }
+
+  static ReshapeRequest toSplit(int shard, int child, long at) {
+    return ReshapeRequest.newBuilder()
+        .setShard(shard)
+        .setSplit(Split.newBuilder().setChild(child).setAt(at))
+        .build();
+  }
+
+  static ReshapeRequest toMove(int shard, String... voters) {
+    return ReshapeRequest.newBuilder()
+        .setShard(shard)
+        .setVoters(Voters.newBuilder().addAllNodes(List.of(voters)))
+        .build();
   }
 
   /** Until the replica has all that it may have promised, and follows or leads. */

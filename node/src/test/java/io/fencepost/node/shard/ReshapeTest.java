@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ReshapeResponse;
+import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
+import io.fencepost.protocol.SplitStep;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -155,6 +160,77 @@ class ReshapeTest {
     cluster.move(1, "a", "c", "d");
     cluster.stop("c");
     counters.stopAndCheck();
+  }
+
+  @Test
+  void aSplitThatIsLoggedAfterAMoveFoundsTheChildOnThePresentVoters() throws IOException {
+    begin(NO_SNAPSHOTS);
+    cluster.start("d");
+    Shards leader = cluster.on("a").orElseThrow();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    try {
+      await().atMost(LocalShards.PATIENCE).until(() -> pausesShardThread(leader, resumed));
+      CompletableFuture<ReshapeResponse> split = leader.reshape(LocalShards.toSplit(0, 1, HALF));
+      await()
+          .atMost(LocalShards.PATIENCE)
+          .until(
+              () -> {
+                leader.reshape(LocalShards.toMove(0, "a", "b", "d")).join();
+                return votersAt("b", 0).equals(List.of("a", "b", "d"));
+              });
+      assertThat(split).isNotDone();
+    } finally {
+      resumed.complete(null);
+    }
+
+    cluster.split(0, 1, HALF);
+
+    cluster.awaitWhole("b", 1);
+    assertThat(votersAt("b", 1)).containsExactly("a", "b", "d");
+    cluster.stop("c");
+    checkThatTheShardsCanCountOn("d");
+  }
+
+  @Test
+  void aChildIsOpenedThoughAShardThatCannotBeItsParentIsStuck() throws IOException {
+    begin(MANY_SNAPSHOTS);
+    cluster.start("d");
+    cluster.split(0, 1, HALF);
+    cluster.move(0, "a", "c", "d");
+    cluster.move(1, "a", "b");
+    cluster.stop("c");
+    cluster.stop("d");
+    cluster.start("d");
+    SplitStep.Builder step = SplitStep.newBuilder().setChild(1).setAt(HALF);
+    Charter.Builder unfinished = cluster.charter.toBuilder().setVersion(1);
+    unfinished.addStepsBuilder().setSplit(step);
+    cluster.on("d").orElseThrow().adopt(unfinished.build());
+
+    cluster.move(1, "a", "b", "d");
+
+    assertThat(cluster.replica("d", 0).orElseThrow().getWaitingForList()).containsExactly("c");
+    cluster.start("c");
+    counters.stopAndCheck();
+  }
+
+  private List<String> votersAt(String node, int shard) {
+    return cluster.replica(node, shard).orElseThrow().getVotersList();
+  }
+
+  /** Only a leader saves the patch, and it says so on the shard's thread. */
+  private static boolean pausesShardThread(Shards shards, CompletableFuture<Void> resumed) {
+    CompletableFuture<Response> answer = new CompletableFuture<>();
+    CompletableFuture<Boolean> paused = new CompletableFuture<>();
+    var unused =
+        answer.thenAccept(
+            response -> {
+              paused.complete(response.hasSaved());
+              if (response.hasSaved()) {
+                resumed.join();
+              }
+            });
+    shards.submit(Counters.write("pause", 1), new Counters.Answer(answer));
+    return paused.join();
   }
 
   private void begin(long snapshotBytes) throws IOException {
