@@ -139,7 +139,7 @@ public final class Shard {
   /** For a split that a change of members overtook in the log. It only begins a reign. */
   public void replayWithoutSplit(LogEntry entry) {
     BeginReign begin = entry.getBeginReign().toBuilder().clearSplit().build();
-    if (entry.getBeginReign().equals(claim)) {
+    if (claim != null && claim.equals(entry.getBeginReign())) {
       endClaim(Optional.of(Failures.busy("The shard's members changed before it could split.")));
       claim = begin;
     }
