@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Asks a group's leader, once, to get on with a step. The driver's thread calls it. */
@@ -102,7 +103,23 @@ final class StepCalls {
         Split.newBuilder().setChild(step.getSplit().getChild()).setAt(step.getSplit().getAt());
     return leader
         .reshape(request -> request.setSplit(split))
-        .thenApply(it -> Outcome.of(it.getDone(), it, now -> Steps.finishSplit(now, step)));
+        .thenApply(it -> Outcome.of(it.getDone(), it, now -> Steps.finishSplit(now, step)))
+        .thenCompose(
+            outcome ->
+                outcome.result().isPresent()
+                    ? completedFuture(outcome)
+                    // A late call of an earlier move may have added a learner, which bars a split.
+                    : letLearnerGo(leader, any -> true).thenApply(any -> outcome));
+  }
+
+  private static CompletableFuture<?> letLearnerGo(Leader leader, Predicate<String> unwanted) {
+    return leader
+        .report()
+        .thenCompose(
+            report ->
+                report.getLearnersList().stream().anyMatch(unwanted)
+                    ? leader.moveTowards(report.getVotersList())
+                    : completedFuture(ReshapeResponse.getDefaultInstance()));
   }
 
   private static CompletableFuture<Outcome> move(
@@ -130,13 +147,7 @@ final class StepCalls {
     if (silence.compareTo(LEARNER_SILENCE) < 0) {
       return completedFuture(waiting);
     }
-    return leader
-        .report()
-        .thenCompose(
-            report ->
-                report.getLearnersList().contains(node)
-                    ? leader.moveTowards(report.getVotersList()).thenApply(any -> waiting)
-                    : completedFuture(waiting));
+    return letLearnerGo(leader, node::equals).thenApply(any -> waiting);
   }
 
   /** The move may have taken effect already, so the group keeps whichever voters it has. */

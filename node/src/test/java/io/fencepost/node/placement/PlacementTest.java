@@ -9,9 +9,13 @@ import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.PlacementStep;
 import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReshapeRequest;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.Voters;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -128,6 +132,35 @@ class PlacementTest {
 
     nodes.start(3, 0);
     assertThat(Layouts.holdsNothing(nodes.awaitBalance(), "n3")).isFalse();
+  }
+
+  @Test
+  void aSplitIsNotHeldUpByALearnerThatALateCallAdded() {
+    nodes.found(3);
+    nodes.add(3, 0);
+    Charter charter = nodes.awaitBalance();
+    ShardLayout shard = charter.getShards(0);
+    List<String> stray = new ArrayList<>(List.of("n0", "n1", "n2", "n3"));
+    stray.remove(shard.getReplicas(2));
+    // As from a placement leader that was paused, to a shard's leader that has missed a charter.
+    ReshapeRequest late =
+        ReshapeRequest.newBuilder()
+            .setCharterVersion(charter.getVersion())
+            .setVoters(Voters.newBuilder().addAllNodes(stray))
+            .build();
+    int leader = Integer.parseInt(shard.getReplicas(0).substring(1));
+    eventually()
+        .until(
+            () -> {
+              nodes.get(leader).router().orElseThrow().shards().reshape(late).join();
+              return replicaOfShard0(leader).getLearnersCount() == 1;
+            });
+
+    PlacementChange.Builder split = PlacementChange.newBuilder();
+    split.getSplitBuilder().setShard(0);
+    nodes.change(split);
+
+    assertThat(nodes.awaitBalance().getShardsCount()).isEqualTo(charter.getShardsCount() + 1);
   }
 
   private List<String> learnersOfShard0() {
