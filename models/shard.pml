@@ -1,6 +1,7 @@
 /* One shard: what may happen to it, and what must hold. ./check sets the bounds.
  *   TERMS, WRITES, RESTARTS   how many of each; the first term has begun already
  *   STEPS                     0 for fixed members, 3 for a move, 6 for a move there and back
+ *   DROP                      with STEPS=5: the leaving voter goes first, though it may be well and come back
  *   LEAVING                   begin with the joint configuration committed, and review floors answer by answer
  *   VICTIMS                   the set of nodes that may restart */
 
@@ -11,10 +12,11 @@
 
 byte restarts;
 byte stale;                     /* The nodes on an old disk that have not caught up. They cannot tell. */
+byte harmed;                    /* Not caught up since a bad disk, even if they have dropped the replica meanwhile. */
 bool overlapped;                /* A disk was lost before the last was rebuilt. */
 bool over;
 
-hidden byte k, m, yeses, able, confirmedIsLatest, canRecover;
+hidden byte k, m, yeses, able, served, confirmedIsLatest, canRecover;
 
 #define STAYS(n, step)  (HAS(NEW(step), n) || !leaving_leader_serves_nothing)
 #define SERVES(n)       (role[n] == LEADER && HAS(committed, FIRST_OF(term[n])) && STAYS(n, STEP(n)))
@@ -42,7 +44,7 @@ inline conclude() {
     lost[k] = lost[k] && (lost_until_floor || last[k] == 0);
     if
     :: (floorTerm[k] | floorLog[k]) > 0 && HAS_CAUGHT_UP(k) ->
-       lost[k] = false; recalled[k] = 0; idleBefore[k] = 0; stale = stale & ~BIT(k);
+       lost[k] = false; recalled[k] = 0; idleBefore[k] = 0; stale = stale & ~BIT(k); harmed = harmed & ~BIT(k);
        floorLog[k] = (HAS(LOG(k) & committed, floorLog[k]) -> 0 : floorLog[k]);
        floorTerm[k] = (term[k] > floorTerm[k] -> 0 : floorTerm[k]);
        forgetRound(k)
@@ -66,6 +68,7 @@ inline erase(n) {
 
 inline restart(n) {
   restarts++;
+  harmed = harmed | (STEPS > 0 && restarts < RESTARTS -> BIT(n) : 0);
   printf("%d restarts with term %d and entry %d\n", n, term[n], last[n]);
   findLastCommitted(LOG(n));
   hear(n, n, snapshotEnd);
@@ -74,10 +77,11 @@ inline restart(n) {
 }
 
 #define MAY_RESTART(n)    (restarts < RESTARTS && HAS(VICTIMS, n))
-#define IS_LOST(n, other) (other != n && lost[other] && state[other] != ABSENT)
+#define IS_LOST(n, other) (other != n && lost[other] && (state[other] != ABSENT || HAS(harmed, other)))
 #define OTHER_IS_LOST(n)  (IS_LOST(n, 0) || IS_LOST(n, 1) || IS_LOST(n, 2) || IS_LOST(n, 3))
 #define OTHER_IS_STALE(n) ((stale & ~BIT(n)) != 0)
 
+#define IS_JOINT(step)     (OLD(step) != NEW(step))
 #define JOINER_IS_READY(n) (STEP(JOINER(STEP(n))) == STEP(n) && !lost[JOINER(STEP(n))])
 
 /* One step at a time, each after the last is committed, and after the leader's own first entry. */
@@ -85,7 +89,7 @@ inline changeMembers(n) {
   findLastCommitted(LOG(n));
   if
   :: snapshotEnd >= FIRST_OF(term[n]) && entry[snapshotEnd].step == STEP(n) &&
-     (STEP(n) % 3 != 1 || JOINER_IS_READY(n) && STAYS(n, STEP(n) + 1)) ->
+     (!PROMOTES(STEP(n)) || JOINER_IS_READY(n)) && (IS_JOINT(STEP(n)) || STAYS(n, STEP(n) + 1)) ->
      append(n, STEP(n) + (STEP(n) == 0 && !learner_first -> 2 : 1)); sync(n)
   :: else
   fi
@@ -114,7 +118,8 @@ inline deleteIfRemoved(n, proof) {
 inline checkRecovery() {
   printf("the faults end\n");
   findLastCommitted(committed);
-  able = (entry[snapshotEnd].step == STEPS -> MEMBERS(STEPS) : 15);
+  able = (HAS_LEFT(entry[snapshotEnd].step) -> MEMBERS(STEPS) : 15);
+  served = (HAS_LEFT(entry[snapshotEnd].step) -> MEMBERS(entry[snapshotEnd].step) : 0);
   for (k : 0 .. NODES - 1) { stepDown(k) }
   for (m : 1 .. 2) {
     for (k : 0 .. NODES - 1) {
@@ -133,7 +138,7 @@ inline checkRecovery() {
     canRecover = canRecover || HAS(able, k) && MAY_STAND(k) && QUORUM(yeses & able, STEP(k))
   }
   for (k : 0 .. NODES - 1) {
-    canRecover = canRecover && (overlapped || state[k] != WAITING || !HAS(able, k) || able == 15)
+    canRecover = canRecover && (overlapped || state[k] != WAITING || !HAS(served, k))
   }
   assert(canRecover)
 }

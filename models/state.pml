@@ -10,14 +10,26 @@
 #define COUNT(set)      (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
 #define MAJORITY(set, voters) (COUNT((set) & (voters)) >= 2)
 
+#ifdef DROP
+/* Node 0 is dropped first, by the joint configuration of step DROP. Node 3 is a learner before that if
+ * DROP is 2, and after it if DROP is 1. At step 3 there are two voters and the learner, who then votes. */
+#define OLD(step)       ((step) <= DROP -> 7 : ((step) < 5 -> 6 : 14))
+#define MEMBERS(step)   (VOTERS(step) | ((step) >= (DROP == 2 -> 1 : 3) -> 8 : 0))
+#define JOINER(step)    3
+#define PROMOTES(step)  ((step) == 3)
+#define HAS_LEFT(step)  ((step) > DROP)
+#else
 /* A move takes three steps: a learner joins, both sets of voters rule, only the new one does.
  * The first move puts node 3 in the place of node 0, and the second puts node 0 back. */
-#define NODES           (STEPS > 0 -> 4 : 3)
 #define OLD(step)       ((step) / 3 % 2 == 0 -> 7 : 14)
-#define NEW(step)       OLD((step) + 1)
-#define VOTERS(step)    (OLD(step) | NEW(step))
 #define MEMBERS(step)   ((step) % 3 == 0 -> OLD(step) : 15)
 #define JOINER(step)    (OLD(step) == 7 -> 3 : 0)
+#define PROMOTES(step)  ((step) % 3 == 1)
+#define HAS_LEFT(step)  ((step) == STEPS)
+#endif
+#define NODES           (STEPS > 0 -> 4 : 3)
+#define NEW(step)       OLD((step) + 1)
+#define VOTERS(step)    (OLD(step) | NEW(step))
 #define QUORUM(set, step) (MAJORITY(set, OLD(step)) && MAJORITY(set, NEW(step)))
 
 #define PER_TERM        (1 + STEPS + WRITES)
