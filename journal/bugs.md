@@ -299,3 +299,36 @@ No restored check found a fault in the system.
 - **Found by:** the running time of the test below, 31 s.
 - **Fix:** [its election timer is held back while it is below its floor](membership-safety.md#what-was-built). The test takes 8 s.
 - **Kept found by:** nothing, since no test asserts on speed. `MovedGuardTest.aRolledBackSoleVoterDoesNotElectItselfWhileItsLearnerMayVote` tells the story.
+
+## A split that a move overtook founded its child on nodes that had left
+
+- **What:** a split's record lists the voters, and moves kept out of its way for 10 s by a clock. If the shard's thread paused for longer and
+  a move was asked for meanwhile, the child got the old voters while the charter gave it the new ones. After three such moves nobody would have
+  founded it. Only placement's one step at a time stood in the way.
+- **Found by:** review, and then the test below, which pauses that thread.
+- **Fix:** no clock. Each replica compares the record with the configuration at the record's own index, and if they differ it only begins a reign.
+- **Kept found by:** `ReshapeTest.aSplitThatIsLoggedAfterAMoveFoundsTheChildOnThePresentVoters`.
+
+## A move dropped the slow voter that made up for a dead one
+
+- **What:** a leaving voter that took entries but answered no question for 5 s was removed, though a voter that stays was down. That
+  change could never be committed, and a shard that had been serving stopped.
+- **Found by:** review, and then the test below.
+- **Fix:** a silent voter is dropped only while all that stay answer and keep up.
+- **Kept found by:** `MoveTest.aSilentVoterIsNotDroppedWhileTheShardNeedsIt`.
+
+## A stuck shard kept another's replica from being opened
+
+- **What:** a node that was asked for a child that the charter did not list yet waited until all its other replicas kept up, since any
+  might be the parent. So one shard's outage could spread to another, and keep its split from being recorded.
+- **Found by:** review, and then the test below.
+- **Fix:** the split's step says where the child begins, and so which replicas can be its parent.
+- **Kept found by:** `ReshapeTest.aChildIsOpenedThoughAShardThatCannotBeItsParentIsStuck`.
+
+## A stray learner barred a split for good
+
+- **What:** one late call of a move that is over adds a learner, if the shard's leader has missed the newer charter. A split then waited for
+  ever. It cannot be called off, and no other step of that shard can begin beside it.
+- **Found by:** review, and then the test below, which makes that call itself.
+- **Fix:** a split that has to wait lets any learner go.
+- **Kept found by:** `PlacementTest.aSplitIsNotHeldUpByALearnerThatALateCallAdded`.

@@ -119,7 +119,8 @@ had a majority of it store a later term. Those nodes refuse, or have forgotten a
 
 ## 7. Splits
 
-The split record lists the child's voters. They are the parent's, which must have no learner and no joint configuration. Only those nodes found the
+The split record lists the child's voters. They are the parent's, which must have no learner and no joint configuration. A record that finds any other
+configuration in force at its own index splits nothing, and placement asks again. Only those nodes found the
 child on replay, as a snapshot at index 1, and durably before the parent's snapshot passes the record.
 
 | on replaying the record | |
@@ -145,13 +146,13 @@ All of it is in `io.fencepost.node.replication`, and a search for a rule's name 
 | 4. Elections | `RestartGuard`, `GuardedNode` | `RestartGuardTest`, `MoveTest` |
 | 5. Deleting | `Removal`, `Tombstone` | `MovedGuardTest`, mutant `no-tombstone` |
 | 6. Confirmations | `Quorums`, `Confirmation` | `MovedGuardTest`, `QuorumsTest`, mutant `confirmed-by-old-voters` |
-| 7. Splits | `Child` | `ChildTest`, mutant `child-founded-unguarded` |
+| 7. Splits | `Child`, `Replica.hasOnlyVotersAt` | `ChildTest`, `ReshapeTest`, mutant `child-founded-unguarded` |
 
 ### Where it differs from the rules above
 
 | difference | why |
 | --- | --- |
-| **A leaving voter that has been silent for 5 s is removed first**, and the learner promoted afterwards | The learner's guard must hear every voter, so by the rules above a dead one could never be replaced. With it dead, both others are needed anyway. The price: if it comes back meanwhile, the shard has two voters until the learner is ready. A voter that stays must be up for a move to finish |
+| **A leaving voter that has been silent for 5 s is removed first**, if all that stay keep up, and the learner promoted afterwards | The learner's guard must hear every voter, so by the rules above a dead one could never be replaced. With it dead, both others are needed anyway. The price: if it comes back meanwhile, the shard has two voters until the learner is ready. A voter that stays must be up for a move to finish. The clock only chooses between two orders, and the model holds in both |
 | A node that the leader cannot reach is not made a learner | Every restart would wait for it |
 | A sole voter that leaves stays until its successor votes | It has nobody to hand over to before |
 | A node with nothing does not answer. A question from someone who waits for it makes it open an empty replica, which does | It cannot tell nothing from a folder that is not open yet, and a false "nothing" hides promises |
@@ -190,6 +191,7 @@ That last remedy used up a term at every try, which kept the forgotten voter fro
 | Ask placement who the members are | Shards could not restart without it |
 | Use the commit index in place of the snapshot's | Safe, but a restart forgets it, and a whole cluster would then wait for a dead machine |
 | Keep the leaving voter named, as a learner | By reading SOFAJRaft: a learner runs no election timer, even as a voter of the old half, and it may have the only log that can win |
+| Hold moves back for 10 s once a split's voters have been read | The first version. A leader that pauses for longer logs [a split for nodes that have left](bugs.md#a-split-that-a-move-overtook-founded-its-child-on-nodes-that-had-left) |
 | Always guard a child | A split while one node is down would stop that range. Breaks in the model |
 
 **Wrong guesses.** That the floor can be the best log of anyone asked. The first run of the model with a move stopped with nobody able to be elected,
@@ -200,10 +202,12 @@ itself between two of the forgetful replica's questions. No answer held that ent
 
 ## Limits
 
-[The model](../models/README.md) is small, and says what it leaves out. Three things rest on argument alone: abandoning a move, two lost disks during
-a move, and inheriting `REBUILDING` and the token skip at a split. So do removing a dead voter first, and growing from one or two voters. A lost tombstone is a lost disk that nothing rebuilds. It matters only if another
+[The model](../models/README.md) is small, and says what it leaves out. These rest on argument and tests alone: abandoning a move, growing from one voter,
+voiding a split, and inheriting `REBUILDING` and the token skip at a split. A lost tombstone is a lost disk that nothing rebuilds. It matters only if another
 disk then goes back to before that move, and the third replica of that time never learned of it either.
 
-A disk that goes back to when its shard had one voter and no learner names nobody else, and serves alone. A move keeps out of a split's way by a clock:
-none begins for 10 s after the voters were read, or until the record is replayed. A record that is proposed later than that may list a node that has left,
-which then counts as a lost disk of the child.
+A disk that goes back to when its shard had one voter and no learner names nobody else, and serves alone. Nothing on it says whom to ask, so
+[the guarantees](../docs/guarantees.md) exclude it.
+
+A node opens no empty replica while one of its own may yet found that shard. A replica of a lower range that has no snapshot, and has replayed nothing
+since the start, counts as such, for as long as it has no leader. A time limit would be worse: two nodes that gave up would be two lost disks of the child.
