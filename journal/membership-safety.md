@@ -167,7 +167,7 @@ could do that to all three. The parent's leader then asks every 5 ms whether a m
 would cost an election time-out.
 
 A learner fetches 256 KiB at a time, syncs it, and pauses for 8 ms, like the record files. A voter that rebuilds fetches and syncs 1 MiB
-with no pause. One node sends and receives 100 MiB/s at most. What this does to the logs' syncs has not been measured by itself.
+with no pause. One node sends and receives 250 MiB/s at most. What this does to the logs' syncs has not been measured by itself.
 
 ### What SOFAJRaft 1.4.1 does instead
 

@@ -63,7 +63,7 @@ What is left is a floor of 5 to 8 ms in most windows, and a few stalls in a run 
 - That spare files need only be bounded by their number. A test that waits for the disk's use to shrink showed that they must also go when idle.
 - That more frequent snapshots cost nothing. The log reaches back only to the snapshot before the last, which was now 7 to 13 s. In `failover.json` on
   separate machines, a node that came back on a disk 15 s old therefore had to copy 4 GB, began again at our own hand-back of leadership, and was still
-  copying when the next node was wiped. A shard was down for 41 s. A large shard now waits up to four times as long between snapshots (`SnapshotPace`),
-  and leadership is not handed back while a follower copies.
+  copying when the next node was wiped. A shard was down for 41 s. A large shard now waits up to five times as long between snapshots (`SnapshotPace`),
+  a node may copy 250 MiB/s instead of 100, and leadership is not handed back while a follower copies.
 - That half as much again as the live records is always affordable. `peak.json` filled 24 GB disks after 434 s. The cleaner now allows itself less
   slack as the disk fills, down to a tenth.

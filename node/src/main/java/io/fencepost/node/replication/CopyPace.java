@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
  * syncing a whole file at its end would stall every log on that disk.
  */
 final class CopyPace implements SnapshotThrottle {
-  private static final int NODE_BYTES_PER_SECOND = 100 << 20;
+  private static final int NODE_BYTES_PER_SECOND = 250 << 20;
 
   /**
    * A voter that rebuilds leaves its shard one fault from stopping. A learner can take its time.

@@ -7,8 +7,10 @@ import java.util.function.LongSupplier;
  * replica that is further behind must copy the whole shard. So a large shard takes them less often.
  */
 final class SnapshotPace {
-  private static final long RECORD_BYTES_PER_INTERVAL = 256 << 20;
-  private static final int MOST_INTERVALS = 4;
+  private static final long RECORD_BYTES_PER_INTERVAL = 160 << 20;
+
+  /** By default, and at the peak, the log then always holds the last half minute. */
+  private static final int MOST_INTERVALS = 5;
 
   private final long intervalBytes;
   private final LongSupplier recordBytes;
