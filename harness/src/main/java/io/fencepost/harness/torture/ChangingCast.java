@@ -91,14 +91,15 @@ final class ChangingCast implements Cast {
     this.truce = truce;
   }
 
-  /** In a truce, whether the faults from before it have been overcome. */
+  /** In a truce, whether earlier faults have been overcome, and every group has three voters. */
   boolean canSpareANode() {
     synchronized (this) {
       if (nodeEndingFaults > 0) {
         return false;
       }
     }
-    return members.stream().allMatch(this::hasCaughtUp);
+    return members.stream().allMatch(this::hasCaughtUp)
+        && members.stream().allMatch(node -> Replicas.of(cluster, node).haveThreeVoters());
   }
 
   synchronized int faultsInMidStep() {

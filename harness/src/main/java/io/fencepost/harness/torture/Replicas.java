@@ -22,6 +22,10 @@ record Replicas(boolean answered, List<ReplicaReport> reports) {
         && reports.stream().allMatch(Replicas::isLevel);
   }
 
+  boolean haveThreeVoters() {
+    return answered && reports.stream().allMatch(each -> each.getVotersCount() >= 3);
+  }
+
   List<Integer> groupsNaming(String node) {
     return reports.stream()
         .filter(Replicas::isLevel)
