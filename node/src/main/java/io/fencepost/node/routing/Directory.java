@@ -21,9 +21,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Which nodes answer, and which of them lead, found by asking each in turn. Only ever a hint: it
@@ -33,12 +36,18 @@ import org.jspecify.annotations.Nullable;
  * here.
  */
 final class Directory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
   private static final long SHORTEST_INTERVAL_MILLIS = 200;
 
   /** So a node asks about a hundred questions a second at most, however large the cluster is. */
   private static final long INTERVAL_MILLIS_PER_MEMBER = 10;
 
   private static final Duration SILENCE = Duration.ofMillis(1500);
+
+  /** The next question waits for the last to end, so that must not rest on the transport alone. */
+  private static final Duration LOST_CALL = Duration.ofSeconds(10);
+
+  private static final int FAILURES_WORTH_A_WARNING = 60;
 
   private final Member self;
   private final Supplier<List<ShardLeader>> localLeaders;
@@ -184,6 +193,7 @@ final class Directory implements AutoCloseable {
   private final class Inquiry {
     private final Member member;
     private @Nullable Future<?> nextQuestion;
+    private long failuresInARow;
 
     /** What the node says that it leads, or null while it is silent. */
     private @Nullable List<ShardLeader> claims;
@@ -203,6 +213,16 @@ final class Directory implements AutoCloseable {
       if (!equals(inquiries.get(member.getName()))) {
         return;
       }
+      try {
+        sendQuestion();
+      } catch (RuntimeException failed) {
+        // The executor would swallow it, and this member would never be asked again.
+        LOG.warn("Could not ask {} which shards it leads", member.getName(), failed);
+        heard(null);
+      }
+    }
+
+    private void sendQuestion() {
       if (member.getName().equals(self.getName())) {
         heard(localLeaders.get());
         return;
@@ -214,7 +234,16 @@ final class Directory implements AutoCloseable {
               .build();
       peers
           .probe(member.getAddress(), CoordinatorGrpc.getDescribeMethod(), question, SILENCE)
-          .whenCompleteAsync((map, failure) -> answered(map), thread);
+          .orTimeout(LOST_CALL.toMillis(), TimeUnit.MILLISECONDS)
+          .whenCompleteAsync(this::ended, thread);
+    }
+
+    private void ended(@Nullable ClusterMap map, @Nullable Throwable failure) {
+      failuresInARow = failure == null ? 0 : failuresInARow + 1;
+      if (failure instanceof TimeoutException || failuresInARow == FAILURES_WORTH_A_WARNING) {
+        LOG.warn("{} does not answer: {}", member.getName(), String.valueOf(failure));
+      }
+      answered(map);
     }
 
     /** A node of another cluster at a member's address is as good as silent. */
