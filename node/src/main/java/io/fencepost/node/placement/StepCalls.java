@@ -132,9 +132,17 @@ final class StepCalls {
     List<String> voters =
         Steps.replicasAfter(
             Layouts.group(charter, step.getShard()).getReplicasList(), step.getMove());
+    // Snapshots release restarts from those who left, so a mere addition waits for none. If a voter
+    // died meanwhile, it could not be declared gone: the charter would still show it as needed.
+    boolean nobodyLeaves = step.getMove().getFrom().isEmpty();
     return leader
         .moveTowards(voters)
-        .thenApply(it -> Outcome.of(it.getDone(), it, now -> Steps.finishMove(now, step, voters)));
+        .thenApply(
+            it ->
+                Outcome.of(
+                    it.getDone() || (nobodyLeaves && it.getVotersInPlace()),
+                    it,
+                    now -> Steps.finishMove(now, step, voters)));
   }
 
   /**

@@ -158,7 +158,10 @@ final class Mover {
             : plan.unsettled();
     return unsettled.isEmpty()
         ? ReshapeResponse.newBuilder().setDone(true).build()
-        : waiting("%s to take a snapshot with the new members", group.namesAt(unsettled));
+        : waiting("%s to take a snapshot with the new members", group.namesAt(unsettled))
+            .toBuilder()
+            .setVotersInPlace(true)
+            .build();
   }
 
   /** Every restart waits for a learner, so a node that is down is not made one. */
