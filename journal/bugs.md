@@ -332,3 +332,28 @@ No restored check found a fault in the system.
 - **Found by:** review, and then the test below, which makes that call itself.
 - **Fix:** a split that has to wait lets any learner go.
 - **Kept found by:** `PlacementTest.aSplitIsNotHeldUpByALearnerThatALateCallAdded`.
+
+## Torture killed the second of a shard's two voters
+
+- **What:** a fault of the test. It took the removal of a dead node for the end of its replacement, and let another node die for good.
+  But a gone node is removed as soon as every group has dropped it, [as documented](../docs/growing.md), and two shards still had only
+  two voters. They rightly stopped.
+- **Found by:** `torture --growth --seed 37 --seconds 90 --rate 300`.
+- **Fix:** a node dies for good only while every group has three voters. All other faults still strike shards that have two, and
+  the checks and limits are the same. An operator can make the same mistake, so `docs/growing.md` now names it.
+
+## A dead node could not be declared gone, though its shard had a majority without it
+
+- **What:** a shard had just got its third voter back, and the step only waited for the voters' snapshots, when one of the first two died. The step could
+  never finish, so the charter still showed two voters, and placement refused for good to declare that node gone.
+- **Found by:** `torture --growth --seed 37 --seconds 90 --rate 300`, once the test had been put right.
+- **Fix:** a step in which nobody leaves is done when the voters are committed. Snapshots only release restarts from those who left.
+- **Kept found by:** nothing for certain. That seed meets the moment only sometimes.
+
+## Open: a restarted node stayed unready
+
+- **What:** three of six nodes were started again together. Every shard then had a leader, and two of them were ready, but the third still failed `/readyz` after 180 s.
+- **Found by:** `GrowthOutagesTest.aShardServesAndRestartsWhilePlacementHasNoMajority`, once, on two cores that other work also used.
+- **Cause:** not known. The guess is that it had stopped asking one peer which shards that leads. 20,000 calls with deadlines of 0 to 3 ms all ended, so a
+  call that never ends was not reproduced.
+- **So far:** neither an exception nor a call that never ends can stop the asking now, and a node logs why a peer has not answered 60 times in a row.

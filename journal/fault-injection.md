@@ -66,6 +66,38 @@ shortly before it. On the same commit, 100,000 seeds of the simulator were clean
 An earlier start of seed 208 never got its cluster up. The harness had taken a port that this machine also gives to
 outgoing connections; it now asks which those are.
 
+## While nodes come and go
+
+With `--growth`, an operator works through a second list drawn from the seed: add, split, drain and undrain, drain and remove, replace,
+and replace a node that is dead for good. The cluster has three to seven nodes. The faults are those of the same seed without growth, and
+three more kinds: a disk from 10 to 19 s ago, and killing or freezing two of the placement group's voters. In the end placement must call
+the cluster balanced, and each node must hold and lead just what the charter says.
+
+- **Hitting the middle of a step.** A small shard moves in about a second, so faults at random times would mostly miss. Each wish is therefore made up to 1.5 s
+  before a fault, and three faults in four on nodes go to one that takes part in a step under way. Each run says how many struck during one: 5 of 36 at the least, and usually more than half.
+- **One suspect in the whole cluster**, not one for each group. That is fewer lost disks than the design allows, but the groups of a node change while it is down.
+  It is cleared once the node has caught up in every group that names it, by the charter or by any other replica.
+- **A truce for a dead node.** A replica that restarts waits for a dead peer, by design. So until the groups have dropped that node, faults that would end
+  another node freeze or isolate it instead. Restarts beside a dead node are tested only where an operator overrides the guard.
+
+Seeds 1 to 48 ran for 60 to 150 s each, at 300 to 1,000 operations a second, on a crowded 32-core machine. None showed a broken promise. Four ended stuck, and
+were not checked further: seeds 8 and 10 from one bug, seed 4 from the harness, and seed 37 from the test and then from a second bug. All are in [bugs](bugs.md).
+
+    for seed in $(seq 1 48); do ./fencepost torture --growth --seed $seed --seconds 90 --rate 300; done
+
+**Twenty-four nodes on one machine.** `bench` grew 3 nodes to 6, 12 and 24 under 300 updates a second, on 32 cores with a load average above 100 from other work.
+None of 71,734 updates failed, the verdict was clean, and all was balanced 19 s after the last twelve nodes were started. Each had a heap of 512 MB and was told of two cores.
+
+| nodes | threads of a node: median, most | connections of a node: median, most |
+| --- | --- | --- |
+| 3 | 144, 149 | 44, 47 |
+| 12, some 20 s after growing | 193, 275 | 54, 65 |
+| 24, while growing | 196, 357 | 87, 124 |
+| 24, at rest | 130, 150 | 78, 89 |
+
+Threads at rest do not grow with the cluster. Connections grow by two for each further node. The busiest node's extra threads were mostly
+the API's (74) and those of replication's connections (60), and went within 90 s.
+
 ## Limits
 
 - Writes through `mmap` or stdio are not seen. Nothing that we rely on is written that way.
