@@ -354,6 +354,9 @@ No restored check found a fault in the system.
 
 - **What:** three of six nodes were started again together. Every shard then had a leader, and two of them were ready, but the third still failed `/readyz` after 180 s.
 - **Found by:** `GrowthOutagesTest.aShardServesAndRestartsWhilePlacementHasNoMajority`, once, on two cores that other work also used.
+  Then `torture --growth --seed 37 --seconds 90 --rate 300` showed the like: of two nodes that had restarted together, one never saw the other lead a shard, so placement stood still.
 - **Cause:** not known. The guess is that it had stopped asking one peer which shards that leads. 20,000 calls with deadlines of 0 to 3 ms all ended, so a
   call that never ends was not reproduced.
 - **So far:** neither an exception nor a call that never ends can stop the asking now, and a node logs why a peer has not answered 60 times in a row.
+  Armeria also remembers for ever an address that once began with anything but HTTP/2 settings, and `Peers` now makes it forget. That would explain
+  both failures, but nothing shows that it happened in them.

@@ -81,7 +81,7 @@ the cluster balanced, and each node must hold and lead just what the charter say
   another node freeze or isolate it instead. Restarts beside a dead node are tested only where an operator overrides the guard.
 
 Seeds 1 to 48 ran for 60 to 150 s each, at 300 to 1,000 operations a second, on a crowded 32-core machine. None showed a broken promise. Four ended stuck, and
-were not checked further: seeds 8 and 10 from one bug, seed 4 from the harness, and seed 37 from the test and then from a second bug. All are in [bugs](bugs.md).
+were not checked further: seeds 8 and 10 from one bug, seed 4 from the harness, and seed 37 from the test and then from two more bugs, one still open. All are in [bugs](bugs.md).
 
     for seed in $(seq 1 48); do ./fencepost torture --growth --seed $seed --seconds 90 --rate 300; done
 

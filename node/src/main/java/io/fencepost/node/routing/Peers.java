@@ -4,6 +4,8 @@ import com.google.common.base.Throwables;
 import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.ClientRequestContextCaptor;
 import com.linecorp.armeria.client.Clients;
+import com.linecorp.armeria.client.SessionProtocolNegotiationCache;
+import com.linecorp.armeria.client.SessionProtocolNegotiationException;
 import com.linecorp.armeria.client.UnprocessedRequestException;
 import com.linecorp.armeria.client.grpc.GrpcClients;
 import com.linecorp.armeria.common.logging.RequestLog;
@@ -135,6 +137,11 @@ public final class Peers implements AutoCloseable {
 
       @Override
       public void onError(Throwable failure) {
+        if (Throwables.getCausalChain(failure).stream()
+            .anyMatch(SessionProtocolNegotiationException.class::isInstance)) {
+          // After one odd first answer, Armeria would never connect to that address again.
+          SessionProtocolNegotiationCache.clear();
+        }
         answer.completeExceptionally(failure);
       }
 
