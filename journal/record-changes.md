@@ -39,7 +39,7 @@ entity's version, so replay still refuses an intent that does not follow it. Rep
 appends a row with the changed parts alone.
 
 The index holds the places of up to four rows, a *chain*. The update that would make a fifth reads the chain and writes one whole
-record. So does one whose changes would outgrow both the record and 4 KiB, so that large parts are not kept four times.
+record. So does one whose changes would outgrow both the record and 1 KiB ([at first 4](#too-much-disk)), so that large parts are not kept four times.
 The cleaner moves single rows without understanding them. Each row carries its key, its depth, its version and the version that
 it follows. A start can therefore meet a chain's rows in any order, and a read notices one that is missing.
 
@@ -65,6 +65,19 @@ The latencies say little: later runs of nearly the same code had a p99 of 38 and
 - **A start has more rows to index:** 9.9 s of CPU for a shard against 6.5, and a node opens its shards one after another. So
   `Loader` uses up to eight cores. After all 8 million updates of a shard's ten minutes it took 2.7 s for 8,379 MiB, from tmpfs.
   From a cold disk, reading the files will take longer than that.
+
+## Too much disk
+
+`peak.json` then filled the nodes' disks before its ten minutes were over. Most of nine million entities get only a few updates, so their chains
+never fold, and the cleaner counts the replaced parts in them as live. A script that only adds up rows' sizes gave, for one node at the end of that run:
+
+| a chain folds when its changes outgrow the record and | live, GB | bytes written an update | updates that fold |
+| --- | --- | --- | --- |
+| 4 KiB | 16.8 | 893 | 14% |
+| **1 KiB** | 13.4 | 1,012 | 39% |
+| at every update | 10.8 | 1,378 | all |
+
+These are calculated. The tables above were measured with 4 KiB, so replay now costs somewhat more than they say.
 
 ## Tried in vain: smaller steps to the disk
 

@@ -9,8 +9,8 @@ final class Chain {
 
   static final Chain EMPTY = new Chain(0, new long[0]);
 
-  /** Changes up to this size cost less to read than the record would to write. */
-  private static final int SMALL_BYTES = 4096;
+  /** Changes up to this size are kept however small the record is. More costs too much disk. */
+  private static final int SMALL_BYTES = 1024;
 
   final long version;
 
