@@ -12,11 +12,11 @@
 
 byte restarts;
 byte stale;                     /* The nodes on an old disk that have not caught up. They cannot tell. */
-byte harmed;                    /* Not caught up since a bad disk, even if they have dropped the replica meanwhile. */
-bool overlapped;                /* A disk was lost before the last was rebuilt. */
+byte harmed;                    /* The joiner, until it has caught up after a bad disk, even if it drops its replica. */
+bool overlapped;                /* A voter's disk was lost before another voter's was rebuilt. */
 bool over;
 
-hidden byte k, m, yeses, able, served, confirmedIsLatest, canRecover;
+hidden byte k, m, yeses, able, served, voters, confirmedIsLatest, canRecover;
 
 #define STAYS(n, step)  (HAS(NEW(step), n) || !leaving_leader_serves_nothing)
 #define SERVES(n)       (role[n] == LEADER && HAS(committed, FIRST_OF(term[n])) && STAYS(n, STEP(n)))
@@ -68,7 +68,7 @@ inline erase(n) {
 
 inline restart(n) {
   restarts++;
-  harmed = harmed | (STEPS > 0 && restarts < RESTARTS -> BIT(n) : 0);
+  harmed = harmed | (n == JOINER(0) && restarts < RESTARTS -> BIT(n) : 0);
   printf("%d restarts with term %d and entry %d\n", n, term[n], last[n]);
   findLastCommitted(LOG(n));
   hear(n, n, snapshotEnd);
@@ -80,6 +80,17 @@ inline restart(n) {
 #define IS_LOST(n, other) (other != n && lost[other] && (state[other] != ABSENT || HAS(harmed, other)))
 #define OTHER_IS_LOST(n)  (IS_LOST(n, 0) || IS_LOST(n, 1) || IS_LOST(n, 2) || IS_LOST(n, 3))
 #define OTHER_IS_STALE(n) ((stale & ~BIT(n)) != 0)
+
+#define VOTERS_AT(n)         (last[n] > 0 -> VOTERS(STEP(n)) : 0)
+#define LOST_VOTER(n, other) (HAS(voters, other) && IS_LOST(n, other))
+
+/* Only two voters' lost disks excuse a wait for an operator. A learner that is still empty does not. */
+inline noteLoss(n) {
+  findLastCommitted(committed);
+  voters = VOTERS(entry[snapshotEnd].step) | VOTERS_AT(0) | VOTERS_AT(1) | VOTERS_AT(2) | VOTERS_AT(3);
+  overlapped = overlapped ||
+    HAS(voters, n) && (LOST_VOTER(n, 0) || LOST_VOTER(n, 1) || LOST_VOTER(n, 2) || LOST_VOTER(n, 3))
+}
 
 #define IS_JOINT(step)     (OLD(step) != NEW(step))
 #define JOINER_IS_READY(n) (STEP(JOINER(STEP(n))) == STEP(n) && !lost[JOINER(STEP(n))])
@@ -165,12 +176,12 @@ proctype node(byte me) {
   /* A restart on the same disk, and on a damaged one whose vote and log can be read. */
   :: d_step { !over && MAY_RESTART(me) -> crash(me); restart(me) }
   :: d_step { !over && MAY_RESTART(me) && stale == 0 && !lost[me] ->
-       overlapped = overlapped || OTHER_IS_LOST(me);
+       noteLoss(me);
        crash(me); recalled[me] = last[me]; floorTerm[me] = term[me]; erase(me); restart(me) }
 #endif
   /* A disk may be emptied while another is being rebuilt, but come back old only while all others are well. */
   :: d_step { !over && MAY_RESTART(me) && !OTHER_IS_STALE(me) && state[me] != ABSENT ->
-       overlapped = overlapped || OTHER_IS_LOST(me);
+       noteLoss(me);
        crash(me); erase(me); restart(me) }
   :: atomic { !over && MAY_RESTART(me) && !OTHER_IS_STALE(me) && !OTHER_IS_LOST(me) && last[me] + buriedAt[me] > 0 ->
        select (choice : 1 .. MAX(last[me], buriedAt[me]));
