@@ -48,10 +48,13 @@ class StatusTest(Checks):
 class PromisesTest(unittest.TestCase):
     HASH = 0xE3069283
 
-    def violations(self, sent, status, window=None, faults=(), **more):
+    def violations(self, sent, status, window=None, faults=(), ready=(), **more):
         with tempfile.TemporaryDirectory() as folder:
             with (Path(folder) / "promised.jsonl").open("w") as file:
                 write_line(file, {"while": "then", "from": 10, "to": 20, **(window or {})})
+            with (Path(folder) / "ready.jsonl").open("w") as file:
+                for name, at in ready:
+                    write_line(file, {"node": name, "at": at})
             promises, findings = rules.Promises(Path(folder), faults), Findings()
         patch = request("patch", sent, {}, status, entity="123456789", headers={}, **more)
         promises.check(patch, findings)
@@ -73,6 +76,13 @@ class PromisesTest(unittest.TestCase):
         stop = {"fault": "stop", "from": 11, "to": 15}
         self.assertFalse(self.violations(12, 0, faults=[{**stop, "targets": ["one"]}]))
         self.assertTrue(self.violations(12, 0, faults=[{**stop, "targets": ["two"]}]))
+
+    def test_excuses_only_a_new_nodes_503_before_it_is_first_ready(self):
+        self.assertFalse(self.violations(12, 503, ready=[("one", 13)]))
+        self.assertTrue(self.violations(14, 503, ready=[("one", 13)]))
+        self.assertTrue(self.violations(12, 503, ready=[("two", 13)]))
+        for status in (0, 504):
+            self.assertTrue(self.violations(12, status, ready=[("one", 13)]))
 
     def test_rejects_a_lost_receipt(self):
         self.assertEqual(["a receipt was lost"], self.violations(30, 504, first_status=200))

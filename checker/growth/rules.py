@@ -75,6 +75,12 @@ class Promises:
     def __init__(self, folder, faults):
         self.windows = list(read_lines(folder / "promised.jsonl"))
         self.stops = [fault for fault in faults if fault["fault"] == "stop"]
+        self.ready_at = {line["node"]: line["at"] for line in read_lines(folder / "ready.jsonl")}
+
+    def was_refused_while_joining(self, request):
+        """A new node may say 503 until it is first ready. One that never is has no excuse."""
+        ready_at = self.ready_at.get(request["node"])
+        return request["status"] == 503 and ready_at is not None and request["sent"] < ready_at
 
     def was_stopping(self, request):
         return any(
@@ -93,7 +99,9 @@ class Promises:
             if is_promised(request, window) and not self.was_stopping(request):
                 caller = "Java call" if request["node"] == "java" else "request"
                 findings.counts[f"{caller}s {window['while']}"] += 1
-                if has_failed(request):
+                if self.was_refused_while_joining(request):
+                    findings.counts["refusals by a new node before it was ready"] += 1
+                elif has_failed(request):
                     findings.report(f"a {caller} failed {window['while']}", request)
 
 

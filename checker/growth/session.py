@@ -30,7 +30,7 @@ class Session:
         self.options, self.clock = options, clock
         self.roster = Roster(options.nodes)
         self.members = self.roster.names()
-        self.strays, self.admitted = set(), set(self.members)
+        self.strays = set()
         self.charter_version = 0
         self.lock = threading.Lock()
 
@@ -52,19 +52,22 @@ class Session:
         return next(filter(None, map(self.status, self.members)), None)
 
     def follow(self, node, stop):
-        """Like a load balancer, it sends nothing to a new node until that has once been ready."""
         while not stop.wait(1):
-            if node not in self.admitted and answers(self.options.nodes[node], "/readyz"):
-                self.admitted.add(node)
             if status := self.status(node):
                 self.learn(status)
+
+    def note_first_ready(self, node, stop):
+        while not stop.wait(LOOK_EVERY_S):
+            if answers(self.options.nodes[node], "/readyz"):
+                self.note("ready", {"node": node, "at": self.clock.now()})
+                return
 
     def learn(self, status):
         with self.lock:
             if status["placement"]["charter_version"] >= self.charter_version:
                 self.charter_version = status["placement"]["charter_version"]
                 self.members = [n["name"] for n in status["nodes"] if n["standing"] != "gone"]
-                self.roster.set([*self.admitted.intersection(self.members), *self.strays])
+                self.roster.set([*self.members, *self.strays])
 
     def wait_for(self, condition, limit_s=SETTLE_LIMIT_S):
         """Returns a status once every member's own meets the condition, or None at the limit."""
@@ -85,7 +88,7 @@ class Session:
         options, stop = self.options, threading.Event()
         options.record.mkdir(parents=True)
         began, load = self.clock.now(), Load(self.roster, options, self.clock)
-        with ThreadPoolExecutor(2 * len(options.nodes) + len(options.databases)) as pool:
+        with ThreadPoolExecutor(3 * len(options.nodes) + len(options.databases)) as pool:
             watching = self.watch(pool, stop)
             try:
                 try:
@@ -112,4 +115,6 @@ class Session:
         watchers = [(watch_status, node) for node in options.nodes]
         watchers += [(watch_database, database) for database in options.databases]
         watching = [pool.submit(watch, options, self.clock, name, stop) for watch, name in watchers]
+        joiners = list(options.nodes)[rules.REPLICAS :]
+        watching += [pool.submit(self.note_first_ready, node, stop) for node in joiners]
         return watching + [pool.submit(self.follow, node, stop) for node in options.nodes]
