@@ -91,15 +91,16 @@ final class ChangingCast implements Cast {
     this.truce = truce;
   }
 
-  /** In a truce, whether earlier faults have been overcome, and every group has three voters. */
-  boolean canSpareANode() {
+  /** In a truce, whether earlier faults have been overcome, and no majority needs the node. */
+  boolean canSpare(String doomed) {
     synchronized (this) {
       if (nodeEndingFaults > 0) {
         return false;
       }
     }
     return members.stream().allMatch(this::hasCaughtUp)
-        && members.stream().allMatch(node -> Replicas.of(cluster, node).haveThreeVoters());
+        && members.stream()
+            .allMatch(node -> Replicas.of(cluster, node).haveMajoritiesWithout(doomed));
   }
 
   synchronized int faultsInMidStep() {

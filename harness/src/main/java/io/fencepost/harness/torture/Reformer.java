@@ -139,7 +139,9 @@ final class Reformer {
   private void replaceDead(String node) throws InterruptedException {
     ClusterProcess spare = startSpare();
     cast.setTruce(true);
-    await(() -> "not every node has caught up", cast::canSpareANode);
+    await(
+        () -> "not every node has caught up, or a majority needs " + node,
+        () -> cast.canSpare(node));
     switchOff(node);
     join(spare);
     insist("declare " + node + " gone", wish().setDeclareGone(node));

@@ -22,8 +22,10 @@ record Replicas(boolean answered, List<ReplicaReport> reports) {
         && reports.stream().allMatch(Replicas::isLevel);
   }
 
-  boolean haveThreeVoters() {
-    return answered && reports.stream().allMatch(each -> each.getVotersCount() >= 3);
+  boolean haveMajoritiesWithout(String node) {
+    return answered
+        && reports.stream()
+            .allMatch(each -> each.getVotersCount() >= 3 || !each.getVotersList().contains(node));
   }
 
   List<Integer> groupsNaming(String node) {
