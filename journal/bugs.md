@@ -248,6 +248,18 @@ Not all of these followed a failure. Someone who wrote none of them read every c
 
 No restored check found a fault in the system.
 
+### Tests that changed with the review of moves, and with torture's growth
+
+Someone who wrote none of them read every such change since `945e706`.
+
+| test and change | was it wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The model counts a node as harmed even after it has dropped its replica (`86b4414`) | Yes. In both counterexamples the new voter had a bad disk and dropped its replica before it had caught up, and then another voter's disk was emptied. Two lost disks wait for an operator, and an old one beside a lost one is outside [the assumptions](../docs/guarantees.md). So is a lost one and then an old one, which confirms a deposed leader if there is a second term | **It was not:** a removed voter stayed harmed for ever, which barred later old disks and excused any dead end. Only the joiner does now. A learner that was still empty had always excused one too, and now only two voters do. All scenes hold |
+| The independent checker asks a new node only once it is ready (`74211be`) | Yes. No document promised that a node serves before `/readyz` passes | **It was not:** nothing that a joining node said was checked, and one that never became ready was never asked. It is asked from the first again, and only its 503s before it is first ready are excused. In `calm` with seed 1 there were 73, all within 0.8 s of that |
+| Torture lets a node die for good only while every group has three voters (`2e3be7e`) | Yes. A shard with two stops if either fails, as documented | **Not quite:** it also spared nodes that no majority needed. Only the groups in which the node votes count now |
+| `noMoveBeginsWhileASplitIsBeingProposed` gave way to tests of the log's rule (`2ff2541`) | Its clock is gone | Stricter. With the rule taken out, `ReshapeTest` finds the child on the old voters |
+| The tightenings in the table above | | Yes |
+
 ## A scrub could call a healthy replica damaged
 
 - **What:** a snapshot from the leader replaces the record files by others of the same names. A scrub that was just then
@@ -339,7 +351,7 @@ No restored check found a fault in the system.
   But a gone node is removed as soon as every group has dropped it, [as documented](../docs/growing.md), and two shards still had only
   two voters. They rightly stopped.
 - **Found by:** `torture --growth --seed 37 --seconds 90 --rate 300`.
-- **Fix:** a node dies for good only while every group has three voters. All other faults still strike shards that have two, and
+- **Fix:** a node dies for good only while every group in which it votes has three voters. All other faults still strike shards that have two, and
   the checks and limits are the same. An operator can make the same mistake, so `docs/growing.md` now names it.
 
 ## A dead node could not be declared gone, though its shard had a majority without it
