@@ -372,3 +372,11 @@ Someone who wrote none of them read every such change since `945e706`.
 - **So far:** neither an exception nor a call that never ends can stop the asking now, and a node logs why a peer has not answered 60 times in a row.
   Armeria also remembers for ever an address that once began with anything but HTTP/2 settings, and `Peers` now makes it forget. That would explain
   both failures, but nothing shows that it happened in them.
+
+## A wipe 45 s after a rollback stopped a shard for up to a minute
+
+- **What:** the log had come to reach back only 7 to 13 s, so a node on a disk 20 s old had to copy every shard. It was still copying when
+  the leader was wiped, which left one whole replica. Nothing was lost, but 4 to 16% of the run's updates failed.
+- **Found by:** `bench workloads/failover.json` at full scale, on one machine and on separate ones. The tests' shards are copied in a moment.
+- **Fix:** [more log for a large shard, a faster copy, and no hand-back in mid-copy](quiet-disk.md#wrong-guesses).
+- **Kept found by:** only that workload.
