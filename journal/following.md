@@ -55,4 +55,4 @@ only if those ranges cover every key once. `database pause` uses the same test t
 300 clients that knew one node sent 1,000 updates and patches a second, a twentieth of them by HTTP, on a shared and
 very busy 32-core machine. Meanwhile a shard split, a node joined, and the one node that the clients had been given was
 drained and removed. None of some 84,000 failed. The slowest took 204 ms, at the split, where the nodes' logs show 150 ms between the
-parent's serving and the child's. Around the moves the slowest took 114 ms. Nothing was tried with 6,000 clients or 24 nodes.
+parent's serving and the child's. Around the moves the slowest took 114 ms. No split or move was tried with 6,000 clients or 24 nodes.
