@@ -5,9 +5,10 @@ checker was written from the documents and `--help` alone: [checker/](../checker
 lists each promise and how it is checked. It was run on separate machines, with real power loss.
 
 **No update was lost, repeated, reordered or read stale, and no cut-off node granted, saved or read
-anything, in any of the three checks below.** The first found the age of a backlog understated after the
-whole cluster was down; that is fixed, unless every node restarts on a wrong clock. The later two found a
+anything, in any of the four checks below.** The first found the age of a backlog understated after the
+whole cluster was down; that is fixed, unless every node restarts on a wrong clock. The next two found a
 hand-back that leaves a shard without a leader for 5 s; that has been [found and fixed](lost-leader.md) since.
+[The fourth](#the-fourth-check-growth) added, drained and replaced nodes and split shards meanwhile.
 
 ## The runs
 
@@ -216,3 +217,83 @@ as `up`. Yet it called the second `unreachable`, and that node's shard leaderles
 So it is not known how long this would have lasted. From 129 to 139 s, with every link sound, it answered 85 of 280
 reads with `NO_QUORUM`, while the others answered all 5,345. Its reports rightly said `"complete": false`. In the second
 check's run 2 it had recovered by 126 s. The cause was not found; its log does not mention the peer in those seconds.
+
+## The fourth check: growth
+
+Growth was new, and the storage of records, the client's wire and the restart guard had changed. A fourth checker, who read
+none of the code, listed what [the documents now promise](../checker/README.md#while-the-cluster-grows) and added four plans.
+The earlier plans are as they were. Callers of the Java client now run beside the HTTP clients, since it is they who are promised that
+no update fails.
+
+### On one machine
+
+Up to eight nodes of 512 MiB, with 24 HTTP clients and 12 Java callers, on a 32-core machine whose load average was 40 to 290 from
+other work. So the times say nothing about speed, and a seed repeats the choices but not the timing. Partitions were real; power loss was not.
+Every run is listed. Each `storm` has 9 changes and 18 faults, and each `grow` run ends by sending 4,000 settled writes again.
+
+| plan, seed | commit | seconds | requests | writes saved | faults while status showed a step | lag reports compared | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `calm` 1 | `d8d1ad1` | 417 | 120,353 | 61,808 |  | 0 | **64**, see below |
+| `storm` 1 | `d8d1ad1` | 590 | 130,006 | 63,619 | 13 | 1,369 | none |
+| `headless` 1 | `d8d1ad1` | 274 | 44,717 | 18,122 |  | 0 | none |
+| `storm` 2, zones | `d8d1ad1` | 356 | 152,796 | 77,151 | 13 | 1,246 | none |
+| `paused` 1 | `ea1d76c` | 99 | 56,563 | 26,833 |  | 420 | none |
+| `calm` 1 | `ea1d76c` | 139 | 170,198 | 88,956 |  | 0 | none |
+| `headless` 1 | `ea1d76c` | 144 | 69,968 | 32,233 |  | 5 | none |
+| `storm` 3 | `ea1d76c` | 361 | 196,997 | 101,129 | 14 | 1,118 | none |
+| `storm` 4, fast | `ea1d76c` | 354 | 402,777 | 228,352 | 12 | 830 | none |
+| `storm` 5, fast | `ecb9771` | 281 | 430,909 | 243,459 | 14 | 1,052 | none |
+| `local` 1 | `ecb9771` | 76 | 76,550 | 34,494 |  | 27 | none |
+| `calm` 2, zones, fast | `0315731` | 205 | 386,816 | 216,962 |  | 0 | none |
+| `headless` 2 | `0315731` | 229 | 50,159 | 20,590 |  | 0 | none |
+| `storm` 6, zones, fast | `0315731` | 345 | 386,861 | 215,594 | 16 | 616 | none |
+| `calm` 1 | `3f04512` | 156 | 165,060 | 86,314 |  | 0 | none |
+| `storm` 7, fast | `fc4501b` | 278 | 375,683 | 209,861 | 14 | 1,187 | none |
+| `paused` 2, zones | `fc4501b` | 69 | 71,607 | 34,958 |  | 331 | none |
+| `headless` 3 | `fc4501b` | 150 | 68,602 | 31,133 |  | 4 | none |
+| `storm` 8, zones, fast | `fc4501b` | 291 | 911,832 | 532,796 | 13 | 1,212 | none |
+
+The runs marked *fast* had `--rest-ms 3`. `local` is the earlier plan, with its own 12 clients.
+
+**The checker's own mistakes.** The first `calm` run failed with 64 answers of 503, "This node is starting". All came from nodes
+that had just been added, within 1.2 s, and which the checker asked because status listed them. No document promised that. It then asked a
+new node only once `/readyz` had passed, which [a reviewer](bugs.md) rightly found too lenient: runs from `3f04512` on ask it at once, and excuse only its 503s
+until then. In the first `headless` run, clients spent their time waiting for the shards without a majority, so only 23 requests tested
+the restart. Later runs add clients that keep to the other shards.
+
+**What it can see.** With the mutant `no-receipts`, the plan `paused` reported 2,805 lost receipts and 1,384 writes that ran twice. With
+`serves-while-splitting` it reported nothing in three splits, so these runs are weak evidence about the few milliseconds of a split itself. The
+other mutants were not tried.
+
+**11. Noise in the log.** While a node was down in mid-move, JRaft logged `Fail to check install snapshot connection` as an error 557
+times in one `storm`, and 101 times in a later one.
+
+### On separate machines, on `fc4501b`
+
+Seven nodes and the stores' machine of 4 cores each, and 8 cores for the clients. Round trips took 1.2 to 3.0 ms and a sync 0.9 to 1.7 ms
+(medians), before the disks were capped at 1,500 operations a second. The caveats of the first check apply. Each run was made once.
+
+**Run 5** (`follow`, 250 s, seed 5; 216 HTTP clients and 12 Java callers) **had no violation.** Of 854,700 requests, 392,609 were saved
+writes. Of the writes left unknown, 107 were applied and 349 were not. The databases applied 786,743 rows, 396 lag reports were
+compared, and all 4,000 audited receipts were there. Every command was accepted the first time, and the cluster ended balanced.
+
+| second | change | faults |
+| --- | --- | --- |
+| 20 | A fourth node | `billing` down from 15 to 77 s. Placement's leader loses power; a node is cut off in mid-move |
+| 48 | Two more | All nodes lose power in mid-split; a new node is cut off outwards in mid-move |
+| 90 | A split by hand | Placement's leader loses power, and returns on a disk from before any split |
+| 122 | A drain and removal | Another node returns empty; the drained one and placement's leader are cut off together |
+| 160 | A replacement | `pharmacy` is down; the new node is frozen; another loses power; the stores lose power in mid-move |
+| 197 | A node that lost power is declared gone | A second node is cut off while the first is dropped |
+| 222 | A split by hand | All nodes lose power while the command is under way |
+
+The faults came at fixed times, and the moves were quick. Status showed a step under way at five of them, and an unbalanced cluster at
+three more. Those of the drain and of the two splits by hand fell just before or after the steps. The two power losses of all nodes stopped
+writes for 8 and 9 s.
+
+**Run 2**, with the earlier checks' faults, seed and limits, **had no violation either.** Of 970,321 requests, 406,204 were saved writes, 670 went to a
+cut-off node, and 358 lag reports were compared. With clocks 26 hours apart the highest `oldest_ms` was 66,089. Runs 1, 3 and 4 were not
+repeated, so finding 9 stands, and the fix for finding 8 has not been checked here.
+
+**12. A whole cluster is no quicker to come back.** Run 2's four power losses of all nodes stopped writes for 10, 13, 17 and 17 s, against 8, 8, 12
+and 12 s in the first check, and 10, 12, 16 and 14 s in the second. The machines differ each time, so the cause is not known.
