@@ -66,4 +66,4 @@ What is left is a floor of 5 to 8 ms in most windows, and a few stalls in a run 
   copying when the next node was wiped. A shard was down for 41 s. A large shard now waits up to five times as long between snapshots (`SnapshotPace`),
   a node may copy 250 MiB/s instead of 100, and leadership is not handed back while a follower copies.
 - That half as much again as the live records is always affordable. `peak.json` filled 24 GB disks after 434 s. The cleaner now allows itself less
-  slack as the disk fills, down to a tenth.
+  slack as the disk fills, down to a tenth. [That did not cure it](record-changes.md#too-much-disk).

@@ -79,6 +79,10 @@ never fold, and the cleaner counts the replaced parts in them as live. A script 
 
 These are calculated. The tables above were measured with 4 KiB, so replay now costs somewhat more than they say.
 
+**It was not enough.** With 1 KiB, and a cleaner that tightens as the disk fills, three nodes and their databases still filled an 80 GB disk within
+300 s. A node grew by 41 MB a second to the end, which is all that it writes. Our guess is that cleaning starts too late, and that the snapshot
+then holds on to the cleaned files for half a minute, while their copies take room as well. We have not shown that the cleaner keeps up at this size.
+
 ## Tried in vain: smaller steps to the disk
 
 A segment goes out in eight synced steps of 1 MiB, one straight after another. A small script had nine threads each sync 8 KB every
