@@ -380,3 +380,13 @@ Someone who wrote none of them read every such change since `945e706`.
 - **Found by:** `bench workloads/failover.json` at full scale, on one machine and on separate ones. The tests' shards are copied in a moment.
 - **Fix:** [more log for a large shard, a faster copy, and no hand-back in mid-copy](quiet-disk.md#wrong-guesses).
 - **Kept found by:** only that workload.
+
+## An override gave a key two owners
+
+- **What:** a node was down while its shard split, and the other two then lost the parent's files. After the override the parent went on
+  from that node's log, with its old range. It and the child both saved updates of one entity.
+- **Found by:** reasoning, and then the test below.
+- **Fix:** the command first tells every node where the shards begin, and each stores that (`Borders`). A leader whose range holds such a border
+  begins its reign with a split that founds nothing, so the range is given up in the log, before anything is served. Refusing instead would
+  have stopped the parent's own half for good, and a waiting replica cannot tell its range, since it has replayed nothing yet.
+- **Kept found by:** `OverriddenSplitTest`.

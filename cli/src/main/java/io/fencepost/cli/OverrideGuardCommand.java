@@ -1,12 +1,21 @@
 package io.fencepost.cli;
 
 import io.fencepost.node.placement.Placement;
+import io.fencepost.node.shard.OverrideSurvey;
+import io.fencepost.protocol.AdminGrpc.AdminBlockingStub;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.Member;
+import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.OverrideGuardRequest;
+import io.fencepost.protocol.ReportRequest;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -51,8 +60,13 @@ final class OverrideGuardCommand implements Callable<Integer> {
         System.err.println("Nothing was changed. To accept the risk, run this again with --yes.");
         return ExitCode.SOFTWARE;
       }
-      // Any of them may come to lead, so all must know to skip tokens before any goes on.
-      OverrideGuardRequest prepare = OverrideGuardRequest.newBuilder().setPrepareOnly(true).build();
+      // Any of them may come to lead, so all must know to skip tokens, and where shards begin,
+      // before any goes on.
+      OverrideGuardRequest prepare =
+          OverrideGuardRequest.newBuilder()
+              .setPrepareOnly(true)
+              .addAllBorders(borders(links, answering))
+              .build();
       answering.forEach(member -> override(links, member, prepare));
       OverrideGuardRequest goOn =
           OverrideGuardRequest.newBuilder()
@@ -64,6 +78,19 @@ final class OverrideGuardCommand implements Callable<Integer> {
       }
       return ExitCode.OK;
     }
+  }
+
+  private static List<Long> borders(NodeLinks links, List<Member> answering) {
+    List<Charter> charters = new ArrayList<>();
+    List<NodeReport> reports = new ArrayList<>();
+    for (Member member : answering) {
+      charters.add(
+          ask(links, member, node -> node.identify(IdentifyRequest.getDefaultInstance()))
+              .getCharter());
+      reports.add(ask(links, member, node -> node.report(ReportRequest.getDefaultInstance())));
+    }
+    Charter newest = Collections.max(charters, Comparator.comparingLong(Charter::getVersion));
+    return OverrideSurvey.borders(newest, reports);
   }
 
   private static String outcome(List<Integer> groups) {
@@ -82,8 +109,12 @@ final class OverrideGuardCommand implements Callable<Integer> {
 
   private static List<Integer> override(
       NodeLinks links, Member member, OverrideGuardRequest request) {
+    return ask(links, member, node -> node.overrideGuard(request)).getShardsList();
+  }
+
+  private static <A> A ask(NodeLinks links, Member member, Function<AdminBlockingStub, A> call) {
     try {
-      return links.admin(member.getAddress()).overrideGuard(request).getShardsList();
+      return call.apply(links.admin(member.getAddress()));
     } catch (StatusRuntimeException failed) {
       throw new IllegalStateException(
           "%s failed (%s). Run the command again."

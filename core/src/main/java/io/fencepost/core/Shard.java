@@ -71,6 +71,11 @@ public final class Shard {
     claim(BeginReign.newBuilder().setTerm(term).setSkipTokens(skipTokens));
   }
 
+  /** The same, for a shard whose log has missed that split. It serves none of the child's keys. */
+  public void beganLeading(long term, long skipTokens, Split missed) {
+    claim(BeginReign.newBuilder().setTerm(term).setSkipTokens(skipTokens).setSplit(missed));
+  }
+
   /**
    * Gives the upper part of the range away, and calls back with why it failed, if it did.
    *

@@ -250,7 +250,7 @@ final class Replica implements LogListener {
   @Override
   public void beganLeading(long term) {
     leading = true;
-    thread.execute(() -> shard.beganLeading(term, tokenSkip.tokens()));
+    thread.execute(() -> claimReign(term));
   }
 
   @Override
@@ -292,8 +292,16 @@ final class Replica implements LogListener {
 
   /** Those whom it lists may have left the shard, and would then never found the child. */
   private boolean isOvertakenSplit(long index, LogEntry entry) {
-    return entry.getBeginReign().hasSplit()
+    return entry.getBeginReign().getSplit().getVotersCount() > 0
         && !log().hasOnlyVotersAt(index, entry.getBeginReign().getSplit().getVotersList());
+  }
+
+  private void claimReign(long term) {
+    node.borders
+        .missedBy(shard.range())
+        .ifPresentOrElse(
+            missed -> shard.beganLeading(term, tokenSkip.tokens(), missed),
+            () -> shard.beganLeading(term, tokenSkip.tokens()));
   }
 
   private long tick() {

@@ -91,7 +91,12 @@ public final class Shards implements AutoCloseable {
       long roomBytes = (long) (ShardFolder.roomIn(data) * DISK_SHARE_FOR_BACKLOGS);
       Surroundings node =
           new Surroundings(
-              self.getName(), settings, charter.getDatabasesCount(), roomBytes, onServing);
+              self.getName(),
+              settings,
+              charter.getDatabasesCount(),
+              roomBytes,
+              new Borders(data),
+              onServing);
       Shards shards = new Shards(charter, data, node, Replication.start(charter, self, listenHost));
       shards.keeper.start(founding);
       charter.getDatabasesList().forEach(node::connect);
@@ -151,6 +156,7 @@ public final class Shards implements AutoCloseable {
 
   /** Returns the shards whose replicas no longer wait. */
   public List<Integer> overrideGuard(OverrideGuardRequest request) {
+    node.borders.note(request.getBordersList());
     holdings.all().forEach(replica -> replica.tokenSkip().owe());
     return request.getPrepareOnly()
         ? List.of()

@@ -23,6 +23,7 @@ final class Surroundings implements AutoCloseable {
   final String nodeName;
   final Settings settings;
   final Holdings holdings = new Holdings();
+  final Borders borders;
   final Gaps gaps = new Gaps();
   final Consumer<ShardLeader> onServing;
 
@@ -52,10 +53,12 @@ final class Surroundings implements AutoCloseable {
       Settings settings,
       int databases,
       long backlogRoomBytes,
+      Borders borders,
       Consumer<ShardLeader> onServing) {
     this.nodeName = nodeName;
     this.settings = settings;
     this.backlogRoomBytes = backlogRoomBytes;
+    this.borders = borders;
     this.onServing = onServing;
     int threads = Math.max(1, databases);
     fetchers =
