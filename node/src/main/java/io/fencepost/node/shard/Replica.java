@@ -264,6 +264,7 @@ final class Replica implements LogListener {
     CompletableFuture<Void> saved = new CompletableFuture<>();
     thread.execute(
         () -> {
+          snapshotPace.restart();
           Runnable rest = store.beginSnapshot(shard.image(), folder);
           CompletableFuture<Void> founded = childrenFounded;
           node.disk.execute(() -> finishSnapshot(founded, rest, saved));
@@ -340,7 +341,7 @@ final class Replica implements LogListener {
         beganServing(entry);
       }
     }
-    if (snapshotPace.isDueAfter(bytes) && log.isDone()) {
+    if ((snapshotPace.isDueAfter(bytes) || store.wantsSnapshot()) && log.isDone()) {
       log.join().snapshot();
     }
   }

@@ -22,6 +22,12 @@ final class SnapshotPace {
     this.recordBytes = recordBytes;
   }
 
+  /** For a snapshot that was taken for whatever reason. */
+  void restart() {
+    logBytes = 0;
+    intervals = 0;
+  }
+
   /** Counts an entry that has been replayed. */
   boolean isDueAfter(int entryBytes) {
     logBytes += entryBytes;

@@ -69,6 +69,10 @@ public final class StateStore implements Storage, AutoCloseable {
     return records.bytes();
   }
 
+  public boolean wantsSnapshot() {
+    return records.wantsSnapshot();
+  }
+
   /** Empty if the store has been closed. */
   public <T> Optional<T> whileOpen(Supplier<T> work) {
     inUse.readLock().lock();

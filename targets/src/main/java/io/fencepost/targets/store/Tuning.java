@@ -28,6 +28,7 @@ final class Tuning implements AutoCloseable {
   private static final long FIRST_MEMTABLE_BYTES = 8 * MIB;
   private static final long LAST_MEMTABLE_BYTES = 64 * MIB;
   private static final long MEMTABLE_SECONDS = 4;
+  private static final long MOST_MEMTABLE_SECONDS = 16;
   private static final long MIN_BACKGROUND_BYTES_PER_SECOND = 8 * MIB;
   private static final long BACKGROUND_BYTES_PER_LOGGED_BYTE = 6;
   private static final long REFILL_MICROS = 20_000;
@@ -42,8 +43,13 @@ final class Tuning implements AutoCloseable {
   private final RateLimiter background =
       new RateLimiter(FIRST_BACKGROUND_BYTES_PER_SECOND, REFILL_MICROS);
   private final BloomFilter filter = new BloomFilter(10);
+
+  // At random, because a store needs twice its room while it rewrites all of its rows.
   private final CompactionOptionsUniversal universal =
-      new CompactionOptionsUniversal().setSizeRatio(20).setMinMergeWidth(4);
+      new CompactionOptionsUniversal()
+          .setSizeRatio(20)
+          .setMinMergeWidth(4)
+          .setMaxSizeAmplificationPercent(40 + ThreadLocalRandom.current().nextInt(40));
 
   // Stores under equal load would otherwise all flush in the same moment.
   private long memtableBytes =
@@ -105,8 +111,9 @@ final class Tuning implements AutoCloseable {
     long decayed = (long) (background.getBytesPerSecond() * BACKGROUND_DECAY);
     background.setBytesPerSecond(
         Math.max(MIN_BACKGROUND_BYTES_PER_SECOND, Math.max(needed, decayed)));
-    if (memtableBytes < LAST_MEMTABLE_BYTES && memtableBytes < bytesPerSecond * MEMTABLE_SECONDS) {
-      memtableBytes = Math.min(LAST_MEMTABLE_BYTES, 2 * memtableBytes);
+    long wantedBytes = wantedMemtableBytes(bytesPerSecond);
+    if (wantedBytes != memtableBytes) {
+      memtableBytes = wantedBytes;
       rocks.setOptions(
           rowFamily,
           MutableColumnFamilyOptions.builder().setWriteBufferSize(memtableBytes).build());
@@ -121,6 +128,16 @@ final class Tuning implements AutoCloseable {
     universal.close();
     filter.close();
     background.close();
+  }
+
+  /** With large memtables a quiet store would never have files enough to be compacted. */
+  private long wantedMemtableBytes(long bytesPerSecond) {
+    if (memtableBytes < bytesPerSecond * MEMTABLE_SECONDS) {
+      return Math.min(LAST_MEMTABLE_BYTES, 2 * memtableBytes);
+    }
+    long recentBytesPerSecond = background.getBytesPerSecond() / BACKGROUND_BYTES_PER_LOGGED_BYTE;
+    boolean tooLarge = memtableBytes > recentBytesPerSecond * MOST_MEMTABLE_SECONDS;
+    return tooLarge ? memtableBytes / 2 : memtableBytes;
   }
 
   /** The operating system's page cache is the only cache, since reads are spread evenly. */

@@ -12,6 +12,9 @@ final class Chain {
   /** Changes up to this size are kept however small the record is. More costs too much disk. */
   private static final int SMALL_BYTES = 1024;
 
+  /** The cleaner cannot see the replaced parts inside a chain, so a tight disk affords few. */
+  private static final int TIGHT_DIVISOR = 8;
+
   final long version;
 
   /** Oldest first. A row's index here is its depth. */
@@ -31,13 +34,14 @@ final class Chain {
   }
 
   /** Changes may not outgrow the record, or large parts would be kept and read many times over. */
-  boolean hasRoomFor(int changeBytes) {
+  boolean hasRoomFor(int changeBytes, boolean tightDisk) {
     if (places.length == 0) {
       return true;
     }
     int wholeBytes = Place.length(places[0]);
-    return places.length < MAX_ROWS
-        && bytes() - wholeBytes + changeBytes <= Math.max(SMALL_BYTES, wholeBytes);
+    int mostChangeBytes =
+        tightDisk ? wholeBytes / TIGHT_DIVISOR : Math.max(SMALL_BYTES, wholeBytes);
+    return places.length < MAX_ROWS && bytes() - wholeBytes + changeBytes <= mostChangeBytes;
   }
 
   boolean isAt(Chain other) {

@@ -1,6 +1,5 @@
 package io.fencepost.node.storage.records;
 
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,24 +8,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Wins back the room of superseded rows, by copying what is live out of the emptiest segments. */
 final class Cleaner {
-  /** Dead bytes for each live one. More would mean less copying, and more disk. */
-  private static final double MOST_SLACK = 0.5;
-
-  /** On a disk that is nearly full. Less would mean copying ten times what is written. */
-  private static final double LEAST_SLACK = 0.1;
-
-  /** Other replicas share the disk, and want room as well. */
-  private static final double SHARE_OF_FREE_DISK = 0.3;
-
   /** At this many times its slack it makes no pauses for the sake of the intent log. */
   private static final double URGENT_SLACKS = 1.5;
 
-  /** But while it sheds what it inherited, only if the files have also grown by this much. */
+  /** While it sheds what it inherited on a roomy disk, the files must also have grown this much. */
   private static final double URGENT_GROWTH = 1.2;
 
   private static final long SLACK_BYTES = 2L * Segment.FULL_BYTES;
@@ -41,7 +30,7 @@ final class Cleaner {
   private final Segments segments;
   private final Index index;
   private final SegmentFiles files;
-  private final LongSupplier freeDiskBytes;
+  private final Room room;
   private final Consumer<List<Segment>> retire;
 
   /** The files' size at a split or a load, until the cleaner has caught up. Otherwise 0. */
@@ -54,12 +43,12 @@ final class Cleaner {
       Segments segments,
       Index index,
       SegmentFiles files,
-      LongSupplier freeDiskBytes,
+      Room room,
       Consumer<List<Segment>> retire) {
     this.segments = segments;
     this.index = index;
     this.files = files;
-    this.freeDiskBytes = freeDiskBytes;
+    this.room = room;
     this.retire = retire;
   }
 
@@ -73,11 +62,15 @@ final class Cleaner {
     return work.get();
   }
 
-  /** Makes one new segment out of some old ones. Returns false if there was no need. */
+  /** Makes one new segment out of some old ones. False if there was no need, or no room. */
   boolean cleanSome() throws IOException {
     long inherited = inheritedBytes.get();
     List<Candidate> candidates = countedAndEmptiestFirst();
-    double slack = slackFor(liveBytes(candidates), freeDiskBytes.getAsLong());
+    room.measure(costBytes(candidates));
+    if (!room.allowsCopying()) {
+      return false;
+    }
+    double slack = room.slack();
     List<Segment> sources = choose(candidates, slack);
     if (sources.isEmpty()) {
       inheritedBytes.compareAndSet(inherited, 0);
@@ -91,10 +84,11 @@ final class Cleaner {
     if (copy.bytes() > 0) {
       boolean urgent =
           exceed(candidates, slack * URGENT_SLACKS)
-              && costBytes(candidates) > inheritedBytes.get() * URGENT_GROWTH;
+              && (room.isTight() || costBytes(candidates) > inheritedBytes.get() * URGENT_GROWTH);
       copy.writeOut(files, () -> urgent);
     }
     replace(sources, copy, moves);
+    room.cleanedAway(sources.stream().mapToLong(Segment::bytes).sum());
     retire.accept(sources);
     return true;
   }
@@ -132,11 +126,6 @@ final class Cleaner {
         .map(it -> new Candidate(it, it.liveBytes.get(), costBytes(it)))
         .sorted(Comparator.comparingDouble(it -> (double) it.liveBytes() / it.costBytes()))
         .toList();
-  }
-
-  private static double slackFor(long liveBytes, long freeBytes) {
-    double affordable = freeBytes * SHARE_OF_FREE_DISK / Math.max(1, liveBytes);
-    return Doubles.constrainToRange(affordable, LEAST_SLACK, MOST_SLACK);
   }
 
   private static long liveBytes(List<Candidate> candidates) {

@@ -26,7 +26,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +50,7 @@ public final class RecordFiles implements AutoCloseable {
   private final Index index;
   private final Segments segments;
   private final SegmentFiles files = new SegmentFiles(System::nanoTime);
+  private final Room room;
   private final Cleaner cleaner;
 
   /** Writes, links and retires in the order asked, so that a snapshot finds all of its files. */
@@ -64,21 +65,22 @@ public final class RecordFiles implements AutoCloseable {
 
   /** Starts empty, for the keys of that range. */
   public RecordFiles(Path folder, HashRange range) {
-    this(folder, range, folder.toFile()::getUsableSpace);
+    this(folder, range, () -> Room.Disk.of(folder));
   }
 
-  RecordFiles(Path folder, HashRange range, LongSupplier freeDiskBytes) {
-    this(new Segments(folder), range, freeDiskBytes);
+  RecordFiles(Path folder, HashRange range, Supplier<Room.Disk> disk) {
+    this(new Segments(folder), range, disk);
   }
 
-  private RecordFiles(Segments segments, HashRange range, LongSupplier freeDiskBytes) {
-    this(segments, new Index(range, segments), freeDiskBytes);
+  private RecordFiles(Segments segments, HashRange range, Supplier<Room.Disk> disk) {
+    this(segments, new Index(range, segments), disk);
   }
 
-  private RecordFiles(Segments segments, Index index, LongSupplier freeDiskBytes) {
+  private RecordFiles(Segments segments, Index index, Supplier<Room.Disk> disk) {
     this.segments = segments;
     this.index = index;
-    cleaner = new Cleaner(segments, index, files, freeDiskBytes, this::retire);
+    room = new Room(disk);
+    cleaner = new Cleaner(segments, index, files, room, this::retire);
     writing.scheduleWithFixedDelay(
         () -> attempt(files::trim), TRIM_MILLIS, TRIM_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -128,7 +130,7 @@ public final class RecordFiles implements AutoCloseable {
       return false;
     }
     Row row =
-        chain.hasRoomFor(change.length)
+        chain.hasRoomFor(change.length, room.isTight())
             ? new Row(key, chain.places.length, baseVersion, version, change)
             : new Row(
                 key,
@@ -145,6 +147,11 @@ public final class RecordFiles implements AutoCloseable {
     return segments.sealed().stream().mapToLong(Segment::bytes).sum();
   }
 
+  /** True if the last snapshot holds more cleaned files than the disk can afford. */
+  public boolean wantsSnapshot() {
+    return room.wantsSnapshot();
+  }
+
   /** Throws what writing or cleaning has met, if anything. */
   public void checkHealth() {
     RuntimeException met = failure.get();
@@ -158,7 +165,9 @@ public final class RecordFiles implements AutoCloseable {
    * order, once their content is synced.
    */
   public CompletableFuture<List<String>> snapshot(Path folder) {
+    room.snapshotTaken();
     sealFilling();
+    cleaning.execute(() -> attempt(this::clean));
     // A segment is retired only after it has left this list, so its file goes only after the links.
     synchronized (segments) {
       List<Segment> sealed = segments.sealed();
@@ -175,6 +184,7 @@ public final class RecordFiles implements AutoCloseable {
   /** Takes up a snapshot's files, in their order, before anything else is written. */
   public void load(List<Path> snapshotFiles) throws IOException {
     new Loader(segments, index).load(snapshotFiles);
+    room.snapshotTaken();
     beginShedding();
   }
 
@@ -192,7 +202,8 @@ public final class RecordFiles implements AutoCloseable {
               Index upper = index.split(at, ofChild);
               List<Segment> sealed = segments.sealed();
               cleaner.inherit();
-              return CompletableFuture.supplyAsync(() -> found(ofChild, upper, sealed), writing);
+              return CompletableFuture.supplyAsync(
+                  () -> found(folder, ofChild, upper, sealed), writing);
             });
     cleaning.execute(() -> attempt(this::clean));
     return child;
@@ -214,13 +225,13 @@ public final class RecordFiles implements AutoCloseable {
     segments.all().forEach(segment -> attempt(segment::close));
   }
 
-  private RecordFiles found(Segments ofChild, Index upper, List<Segment> sealed) {
+  private RecordFiles found(Path folder, Segments ofChild, Index upper, List<Segment> sealed) {
     splitsUnderWay.decrementAndGet();
     for (Segment segment : sealed) {
       attempt(() -> ofChild.share(segment));
     }
     checkHealth();
-    RecordFiles child = new RecordFiles(ofChild, upper, ofChild::freeDiskBytes);
+    RecordFiles child = new RecordFiles(ofChild, upper, () -> Room.Disk.of(folder));
     child.beginShedding();
     return child;
   }

@@ -49,10 +49,6 @@ final class Segments {
     }
   }
 
-  long freeDiskBytes() {
-    return folder.toFile().getUsableSpace();
-  }
-
   synchronized Segment create() {
     do {
       lastHandle = (lastHandle + 1) % Place.HANDLES;

@@ -83,7 +83,8 @@ class RecordFilesTest {
   @Test
   void onADiskThatIsNearlyFullLessIsLeftUncleaned() throws IOException {
     HashRange all = HashRange.newBuilder().setUntil(KeyHash.SPACE).build();
-    try (RecordFiles records = new RecordFiles(folder("live"), all, () -> 0)) {
+    try (RecordFiles records =
+        new RecordFiles(folder("live"), all, () -> new Room.Disk(0, 1L << 40))) {
       byte[] large = new byte[1 << 20];
       for (int key = 0; key < 200; key++) {
         records.amend(key(key), 0, 1, large, joined -> large);
