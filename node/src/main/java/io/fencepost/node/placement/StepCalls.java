@@ -66,12 +66,16 @@ final class StepCalls {
 
   /** The future never fails, and completes within a few timeouts. */
   CompletableFuture<Outcome> attempt(Charter charter, PlacementStep step, ReplicatedLog own) {
-    Optional<Duration> silence = silenceOf(step.getMove());
     if (step.getShard() == Placement.GROUP) {
-      return move(charter, step, new OwnGroup(own), silence)
+      return move(charter, step, new OwnGroup(own), silenceOf(step.getMove()))
           .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .exceptionally(failure -> Outcome.waiting("the placement group's leader"));
     }
+    return attemptInShard(charter, step);
+  }
+
+  CompletableFuture<Outcome> attemptInShard(Charter charter, PlacementStep step) {
+    Optional<Duration> silence = silenceOf(step.getMove());
     Optional<Member> node =
         router.leaderOf(step.getShard()).flatMap(name -> Layouts.member(charter, name));
     if (node.isEmpty()) {

@@ -4,6 +4,7 @@ import static io.fencepost.node.placement.Nodes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.PlacementChange;
@@ -161,6 +162,29 @@ class PlacementTest {
     nodes.change(split);
 
     assertThat(nodes.awaitBalance().getShardsCount()).isEqualTo(charter.getShardsCount() + 1);
+  }
+
+  /** Until the step is recorded, the charter shows the dead one as needed for a majority. */
+  @Test
+  void addingAThirdVoterFinishesThoughOneOfTheFirstTwoHasDied() {
+    nodes.found(3);
+    Charter.Builder midStep = nodes.describe().getCharter().toBuilder();
+    midStep.getShardsBuilder(0).clearReplicas().addAllReplicas(List.of("n0", "n1"));
+    midStep.addStepsBuilder().getMoveBuilder().setTo("n2");
+    Charter charter = midStep.build();
+    nodes.stop(1);
+
+    try (Peers peers = new Peers()) {
+      StepCalls calls = new StepCalls(nodes.get(0).router().orElseThrow(), peers);
+      StepCalls.Outcome outcome =
+          eventually()
+              .until(
+                  () -> calls.attemptInShard(charter, charter.getSteps(0)).join(),
+                  it -> it.result().isPresent());
+
+      assertThat(outcome.result().orElseThrow().apply(charter).getShards(0).getReplicasList())
+          .containsExactlyInAnyOrder("n0", "n1", "n2");
+    }
   }
 
   private List<String> learnersOfShard0() {
