@@ -53,7 +53,10 @@ class PeerClient implements RpcClient {
   private final Map<Route, OpenCalls> connected = new ConcurrentHashMap<>();
   private final Set<Route> served = ConcurrentHashMap.newKeySet();
   private final Map<Route, Long> wantedNanos = new ConcurrentHashMap<>();
-  private final Set<Endpoint> reached = ConcurrentHashMap.newKeySet();
+
+  /** Whether the last try to connect succeeded, for the peers that have ever been reached. */
+  private final Map<Endpoint, Boolean> reached = new ConcurrentHashMap<>();
+
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new NamedThreadFactory("replication-out-", true));
   private volatile Predicate<RequestVoteRequest> mayStand = request -> false;
@@ -147,10 +150,12 @@ class PeerClient implements RpcClient {
       socket
           .socket()
           .connect(new InetSocketAddress(peer.getIp(), peer.getPort()), CONNECT_TIMEOUT_MS);
-      reached.add(peer);
+      if (Boolean.FALSE.equals(reached.put(peer, true))) {
+        LOG.info("The replication connection to {} is back", peer);
+      }
       serve(route, new OpenCalls(new Wire(socket)));
     } catch (IOException e) {
-      if (!threads.isShutdown() && reached.remove(peer)) {
+      if (!threads.isShutdown() && reached.replace(peer, true, false)) {
         LOG.warn("Lost the replication connection to {}, and will keep trying", peer);
       }
     } finally {

@@ -31,6 +31,7 @@ record Removal(Optional<ReplicaMark> proof) {
       return false;
     }
     folder.deleteReplica();
+    folder.deleteLeftovers();
     return true;
   }
 }

@@ -29,6 +29,8 @@ final class ReplicaFolder {
   private static final String FOUNDER = "FOUNDER";
   private static final String REBUILDING = "REBUILDING";
   private static final String DAMAGED = "DAMAGED";
+  private static final String DRAFT_ENDING = ".draft";
+  private static final String ASIDE_ENDING = ".damaged";
 
   private final Path root;
   private volatile Disk disk = Disk.KEPT;
@@ -98,7 +100,7 @@ final class ReplicaFolder {
 
   /** An empty folder beside this one, in which to prepare {@link #replaceBy}. */
   ReplicaFolder newDraft() throws IOException {
-    ReplicaFolder draft = new ReplicaFolder(root.resolveSibling(root.getFileName() + ".draft"));
+    ReplicaFolder draft = new ReplicaFolder(sibling(DRAFT_ENDING));
     draft.deleteReplica();
     draft.create();
     return draft;
@@ -181,13 +183,27 @@ final class ReplicaFolder {
 
   /** Keeps the files for inspection, in place of any kept before, and leaves an empty folder. */
   Path moveAside() throws IOException {
-    Path aside = root.resolveSibling(root.getFileName() + ".damaged");
-    if (Files.exists(aside)) {
-      MoreFiles.deleteRecursively(aside, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
+    Path aside = sibling(ASIDE_ENDING);
+    deleteIfExists(aside);
     Files.move(root, aside, StandardCopyOption.ATOMIC_MOVE);
     create();
     return aside;
+  }
+
+  /** A draft that a crash left, and damaged files that were kept, go with a removed replica. */
+  void deleteLeftovers() throws IOException {
+    deleteIfExists(sibling(DRAFT_ENDING));
+    deleteIfExists(sibling(ASIDE_ENDING));
+  }
+
+  private Path sibling(String ending) {
+    return root.resolveSibling(root.getFileName() + ending);
+  }
+
+  private static void deleteIfExists(Path tree) throws IOException {
+    if (Files.exists(tree)) {
+      MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
   }
 
   private void mark(String name) throws IOException {

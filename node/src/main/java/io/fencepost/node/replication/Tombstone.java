@@ -47,6 +47,7 @@ final class Tombstone {
     Optional<ReplicaMark> tombstone = read(folder);
     if (tombstone.isPresent()) {
       folder.deleteReplica();
+      folder.deleteLeftovers();
     }
     return tombstone;
   }

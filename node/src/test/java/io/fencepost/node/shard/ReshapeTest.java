@@ -149,6 +149,10 @@ class ReshapeTest {
     begin(MANY_SNAPSHOTS);
     cluster.start("d");
     cluster.split(0, 1, HALF);
+    Path leaving = ShardFolder.of(cluster.folder("a"), 0).root();
+    for (String leftover : List.of("replica.draft", "replica.damaged")) {
+      Files.createDirectories(leaving.resolve(leftover).resolve("log"));
+    }
 
     cluster.move(1, "b", "c", "d");
     cluster.move(0, "b", "c", "d");
@@ -157,6 +161,7 @@ class ReshapeTest {
       Path state = ShardFolder.of(cluster.folder("a"), shard).state();
       await().atMost(LocalShards.PATIENCE).until(() -> Files.notExists(state));
     }
+    assertThat(MoreFiles.listFiles(leaving)).containsExactly(leaving.resolve("replica"));
     cluster.move(1, "a", "c", "d");
     cluster.stop("c");
     counters.stopAndCheck();
