@@ -260,6 +260,14 @@ Someone who wrote none of them read every such change since `945e706`.
 | `noMoveBeginsWhileASplitIsBeingProposed` gave way to tests of the log's rule (`2ff2541`) | Its clock is gone | Stricter. With the rule taken out, `ReshapeTest` finds the child on the old voters |
 | The tightenings in the table above | | Yes |
 
+The tightenings in this last table were then read by someone else again.
+
+| change | is it as strict as what it replaced? |
+| --- | --- |
+| The model's excuses (`7a8eb14`) | Stricter. `harmed` and `overlapped` are each set in a subset of the states in which they were, so more faults strike and fewer dead ends pass |
+| The checker and a joining node (`e69795f`) | Stricter. What it excuses was not even sent before. It still sets no limit on how long a node may take to be ready |
+| Whom torture spares (`cc22475`) | Stricter. The old condition implies the new one, so the node dies at least as early |
+
 ## A scrub could call a healthy replica damaged
 
 - **What:** a snapshot from the leader replaces the record files by others of the same names. A scrub that was just then
@@ -360,7 +368,7 @@ Someone who wrote none of them read every such change since `945e706`.
   never finish, so the charter still showed two voters, and placement refused for good to declare that node gone.
 - **Found by:** `torture --growth --seed 37 --seconds 90 --rate 300`, once the test had been put right.
 - **Fix:** a step in which nobody leaves is done when the voters are committed. Snapshots only release restarts from those who left.
-- **Kept found by:** nothing for certain. That seed meets the moment only sometimes.
+- **Kept found by:** `PlacementTest.addingAThirdVoterFinishesThoughOneOfTheFirstTwoHasDied`. That seed meets the moment only sometimes.
 
 ## Open: a restarted node stayed unready
 
@@ -372,6 +380,8 @@ Someone who wrote none of them read every such change since `945e706`.
 - **So far:** neither an exception nor a call that never ends can stop the asking now, and a node logs why a peer has not answered 60 times in a row.
   Armeria also remembers for ever an address that once began with anything but HTTP/2 settings, and `Peers` now makes it forget. That would explain
   both failures, but nothing shows that it happened in them.
+- **Kept found by:** `DirectoryTest`, for those two causes. Without its fix, one exception ends the asking for good, and so does one connection that
+  begins with HTTP/1 or with a GOAWAY. One that is merely closed does not. No test makes a call that never ends.
 
 ## A wipe 45 s after a rollback stopped a shard for up to a minute
 
@@ -390,3 +400,21 @@ Someone who wrote none of them read every such change since `945e706`.
   begins its reign with a split that founds nothing, so the range is given up in the log, before anything is served. Refusing instead would
   have stopped the parent's own half for good, and a waiting replica cannot tell its range, since it has replayed nothing yet.
 - **Kept found by:** `OverriddenSplitTest`.
+
+## A full disk stopped every node
+
+- **What:** nothing refused a write for want of space, so a node stopped when its disk was full. Replicas fill alike, so all three did at once.
+- **Found by:** a long benchmark, and then the test below, on file systems of 640 MiB.
+- **Fix:** a node keeps a reserve (`DiskRoom`). Below it, each shard in which it votes answers new writes with `BUSY`. Unlike `BACKLOG_FULL` that logs no
+  receipt, which would itself take room. Leaders hear of a follower's disk when they ask who leads what, about five times a second.
+  Letting a follower fill up and stop would have kept the shard writing, but with two replicas, whose disks are likely to be next.
+- **Kept found by:** `FullDiskTest`, where it may mount a file system, and otherwise `BoundsTest`, `DiskRoomTest` and `DirectoryTest`.
+- **Still open:** a replica that is being copied to a node does not heed its reserve, and placement does not see it.
+
+## A dead follower filled its leader's log, and removed replicas left folders
+
+- **What:** once the log no longer reached back to a dead follower, SOFAJRaft logged an error at every try to send it a snapshot. And a removed
+  replica left its `replica.damaged` and `replica.draft`, which can be as large as the shard.
+- **Found by:** reading logs and folders.
+- **Fix:** that logger is off, and each group logs once that a peer is lost, and once that it is back. Those folders go with the replica.
+- **Kept found by:** `DeadPeerLogTest`, and `ReshapeTest.aNodeWhoseReplicasHaveMovedAwayKeepsNoStateAndCanHaveThemBack`.

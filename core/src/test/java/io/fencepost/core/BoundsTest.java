@@ -76,6 +76,25 @@ class BoundsTest {
   }
 
   @Test
+  void aFullDiskRefusesNewWritesWithoutUsingUpTheirKeysAndStillGivesReceipts() {
+    LoneShard shard = new LoneShard(Map.of());
+    assertThat(shard.ask(patch("before", increment("records"))).hasSaved()).isTrue();
+    shard.fillDisksOf("node-2");
+
+    Failure patch = shard.ask(patch("key", increment("records"))).getFailure();
+    long token = shard.ask(lock(PATIENT)).getGranted().getToken();
+    Failure commit = shard.ask(commit(token, part("pharmacy", "1"))).getFailure();
+
+    assertThat(List.of(commit, patch))
+        .allMatch(failure -> failure.getCode() == Code.BUSY && !failure.getSettled())
+        .allMatch(failure -> failure.getDetail().contains("disk of node-2"));
+    assertThat(shard.ask(patch("before", increment("records"))).hasSaved()).isTrue();
+    shard.fillDisksOf();
+    assertThat(shard.ask(commit(token, part("pharmacy", "1"))).hasSaved()).isTrue();
+    assertThat(shard.ask(patch("key", increment("records"))).hasSaved()).isTrue();
+  }
+
+  @Test
   void aFullBacklogRefusesWholeUpdatesThatNameItsDatabaseAndNoOthers() {
     LoneShard shard = new LoneShard(Map.of("backlogBudgetBytes", 10_000));
     Part large = part("pharmacy", "\"" + "x".repeat(9_500) + "\"");

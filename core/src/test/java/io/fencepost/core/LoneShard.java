@@ -35,6 +35,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private long lastId;
   private boolean pharmacyUp;
   private boolean stalled;
+  private List<String> shortOfDisk = List.of();
 
   /** The default settings, but for these. */
   LoneShard(Map<String, Integer> changes) {
@@ -60,6 +61,15 @@ final class LoneShard implements Log, Databases, Workers, Caller {
                 () -> 1L << 30));
     shard.beganLeading(1, 0);
     settle();
+  }
+
+  void fillDisksOf(String... nodes) {
+    shortOfDisk = List.of(nodes);
+  }
+
+  @Override
+  public List<String> votersShortOfDisk() {
+    return shortOfDisk;
   }
 
   /** The answer, or an empty one if the request has to wait. */

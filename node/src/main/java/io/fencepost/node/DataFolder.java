@@ -114,10 +114,6 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
-  long freeBytes() {
-    return root.toFile().getUsableSpace();
-  }
-
   private static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);

@@ -7,6 +7,7 @@ import io.fencepost.node.api.Host;
 import io.fencepost.node.placement.Placement;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.node.routing.Router;
+import io.fencepost.node.shard.DiskRoom;
 import io.fencepost.node.shard.Shards;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
@@ -33,6 +34,7 @@ public final class Node implements Host, AutoCloseable {
 
   private final NodeConfig config;
   private final DataFolder folder;
+  private final DiskRoom room;
   private final Peers peers;
   private final Membership membership;
   private final ApiServer server;
@@ -52,6 +54,7 @@ public final class Node implements Host, AutoCloseable {
   private Node(NodeConfig config, DataFolder folder, Peers peers) {
     this.config = config;
     this.folder = folder;
+    this.room = DiskRoom.of(config.data());
     this.peers = peers;
     this.membership = new Membership(config, folder, peers);
     keeper.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -128,6 +131,7 @@ public final class Node implements Host, AutoCloseable {
             config.member(),
             config.listenHost(),
             folder.shards(),
+            room,
             founding,
             config.settings(),
             this::beganServing);
@@ -225,7 +229,9 @@ public final class Node implements Host, AutoCloseable {
         NodeReport.newBuilder()
             .setName(config.member().getName())
             .setHeapUsedBytes(runtime.totalMemory() - runtime.freeMemory())
-            .setDiskFreeBytes(folder.freeBytes());
+            .setDiskFreeBytes(room.freeBytes())
+            .setDiskReserveBytes(room.reserveBytes())
+            .setShortOfDisk(room.isShort());
     placement().flatMap(Placement::report).ifPresent(report::setPlacement);
     return replicas.thenApply(all -> report.addAllReplicas(all).build());
   }

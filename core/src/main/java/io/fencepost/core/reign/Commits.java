@@ -103,7 +103,7 @@ final class Commits {
     if (overfillsRecord(call, grant, intent)) {
       call.fail(Outcomes.RECORD_TOO_LARGE);
     } else if (reign.proposals().isFull()) {
-      call.fail(Outcomes.LOG_FULL);
+      call.fail(reign.proposals().whyFull());
     } else {
       accept(call, grant, intent);
     }

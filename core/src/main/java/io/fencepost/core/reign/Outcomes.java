@@ -8,6 +8,7 @@ import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.Response;
+import java.util.List;
 
 /** Between writes and their receipts. */
 final class Outcomes {
@@ -30,6 +31,13 @@ final class Outcomes {
           "This token or idempotency key was already used for a different write. Use a new one.");
 
   private Outcomes() {}
+
+  static Failure diskFull(List<String> nodes) {
+    return Failures.ofThisCopy(
+        Code.BUSY,
+        "The disk of %s is nearly full, so writes are refused. Free or add space there, and try again."
+            .formatted(String.join(" and ", nodes)));
+  }
 
   /** The write's receipt, with all but its outcome. */
   static Receipt.Builder receiptFor(Call write) {

@@ -82,7 +82,7 @@ final class Patches implements Turns {
       // receipt.
       reign.confirmations().then(call, () -> answerTooOld(call));
     } else if (reign.proposals().isFull() || running.size() >= reign.settings().maxWaiters()) {
-      call.fail(Outcomes.LOG_FULL);
+      call.fail(reign.proposals().whyFull());
     } else {
       admit(call);
     }

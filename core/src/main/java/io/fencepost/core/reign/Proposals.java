@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.fencepost.core.courier.ProgressLog;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ShardState;
+import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Intent;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Progress;
@@ -77,9 +78,15 @@ final class Proposals implements ProgressLog {
     return nextSequence;
   }
 
-  /** Whether new writes should be turned away until the log has caught up. */
+  /** Whether new writes should be turned away until the log has caught up, or has room again. */
   boolean isFull() {
-    return unreplayedBytes >= MAX_UNREPLAYED_BYTES;
+    return unreplayedBytes >= MAX_UNREPLAYED_BYTES || !ports.log().votersShortOfDisk().isEmpty();
+  }
+
+  /** It is not logged, and so does not use up the write's token or key. */
+  Failure whyFull() {
+    List<String> nodes = ports.log().votersShortOfDisk();
+    return nodes.isEmpty() ? Outcomes.LOG_FULL : Outcomes.diskFull(nodes);
   }
 
   /**

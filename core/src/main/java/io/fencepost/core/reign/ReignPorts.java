@@ -5,6 +5,7 @@ import io.fencepost.core.port.Log;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Workers;
 import io.fencepost.protocol.LogEntry;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -44,6 +45,11 @@ final class ReignPorts {
       public void confirm(long term, Runnable confirmed) {
         Consumer<Runnable> run = unlessEnded(Runnable::run);
         log.confirm(term, () -> run.accept(confirmed));
+      }
+
+      @Override
+      public List<String> votersShortOfDisk() {
+        return log.votersShortOfDisk();
       }
     };
   }

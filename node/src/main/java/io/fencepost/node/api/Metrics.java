@@ -44,6 +44,8 @@ final class Metrics {
       node.gauge("unanswered.bytes", admission.usedBytes());
       residentBytes().ifPresent(bytes -> node.gauge("resident.bytes", bytes));
       node.gauge("disk.free.bytes", report.getDiskFreeBytes());
+      node.gauge("disk.reserve.bytes", report.getDiskReserveBytes());
+      node.gauge("disk.short", report.getShortOfDisk() ? 1 : 0);
       for (ReplicaReport replica : report.getReplicasList()) {
         addReplica(node.with("shard", Integer.toString(replica.getShard())), replica);
       }

@@ -10,6 +10,7 @@ import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ShardLeader;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,7 +61,8 @@ final class Directory implements AutoCloseable {
           new ThreadFactoryBuilder().setNameFormat("directory").setDaemon(true).build(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  // Only the directory's thread touches these two.
+  // Only the directory's thread touches these three.
+  private final Set<String> shortOfDisk = new HashSet<>();
   private final Map<String, Inquiry> inquiries = new HashMap<>();
   private final Map<Long, Integer> shardsByFirstHash = new TreeMap<>();
 
@@ -68,6 +70,7 @@ final class Directory implements AutoCloseable {
   private volatile View view;
   private volatile Consumer<Charter> onNewerCharter = newer -> {};
   private volatile Consumer<Charter> onOtherMembers = newer -> {};
+  private volatile Consumer<Set<String>> onOtherDisks = nodes -> {};
 
   Directory(Charter charter, Member self, Supplier<List<ShardLeader>> localLeaders, Peers peers) {
     this.charter = charter;
@@ -108,6 +111,11 @@ final class Directory implements AutoCloseable {
 
   void whenMembersChange(Consumer<Charter> listener) {
     onOtherMembers = listener;
+  }
+
+  /** The listener gets the peers that are short of disk. One that is silent is not among them. */
+  void whenDisksChange(Consumer<Set<String>> listener) {
+    onOtherDisks = listener;
   }
 
   View view() {
@@ -211,6 +219,7 @@ final class Directory implements AutoCloseable {
     void ask() {
       nextQuestion = null;
       if (!equals(inquiries.get(member.getName()))) {
+        noteDisk(false);
         return;
       }
       try {
@@ -249,12 +258,20 @@ final class Directory implements AutoCloseable {
     /** A node of another cluster at a member's address is as good as silent. */
     private void answered(@Nullable ClusterMap map) {
       if (map == null || !clusterOf(map).equals(charter.getClusterId())) {
+        noteDisk(false);
         heard(null);
         return;
       }
+      noteDisk(map.getShortOfDisk());
       heard(map.getLeadersList());
       if (map.hasCharter() && adopt(map.getCharter())) {
         onNewerCharter.accept(map.getCharter());
+      }
+    }
+
+    private void noteDisk(boolean isShort) {
+      if (isShort ? shortOfDisk.add(member.getName()) : shortOfDisk.remove(member.getName())) {
+        onOtherDisks.accept(Set.copyOf(shortOfDisk));
       }
     }
 

@@ -48,6 +48,7 @@ public final class Router implements AutoCloseable {
 
   public static Router start(Charter charter, Member self, Shards shards, Peers peers) {
     Router router = new Router(charter, self, shards, peers);
+    router.directory.whenDisksChange(shards::setPeersShortOfDisk);
     router.directory.start();
     return router;
   }
@@ -90,7 +91,7 @@ public final class Router implements AutoCloseable {
         leaders.merge(claim.getShard(), claim, (a, b) -> a.getTerm() > b.getTerm() ? a : b);
       }
     }
-    return map.addAllLeaders(leaders.values()).build();
+    return map.addAllLeaders(leaders.values()).setShortOfDisk(shards.isShortOfDisk()).build();
   }
 
   private static ClusterMap.Builder briefMap(Charter charter) {

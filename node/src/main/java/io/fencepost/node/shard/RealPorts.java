@@ -9,6 +9,8 @@ import io.fencepost.core.port.Workers;
 import io.fencepost.node.replication.ReplicatedLog;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.LogEntry;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,7 +31,7 @@ final class RealPorts {
     return new Ports(
         System::nanoTime,
         System::currentTimeMillis,
-        log(log, shardThread),
+        log(log, node, shardThread),
         store,
         databases(node, shardThread),
         workers(node.workers, store, shardThread, crash),
@@ -38,7 +40,7 @@ final class RealPorts {
         node::diskBudgetBytes);
   }
 
-  private static Log log(Supplier<ReplicatedLog> log, Executor shardThread) {
+  private static Log log(Supplier<ReplicatedLog> log, Surroundings node, Executor shardThread) {
     return new Log() {
       @Override
       public void propose(long term, LogEntry entry) {
@@ -48,6 +50,14 @@ final class RealPorts {
       @Override
       public void confirm(long term, Runnable confirmed) {
         log.get().confirm(term, () -> shardThread.execute(confirmed));
+      }
+
+      @Override
+      public List<String> votersShortOfDisk() {
+        Set<String> nodes = node.nodesShortOfDisk();
+        return nodes.isEmpty()
+            ? List.of()
+            : log.get().report().getVotersList().stream().filter(nodes::contains).toList();
       }
     };
   }

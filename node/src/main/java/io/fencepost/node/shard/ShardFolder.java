@@ -30,8 +30,8 @@ record ShardFolder(Path root) {
         .toList();
   }
 
-  /** What is free, and what the shards hold already, so that a restart changes nothing. */
-  static long roomIn(Path data) throws IOException {
+  /** A file that has several names counts once. */
+  static long bytesIn(Path data) throws IOException {
     Map<Object, Long> bytesByInode = new HashMap<>();
     for (Path file : MoreFiles.fileTraverser().breadthFirst(data)) {
       if (Files.isRegularFile(file)) {
@@ -39,8 +39,7 @@ record ShardFolder(Path root) {
         bytesByInode.put(attributes.fileKey(), attributes.size());
       }
     }
-    return Files.getFileStore(data).getUsableSpace()
-        + bytesByInode.values().stream().mapToLong(Long::longValue).sum();
+    return bytesByInode.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** The replicated log's, with its snapshots or its tombstone. */

@@ -24,13 +24,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The replicas that this node holds: all that its API needs of them. Any thread may call it. */
 public final class Shards implements AutoCloseable {
-  /** A backlog takes up to half as much again on disk, and the records need room as well. */
-  private static final double DISK_SHARE_FOR_BACKLOGS = 0.4;
 
   private final Surroundings node;
   private final Holdings holdings;
@@ -84,19 +83,14 @@ public final class Shards implements AutoCloseable {
       Member self,
       String listenHost,
       Path data,
+      DiskRoom room,
       boolean founding,
       Settings settings,
       Consumer<ShardLeader> onServing) {
     try {
-      long roomBytes = (long) (ShardFolder.roomIn(data) * DISK_SHARE_FOR_BACKLOGS);
       Surroundings node =
           new Surroundings(
-              self.getName(),
-              settings,
-              charter.getDatabasesCount(),
-              roomBytes,
-              new Borders(data),
-              onServing);
+              self.getName(), settings, charter.getDatabasesCount(), data, room, onServing);
       Shards shards = new Shards(charter, data, node, Replication.start(charter, self, listenHost));
       shards.keeper.start(founding);
       charter.getDatabasesList().forEach(node::connect);
@@ -112,6 +106,15 @@ public final class Shards implements AutoCloseable {
   /** Soon opens the replicas that the charter wants on this node. An older charter is ignored. */
   public void adopt(Charter newer) {
     keeper.adopt(newer);
+  }
+
+  public boolean isShortOfDisk() {
+    return node.isShortOfDisk();
+  }
+
+  /** The shards in which they vote refuse writes too, or those nodes would soon have to stop. */
+  public void setPeersShortOfDisk(Set<String> peers) {
+    node.setPeersShortOfDisk(peers);
   }
 
   /** For the placement group, which shares the shards' port. */

@@ -1,13 +1,17 @@
 package io.fencepost.node.shard;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.Settings;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.store.DividedStore;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,21 +49,25 @@ final class Surroundings implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(daemons("scrubber"));
 
   private final Map<Database, Target> targets = new ConcurrentHashMap<>();
+  private final DiskRoom room;
   private final long backlogRoomBytes;
+  private volatile Set<String> peersShortOfDisk = Set.of();
   private volatile boolean rehearsing;
 
   Surroundings(
       String nodeName,
       Settings settings,
       int databases,
-      long backlogRoomBytes,
-      Borders borders,
-      Consumer<ShardLeader> onServing) {
+      Path data,
+      DiskRoom room,
+      Consumer<ShardLeader> onServing)
+      throws IOException {
     this.nodeName = nodeName;
     this.settings = settings;
-    this.backlogRoomBytes = backlogRoomBytes;
-    this.borders = borders;
+    this.room = room;
     this.onServing = onServing;
+    backlogRoomBytes = room.bytesForBacklogs(ShardFolder.bytesIn(data));
+    borders = new Borders(data);
     int threads = Math.max(1, databases);
     fetchers =
         new ThreadPoolExecutor(
@@ -70,6 +78,18 @@ final class Surroundings implements AutoCloseable {
   /** What the backlogs of one replica may hold. */
   long diskBudgetBytes() {
     return backlogRoomBytes / Math.max(1, holdings.all().size());
+  }
+
+  void setPeersShortOfDisk(Set<String> peers) {
+    peersShortOfDisk = peers;
+  }
+
+  Set<String> nodesShortOfDisk() {
+    return room.isShort() ? Sets.union(Set.of(nodeName), peersShortOfDisk) : peersShortOfDisk;
+  }
+
+  boolean isShortOfDisk() {
+    return room.isShort();
   }
 
   Target target(Database database) {

@@ -1,5 +1,6 @@
 package io.fencepost.node.status;
 
+import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ReplicaReport;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.TreeSet;
 final class Findings {
   private static final double BUDGET_WARNING = 0.5;
   private static final double BUDGET_ALARM = 0.9;
+  private static final int RESERVES_WORTH_A_WARNING = 3;
 
   private final List<String> alarms = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
@@ -58,6 +60,20 @@ final class Findings {
       warnings.add(
           "%s has restarted, and waits to hear from %s before it votes. If that cannot be started, see `fencepost nodes override-guard --help`."
               .formatted(node.name(), String.join(" and ", awaited)));
+    }
+  }
+
+  void checkDisk(NodeReport node) {
+    long freeMib = node.getDiskFreeBytes() >> 20;
+    long reserveMib = node.getDiskReserveBytes() >> 20;
+    if (node.getShortOfDisk()) {
+      alarms.add(
+          "The disk of %s is nearly full, with %d MiB left, so its shards refuse writes. Free or add space there, and they go on by themselves."
+              .formatted(node.getName(), freeMib));
+    } else if (freeMib < RESERVES_WORTH_A_WARNING * reserveMib) {
+      warnings.add(
+          "The disk of %s has %d MiB left. Below %d MiB its shards refuse writes. Free or add space there."
+              .formatted(node.getName(), freeMib, reserveMib));
     }
   }
 

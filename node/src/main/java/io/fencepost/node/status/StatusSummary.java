@@ -42,6 +42,7 @@ final class StatusSummary {
     ClusterStatus.Placement group = PlacementSummary.of(placement);
     Findings findings = new Findings(nodes, shards, group, databases);
     answers.forEach(node -> findings.checkPlacementReplica(node.getName(), node.getPlacement()));
+    answers.forEach(findings::checkDisk);
     return new ClusterStatus(
         charter.getClusterId(),
         complete,

@@ -1,11 +1,13 @@
 package io.fencepost.node.routing;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.fencepost.node.DeadeningProxy;
+import io.fencepost.node.replication.ClaimedPorts;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.CoordinatorGrpc;
@@ -15,11 +17,20 @@ import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.ShardLeader;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -42,6 +53,72 @@ class DirectoryTest {
       await()
           .atMost(PATIENCE)
           .until(() -> proxy.connections() > before && directory.view().reachable().contains("b"));
+    }
+  }
+
+  /** Nothing, HTTP/1, and HTTP/2's GOAWAY, where HTTP/2's settings belong. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "HTTP/1.1 400 Bad Request\r\n\r\n", "\0\0\b\7\0\0\0\0\0\0\0\0\0\0\0\0\0"})
+  void aPeerIsReachedThoughItsPortOnceGaveAnOddAnswer(String answer) throws IOException {
+    try (ClaimedPorts ports = new ClaimedPorts();
+        Peers peers = new Peers();
+        Directory directory =
+            new Directory(charter(ports.get(0)), Member.getDefaultInstance(), List::of, peers)) {
+      try (ServerSocket odd = new ServerSocket(ports.get(0), 1, InetAddress.getLoopbackAddress())) {
+        directory.start();
+        try (Socket caller = odd.accept()) {
+          caller.getOutputStream().write(answer.getBytes(StandardCharsets.US_ASCII));
+          caller.shutdownOutput();
+          awaitHangUp(caller);
+        }
+      }
+
+      try (Server unused = startPeer(ports.get(0))) {
+        await().atMost(PATIENCE).until(() -> directory.view().reachable().contains("b"));
+      }
+    }
+  }
+
+  private static void awaitHangUp(Socket caller) {
+    try {
+      caller.getInputStream().readAllBytes();
+    } catch (IOException reset) {
+      // That is how a node hangs up.
+    }
+  }
+
+  @Test
+  void aQuestionThatThrowsIsAskedAgain() {
+    AtomicBoolean thrown = new AtomicBoolean();
+    Supplier<List<ShardLeader>> leaders =
+        () -> {
+          checkState(thrown.getAndSet(true), "The first question fails");
+          return List.of();
+        };
+    Charter charter = charter(1);
+    try (Peers peers = new Peers();
+        Directory directory = new Directory(charter, charter.getMembers(0), leaders, peers)) {
+      directory.start();
+
+      await().atMost(PATIENCE).until(() -> directory.view().reachable().contains("b"));
+    }
+  }
+
+  @Test
+  void aPeerCountsAsShortOfDiskOnlyWhileItAnswers() {
+    peersMap = ClusterMap.newBuilder().setShortOfDisk(true).build();
+    List<Set<String>> told = new CopyOnWriteArrayList<>();
+    try (Server server = startPeer();
+        Peers peers = new Peers();
+        Directory directory = directoryOf(server, peers)) {
+      directory.whenDisksChange(told::add);
+      directory.start();
+      await().atMost(PATIENCE).until(() -> told.equals(List.of(Set.of("b"))));
+
+      server.stop().join();
+
+      await().atMost(PATIENCE).until(() -> told.get(told.size() - 1).isEmpty());
     }
   }
 
@@ -95,6 +172,10 @@ class DirectoryTest {
   }
 
   private Server startPeer() {
+    return startPeer(0);
+  }
+
+  private Server startPeer(int port) {
     var describing =
         new CoordinatorGrpc.CoordinatorImplBase() {
           @Override
@@ -106,7 +187,7 @@ class DirectoryTest {
         };
     Server server =
         Server.builder()
-            .http(new InetSocketAddress("127.0.0.1", 0))
+            .http(new InetSocketAddress("127.0.0.1", port))
             .service(GrpcService.builder().addService(describing).build())
             .build();
     server.start().join();

@@ -144,7 +144,16 @@ final class LocalShards implements AutoCloseable {
   private void open(String node, boolean founding) throws IOException {
     Path data = Files.createDirectories(folder(node));
     running.put(
-        node, Shards.open(charter, member(node), "127.0.0.1", data, founding, settings, led -> {}));
+        node,
+        Shards.open(
+            charter,
+            member(node),
+            "127.0.0.1",
+            data,
+            DiskRoom.of(data),
+            founding,
+            settings,
+            led -> {}));
   }
 
   private Member member(String node) {

@@ -1,0 +1,148 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.targets.store.StoreClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Nodes on file systems that are really small. It is skipped where it may not mount any. */
+class FullDiskTest {
+  private static final List<String> NODES = List.of("node-1", "node-2", "node-3");
+  private static final int WRITERS = 8;
+  private static final int VALUE_BYTES = 48 << 10;
+
+  @RegisterExtension final TestCluster cluster = new TestCluster(spec -> spec.shards(1));
+  private final List<String> mounted = new ArrayList<>();
+  private final Map<String, Long> savedVersions = new ConcurrentHashMap<>();
+  private final List<String> refused = new ArrayList<>();
+
+  @AfterEach
+  void unmount() throws Exception {
+    cluster.processes().kill(cluster.processes().nodes());
+    for (String folder : mounted) {
+      assertThat(succeeds("umount", folder)).isTrue();
+    }
+  }
+
+  @Test
+  void disksThatFillUnderLoadStopNoNodeAndWritesResumeWithRoom() throws Exception {
+    fillAndThenEnlarge(NODES);
+  }
+
+  @Test
+  void aFollowersDiskIsSparedToo() throws Exception {
+    fillAndThenEnlarge(List.of("node-3"));
+  }
+
+  private void fillAndThenEnlarge(List<String> small) throws Exception {
+    LocalCluster nodes = cluster.processes();
+    for (String node : small) {
+      moveToSmallDisk(node);
+    }
+    eventually().until(() -> "node-1".equals(cluster.status().shards().get(0).leader()));
+    HttpNode http = new HttpNode(nodes.process("node-1"));
+    http.increment("counter").ok();
+
+    writeUntilRefused(http);
+
+    assertThat(NODES).allMatch(nodes::isAlive);
+    assertThat(refused).allMatch(entity -> http.get(entity).status() == 404);
+    StoreClient records = cluster.store("records");
+    savedVersions.forEach(
+        (entity, version) -> {
+          assertThat(http.get(entity).ok().path("version").asLong()).isEqualTo(version);
+          eventually()
+              .pollDelay(Duration.ZERO)
+              .until(() -> records.get(entity).getToken() == version);
+        });
+
+    for (String folder : mounted) {
+      assertThat(succeeds("mount", "-o", "remount,size=4g", folder)).isTrue();
+    }
+    eventually().until(() -> http.increment("counter", "Idempotency-Key", "k").status() == 200);
+    assertThat(cluster.status().alarms()).isEmpty();
+    assertThat(NODES).allMatch(nodes::isAlive);
+  }
+
+  /** Cleaning gives some room back, so it takes several rounds until the disk stays full. */
+  private void writeUntilRefused(HttpNode http) throws Exception {
+    ExecutorService threads = Executors.newFixedThreadPool(WRITERS);
+    try {
+      for (int round = 0; round < 5 || !saysThatADiskIsFull(); round++) {
+        List<Callable<String>> writers =
+            IntStream.range(round * WRITERS, (round + 1) * WRITERS)
+                .<Callable<String>>mapToObj(writer -> () -> firstRefused(http, writer))
+                .toList();
+        for (Future<String> entity : threads.invokeAll(writers)) {
+          refused.add(entity.get());
+        }
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private boolean saysThatADiskIsFull() {
+    return cluster.status().alarms().stream().anyMatch(alarm -> alarm.contains("is nearly full"));
+  }
+
+  private String firstRefused(HttpNode http, int writer) {
+    Random random = new Random(writer);
+    byte[] noise = new byte[VALUE_BYTES];
+    for (int number = 0; ; number++) {
+      random.nextBytes(noise);
+      String entity = "scan-" + writer + "-" + number;
+      String value = Base64.getEncoder().encodeToString(noise);
+      HttpNode.Answer answer =
+          http.patch(entity, "{\"op\": \"add\", \"path\": \"\", \"value\": \"" + value + "\"}");
+      if (answer.status() != 200) {
+        answer.assertRefused(429, "BUSY");
+        assertThat(answer.json().path("detail").asText()).contains("is nearly full");
+        return entity;
+      }
+      savedVersions.put(entity, answer.json().path("version").asLong());
+      assertThat(NODES).allMatch(cluster.processes()::isAlive);
+    }
+  }
+
+  private void moveToSmallDisk(String node) throws Exception {
+    Path data = cluster.processes().process(node).data();
+    cluster.processes().stop(node);
+    Path aside = Files.move(data, data.resolveSibling(node + ".aside"));
+    Files.createDirectory(data);
+    assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", "size=640m", "tmpfs", data.toString()));
+    mounted.add(data.toString());
+    try (Stream<Path> files = Files.walk(aside).skip(1)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, data.resolve(aside.relativize(file)));
+      }
+    }
+    cluster.processes().start(node);
+    cluster.processes().awaitCaughtUp();
+  }
+
+  private static boolean succeeds(String... command) throws IOException, InterruptedException {
+    return new ProcessBuilder(command).start().waitFor() == 0;
+  }
+}
