@@ -399,7 +399,11 @@ The tightenings in this last table were then read by someone else again.
 - **Fix:** the command first tells every node where the shards begin, and each stores that (`Borders`). A leader whose range holds such a border
   begins its reign with a split that founds nothing, so the range is given up in the log, before anything is served. Refusing instead would
   have stopped the parent's own half for good, and a waiting replica cannot tell its range, since it has replayed nothing yet.
-- **Kept found by:** `OverriddenSplitTest`.
+- **The first fix was not enough,** twice. If the child was lost on all its nodes, its keys stayed with the parent, to which nobody sends them, for good. That
+  split now lists voters and founds the child again. And a parent that served already kept the keys of a child that turned up later. It now begins a new reign.
+- **Kept found by:** `OverriddenSplitTest`, and `MissedSplitTest.aChildThatIsLostWithTwoDisksIsFoundedAgainByTheNodeThatMissedTheSplit`.
+- **Still open,** by reasoning alone: a split that placement has not yet recorded, and whose child only a silent node has, is made again after an override.
+  No key has two owners then. But if that node returns, its copy of the child and the others' begin from different states, and nothing compares them.
 
 ## A full disk stopped every node
 

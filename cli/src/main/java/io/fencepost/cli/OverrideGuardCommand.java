@@ -9,6 +9,7 @@ import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.ReportRequest;
+import io.fencepost.protocol.Split;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,14 +61,7 @@ final class OverrideGuardCommand implements Callable<Integer> {
         System.err.println("Nothing was changed. To accept the risk, run this again with --yes.");
         return ExitCode.SOFTWARE;
       }
-      // Any of them may come to lead, so all must know to skip tokens, and where shards begin,
-      // before any goes on.
-      OverrideGuardRequest prepare =
-          OverrideGuardRequest.newBuilder()
-              .setPrepareOnly(true)
-              .addAllBorders(borders(links, answering))
-              .build();
-      answering.forEach(member -> override(links, member, prepare));
+      prepare(links, answering);
       OverrideGuardRequest goOn =
           OverrideGuardRequest.newBuilder()
               .addAllUnprepared(silent.stream().map(Member::getName).toList())
@@ -80,7 +74,19 @@ final class OverrideGuardCommand implements Callable<Integer> {
     }
   }
 
-  private static List<Long> borders(NodeLinks links, List<Member> answering) {
+  /**
+   * Any of them may come to lead, so all must know to skip tokens, and where shards begin, before
+   * any goes on. The first round fails unless each has opened its shards, and can report them.
+   */
+  private static void prepare(NodeLinks links, List<Member> answering) {
+    OverrideGuardRequest skip = OverrideGuardRequest.newBuilder().setPrepareOnly(true).build();
+    answering.forEach(member -> override(links, member, skip));
+    OverrideGuardRequest borders =
+        skip.toBuilder().addAllBorders(borders(links, answering)).build();
+    answering.forEach(member -> override(links, member, borders));
+  }
+
+  private static List<Split> borders(NodeLinks links, List<Member> answering) {
     List<Charter> charters = new ArrayList<>();
     List<NodeReport> reports = new ArrayList<>();
     for (Member member : answering) {

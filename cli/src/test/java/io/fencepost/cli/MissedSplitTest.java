@@ -5,6 +5,7 @@ import static io.fencepost.cli.TestCluster.eventually;
 import static io.fencepost.cli.TestCluster.patients;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import io.fencepost.harness.audit.Writers;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.cluster.Operator;
@@ -12,6 +13,8 @@ import io.fencepost.harness.cluster.Polling;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.SplitWish;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -43,5 +46,41 @@ class MissedSplitTest {
     operator.awaitRest(PATIENCE);
     assertThat(processes.process("node-3").log()).content().doesNotContain("has split off");
     cluster.assertEveryUpdateArrivedOnceAndInOrder();
+  }
+
+  @Test
+  void aChildThatIsLostWithTwoDisksIsFoundedAgainByTheNodeThatMissedTheSplit() throws Exception {
+    LocalCluster processes = cluster.processes();
+    HttpNode http = new HttpNode(processes.process("node-3"));
+    List<String> entities = IntStream.range(0, 60).mapToObj(number -> "bed-" + number).toList();
+    entities.forEach(entity -> http.increment(entity).ok());
+    processes.awaitCaughtUp();
+    processes.kill("node-3");
+    Operator operator = processes.operator();
+    operator.change(PlacementChange.newBuilder().setSplit(SplitWish.newBuilder().setShard(0)));
+    eventually().until(() -> operator.describe().getCharter().getShardsCount() == 4);
+    processes.kill(processes.nodes());
+    for (String node : List.of("node-1", "node-2")) {
+      MoreFiles.deleteDirectoryContents(processes.process(node).data().resolve("shards"));
+    }
+    processes.nodes().forEach(node -> processes.launch(node.name()));
+
+    // The first lets the parent go on and found the child, which then waits for the second.
+    eventually()
+        .until(
+            () -> {
+              CommandRun.of("nodes", "override-guard", "--yes", "--dir=" + processes.directory());
+              return processes.tryStatus().isPresent() && hasFourLeaders();
+            });
+
+    processes.awaitReady();
+    for (String entity : entities) {
+      assertThat(http.increment(entity).ok().path("version").asLong()).isGreaterThan(1L << 40);
+      assertThat(http.get(entity).ok().at("/parts/records/n").asInt()).isEqualTo(2);
+    }
+  }
+
+  private boolean hasFourLeaders() {
+    return cluster.status().shards().stream().filter(it -> it.leader() != null).count() == 4;
   }
 }

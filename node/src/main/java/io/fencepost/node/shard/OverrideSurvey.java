@@ -5,40 +5,58 @@ import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.Split;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the {@link Borders} that nodes must be told of before their guard is overridden. */
 public final class OverrideSurvey {
   private OverrideSurvey() {}
 
   /**
-   * Where the shards begin that have data, or may have some on a silent node. One that is known to
-   * have none can never serve, and what its parent has of its keys is all that is left of them.
+   * Where the shards begin. One that is lost on all its nodes is to be founded anew, since what a
+   * parent has of its keys is all that is left of them.
    *
    * @param charter the newest that any node has
-   * @param answers of all nodes that answer
+   * @param answers of all nodes that answer, made after they had opened their shards
    * @throws IllegalStateException if a parent would have to give up the only copy within reach
    */
-  public static List<Long> borders(Charter charter, List<NodeReport> answers) {
+  public static List<Split> borders(Charter charter, List<NodeReport> answers) {
     Set<String> answering = answers.stream().map(NodeReport::getName).collect(Collectors.toSet());
     List<ReplicaReport> filled =
         answers.stream()
             .flatMap(node -> node.getReplicasList().stream())
             .filter(ReplicaReport::hasRange)
             .toList();
-    Set<Long> borders = new TreeSet<>();
-    filled.forEach(replica -> borders.add(replica.getRange().getFrom()));
+    Map<Integer, Split> borders = new TreeMap<>();
+    filled.forEach(it -> borders.put(it.getShard(), border(it.getShard(), it.getRange()).build()));
     for (ShardLayout shard : charter.getShardsList()) {
+      if (borders.containsKey(shard.getId())) {
+        continue;
+      }
       List<String> silent =
-          shard.getReplicasList().stream().filter(node -> !answering.contains(node)).toList();
-      if (!silent.isEmpty() && borders.add(shard.getRange().getFrom())) {
+          Stream.concat(shard.getReplicasList().stream(), shard.getLearnersList().stream())
+              .filter(node -> !answering.contains(node))
+              .toList();
+      Split.Builder border = border(shard.getId(), shard.getRange());
+      if (silent.isEmpty()) {
+        charter.getMembersList().stream()
+            .filter(member -> shard.getReplicasList().contains(member.getName()))
+            .forEach(border::addVoters);
+      } else {
         filled.forEach(replica -> refuseIfParent(replica, shard, silent));
       }
+      borders.put(shard.getId(), border.build());
     }
-    return List.copyOf(borders);
+    return List.copyOf(borders.values());
+  }
+
+  private static Split.Builder border(int shard, HashRange range) {
+    return Split.newBuilder().setChild(shard).setAt(range.getFrom());
   }
 
   private static void refuseIfParent(
@@ -47,7 +65,7 @@ public final class OverrideSurvey {
     long border = shard.getRange().getFrom();
     if (range.getFrom() < border && border < range.getUntil()) {
       throw new IllegalStateException(
-          ("Nothing was changed. Shard %d has missed the split that made shard %d, which only %s"
+          ("The guard stays. Shard %d has missed the split that made shard %d, which only %s"
                   + " can have. Start those nodes first, on empty disks if theirs are lost.")
               .formatted(replica.getShard(), shard.getId(), String.join(" and ", silent)));
     }

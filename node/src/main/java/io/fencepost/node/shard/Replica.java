@@ -67,6 +67,7 @@ final class Replica implements LogListener {
   private final SnapshotPace snapshotPace;
   private final ShardThread thread;
   private final Shard shard;
+  private final Claims claims;
   private final Inbox inbox;
   private final ScheduledFuture<?> scrubs;
   private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
@@ -104,6 +105,7 @@ final class Replica implements LogListener {
             databases,
             node.settings,
             RealPorts.of(log::join, store, node, this::divide, thread, this::crash));
+    claims = new Claims(shard, tokenSkip, node.borders);
     inbox = new Inbox(thread, shard::handle);
     scrubs =
         node.scrubber.scheduleWithFixedDelay(
@@ -168,6 +170,13 @@ final class Replica implements LogListener {
     CompletableFuture<Optional<Failure>> done = new CompletableFuture<>();
     thread.execute(() -> shard.split(split, done::complete));
     return done;
+  }
+
+  /** Returns once it serves no key beyond the node's {@link Borders}. */
+  void heedBorders() {
+    if (leading) {
+      CompletableFuture.runAsync(claims::heedBorders, thread).join();
+    }
   }
 
   CompletableFuture<Optional<Failure>> control(QueueControl control) {
@@ -250,13 +259,13 @@ final class Replica implements LogListener {
   @Override
   public void beganLeading(long term) {
     leading = true;
-    thread.execute(() -> claimReign(term));
+    thread.execute(() -> claims.beganLeading(term));
   }
 
   @Override
   public void stoppedLeading() {
     leading = false;
-    thread.execute(shard::stoppedLeading);
+    thread.execute(claims::stoppedLeading);
   }
 
   @Override
@@ -295,14 +304,6 @@ final class Replica implements LogListener {
   private boolean isOvertakenSplit(long index, LogEntry entry) {
     return entry.getBeginReign().getSplit().getVotersCount() > 0
         && !log().hasOnlyVotersAt(index, entry.getBeginReign().getSplit().getVotersList());
-  }
-
-  private void claimReign(long term) {
-    node.borders
-        .missedBy(shard.range())
-        .ifPresentOrElse(
-            missed -> shard.beganLeading(term, tokenSkip.tokens(), missed),
-            () -> shard.beganLeading(term, tokenSkip.tokens()));
   }
 
   private long tick() {

@@ -161,6 +161,7 @@ public final class Shards implements AutoCloseable {
   public List<Integer> overrideGuard(OverrideGuardRequest request) {
     node.borders.note(request.getBordersList());
     holdings.all().forEach(replica -> replica.tokenSkip().owe());
+    holdings.all().forEach(Replica::heedBorders);
     return request.getPrepareOnly()
         ? List.of()
         : replication.overrideGuard(request.getUnpreparedList());

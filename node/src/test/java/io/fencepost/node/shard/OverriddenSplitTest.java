@@ -12,6 +12,7 @@ import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.Split;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,7 +44,7 @@ class OverriddenSplitTest {
       cluster.start("c");
       cluster.awaitWhole("d", 1);
 
-      List<Long> borders = OverrideSurvey.borders(cluster.charter, reports(cluster));
+      List<Split> borders = OverrideSurvey.borders(cluster.charter, reports(cluster));
       tellAll(
           cluster, OverrideGuardRequest.newBuilder().setPrepareOnly(true).addAllBorders(borders));
       cluster.stop("c");
@@ -73,13 +74,27 @@ class OverriddenSplitTest {
 
   @Test
   void aSilentChildKeepsItsKeysFromAParentThatHasReplayedNothingYet() {
-    assertThat(OverrideSurvey.borders(halves(), List.of(empty("b"), empty("c")))).contains(HALF);
+    assertThat(OverrideSurvey.borders(halves(), List.of(empty("b"), empty("c"))))
+        .contains(Split.newBuilder().setChild(1).setAt(HALF).build());
   }
 
   @Test
-  void theParentKeepsWhatItHasOfAChildThatIsLostOnAllItsNodes() {
-    assertThat(OverrideSurvey.borders(halves(), List.of(empty("a"), empty("b"), unsplit("c"))))
-        .doesNotContain(HALF);
+  void aParentThatServesAlreadyGivesUpTheKeysOfAChildThatTurnsUp(@TempDir Path root)
+      throws IOException {
+    try (LocalShards cluster = new LocalShards(root, Long.MAX_VALUE)) {
+      cluster.start("d");
+      await()
+          .atMost(LocalShards.PATIENCE)
+          .until(() -> !nodesThatSave(cluster, entityFrom(HALF)).isEmpty());
+
+      Split child = Split.newBuilder().setChild(1).setAt(HALF).build();
+      tellAll(cluster, OverrideGuardRequest.newBuilder().setPrepareOnly(true).addBorders(child));
+
+      assertThat(nodesThatSave(cluster, entityFrom(HALF))).isEmpty();
+      await()
+          .atMost(LocalShards.PATIENCE)
+          .until(() -> !nodesThatSave(cluster, entityFrom(0)).isEmpty());
+    }
   }
 
   private static List<NodeReport> reports(LocalShards cluster) {
