@@ -35,6 +35,7 @@ that it is arithmetic or somebody else's.
 | [The baseline](baseline.md) | Commit `311a27f` held half the peak, and collapsed under the whole |
 | [The state's layout](state-layout.md) | Sorting records that are only read by key was most of the shard's work. Appended files instead |
 | [Only what changed](record-changes.md) | Replay wrote every record whole. Short chains of changes halve its processor time, and write under a third of the bytes |
+| [Fitting a small disk](disk-room.md) | Cleaning takes room before it gives any. Records now trade work for room, by the share of the disk that is free |
 | [Splitting a shard's files](splits.md) | Hard links and an index sliced by range divide 3 million records in 50 ms. Waiting for the cleaner before a move gained nothing |
 | [The collector](collector.md) | Shenandoah, a touched heap, and fewer threads to wake |
 | [Finding the stalls](quiet-disk.md) | Deleted files and bursts of writing held up the log, and two API loops were too few |

@@ -81,7 +81,7 @@ These are calculated. The tables above were measured with 4 KiB, so replay now c
 
 **It was not enough.** With 1 KiB, and a cleaner that tightens as the disk fills, three nodes and their databases still filled an 80 GB disk within
 300 s. A node grew by 41 MB a second to the end, which is all that it writes. Our guess is that cleaning starts too late, and that the snapshot
-then holds on to the cleaned files for half a minute, while their copies take room as well. We have not shown that the cleaner keeps up at this size.
+then holds on to the cleaned files for half a minute, while their copies take room as well. [The causes, and the fix](disk-room.md), came later.
 
 ## Tried in vain: smaller steps to the disk
 

@@ -1,0 +1,64 @@
+# Fitting the peak on a small disk
+
+## The problem
+
+Ten minutes of `peak.json` end with 10.8 GB of records on each node. Once replay [appended only changes](record-changes.md#too-much-disk),
+the run filled a 24 GB disk after 434 s, and an 80 GB disk that three nodes share with 28 databases after 300 s. A full disk stopped the node.
+Folding sooner and a cleaner that tightened had changed nothing, and we did not know why.
+
+## Where the bytes were
+
+We listed each kind of file every 20 s, counting a file with several names once. After the preload and 150 s of the peak, on one machine:
+
+| | records | intent log | RocksDB | in all |
+| --- | --- | --- | --- | --- |
+| each node, GB | 13.4 | 2.2 | 0.4 | 16.0 |
+| the 28 stand-in databases, GB | | | | 17.5 |
+
+Nothing had been cleaned yet, and 15 GB were free. The rest is arithmetic, and there were four causes, of which we had suspected two:
+
+1. **Cleaning takes room before it gives any.** The last snapshot holds every file that it names, so a cleaned file and its copy both stay
+   until the next one, 35 s later. A cleaner that hurries on a nearly full disk only fills it sooner.
+2. **Each shard took 30% of the free disk for its dead rows.** Nine shards on one disk took 270%, and so began far too late.
+3. **A tighter cleaner was the dear way to save room.** Replaced parts inside a chain count as live. To stay within 14.6 GB by cleaning alone
+   means copying segments that are 83% live, 146 MB a second. Folding every update gets there with 54.
+4. **The stand-ins were not compacting.** The preload had raised their memtables to 64 MiB. At a department's usual rate, the ten files that
+   start a compaction then take ten minutes, so the stores were on their way to 33 GB.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Fold at 1 KiB, and tighten the cleaner by each shard's share of the free bytes (`0ea4350`) | measured: full after 250 to 300 s |
+| Go back to whole records | fitted 24 GB, at twice the processor time of replay on every disk, however large |
+| Compress the rows | not built. The benchmark's random letters would shrink by a quarter at most, and every read would pay |
+| Let the cleaner fold chains as it copies | not built. It would race with the writer for the end of a chain, which today has one owner |
+| **Spend work only as the disk fills** (`62c897f`) | chosen |
+
+`Room` goes by the share of the disk that is free, so all who use one disk tighten together without knowing of each other:
+
+- Below 25% free, the dead rows that the cleaner leaves fall from half of the live ones towards a tenth.
+- Below 15%, a record is folded unless its changes are under an eighth of it.
+- When the last snapshot holds cleaned files worth 4% of the free bytes, the shard takes another. At 8% the cleaner waits for it.
+- A stand-in's memtables now shrink again when it goes quiet.
+
+If the disk fills all the same, the node [refuses writes](../docs/recovery.md#a-disk-is-nearly-full) and no longer stops.
+
+## The result
+
+All ten minutes, with a clean verdict and no failed update on either:
+
+| | a node's most, GB | least free, GB | records, GB a node | p50 / p99 ms |
+| --- | --- | --- | --- | --- |
+| three separate nodes with 24 GB free, links of 0.8 ms | 17.6 | 6.7 | | 11.2 / 34.6 |
+| one machine with 77 GB free, shared with builds and tests | 16.5 | 7 | 13.5 to 14.0 from the third minute on | 5.7 / 1,006 |
+
+The first row equals what whole records had measured (11.5 / 34.9, in 20.5 GB). The second says nothing about speed.
+
+**The price** is paid only on a tight disk, and is a shorter log: it fell from 2.2 GB a node to under 0.7. A replica that is away for more than
+some seconds may then have to copy its shard. Give a node twice the size of its records, and none of this begins.
+
+## Wrong guesses
+
+- That the cleaner could not keep up. It had hardly started.
+- That the nodes were the problem on one machine. A third of it was our own stand-ins.
