@@ -56,7 +56,7 @@ All ten minutes, with a clean verdict and no failed update on either:
 The first row equals what whole records had measured (11.5 / 34.9, in 20.5 GB). The second says nothing about speed.
 
 **The price** is paid only on a tight disk, and is a shorter log: it fell from 2.2 GB a node to under 0.7. A replica that is away for more than
-some seconds may then have to copy its shard. Give a node twice the size of its records, and none of this begins.
+some seconds may then have to copy its shard. Give a node three times the size of its records, and none of this begins.
 
 ## Wrong guesses
 
