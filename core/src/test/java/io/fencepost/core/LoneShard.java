@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
+import io.fencepost.core.port.MemoryTables;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Workers;
@@ -28,7 +29,7 @@ import java.util.function.Supplier;
 final class LoneShard implements Log, Databases, Workers, Caller {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final Map<Long, Response> responses = new HashMap<>();
-  private final Tables tables = new Tables();
+  private final MemoryTables tables = new MemoryTables();
   private final Shard shard;
   private long nowNanos;
   private long wallErrorMillis;

@@ -2,6 +2,7 @@ package io.fencepost.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.core.port.MemoryTables;
 import io.fencepost.core.port.Splits;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.core.state.ShardState.Replayed;
@@ -17,7 +18,8 @@ class ReplayTest {
 
   private static final Splits NO_SPLITS = (split, child) -> {};
 
-  private final ShardState state = new ShardState(new Tables(), ShardImage.getDefaultInstance());
+  private final ShardState state =
+      new ShardState(new MemoryTables(), ShardImage.getDefaultInstance());
 
   ReplayTest() {
     beginReign();

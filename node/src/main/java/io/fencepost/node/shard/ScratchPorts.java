@@ -1,12 +1,11 @@
 package io.fencepost.node.shard;
 
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
+import io.fencepost.core.port.MemoryTables;
 import io.fencepost.core.port.Ports;
-import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Workers;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AnswerBatch;
@@ -14,23 +13,16 @@ import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.WriteBatch;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** The world of a {@link Rehearsal}: in memory, on one thread, and nothing ever fails. */
-final class ScratchPorts implements Log, Storage, Workers {
+final class ScratchPorts implements Log, Workers {
   private static final int STEPS = 8;
 
   private final Consumer<LogEntry> replay;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final Map<Table, TreeMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
   private long nowNanos;
 
   ScratchPorts(Consumer<LogEntry> replay) {
@@ -52,7 +44,7 @@ final class ScratchPorts implements Log, Storage, Workers {
         () -> nowNanos,
         System::currentTimeMillis,
         this,
-        this,
+        new MemoryTables(),
         databases(),
         this,
         this,
@@ -100,43 +92,5 @@ final class ScratchPorts implements Log, Storage, Workers {
   @Override
   public <T> void run(Supplier<T> work, Consumer<T> done) {
     later(() -> done.accept(work.get()));
-  }
-
-  @Override
-  public byte @Nullable [] get(Table table, byte[] key) {
-    return rows(table).get(key);
-  }
-
-  @Override
-  public void put(Table table, byte[] key, byte[] value) {
-    rows(table).put(key, value);
-  }
-
-  /** Nothing here is ever at another version than the base. */
-  @Override
-  public boolean amend(
-      byte[] key, long baseVersion, long version, byte[] change, UnaryOperator<byte[]> fold) {
-    rows(Table.RECORDS).merge(key, change, (old, added) -> fold.apply(Bytes.concat(old, added)));
-    return true;
-  }
-
-  @Override
-  public void delete(Table table, byte[] key) {
-    rows(table).remove(key);
-  }
-
-  @Override
-  public void deleteRange(Table table, byte[] from, byte[] until) {
-    rows(table).subMap(from, until).clear();
-  }
-
-  @Override
-  public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
-    return rows(table).subMap(from, until).entrySet().stream()
-        .allMatch(row -> visitor.visit(row.getKey(), row.getValue()));
-  }
-
-  private TreeMap<byte[], byte[]> rows(Table table) {
-    return tables.computeIfAbsent(table, first -> new TreeMap<>(Arrays::compareUnsigned));
   }
 }

@@ -1,21 +1,21 @@
-package io.fencepost.core;
+package io.fencepost.core.port;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.StoredRecord;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Storage in memory. */
-final class Tables implements Storage {
+/** Storage in memory, for one thread. Every write goes through {@link #put} or {@link #delete}. */
+public class MemoryTables implements Storage {
   private final Map<Table, TreeMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
 
-  TreeMap<byte[], byte[]> rows(Table table) {
+  public final TreeMap<byte[], byte[]> rows(Table table) {
     return tables.computeIfAbsent(table, empty -> new TreeMap<>(Arrays::compareUnsigned));
   }
 
@@ -53,12 +53,12 @@ final class Tables implements Storage {
 
   @Override
   public void deleteRange(Table table, byte[] from, byte[] until) {
-    rows(table).subMap(from, until).clear();
+    List.copyOf(rows(table).subMap(from, until).keySet()).forEach(key -> delete(table, key));
   }
 
   @Override
   public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
-    return rows(table).subMap(from, until).entrySet().stream()
-        .allMatch(row -> visitor.visit(row.getKey(), row.getValue()));
+    return new TreeMap<>(rows(table).subMap(from, until))
+        .entrySet().stream().allMatch(row -> visitor.visit(row.getKey(), row.getValue()));
   }
 }
