@@ -16,6 +16,9 @@ final class Followers {
   private static final Logger LOG = LoggerFactory.getLogger(Followers.class);
   private static final Duration COPIER_SILENCE = Duration.ofSeconds(2);
 
+  /** A quarter of a second at the peak, which is sent in a tenth of that. */
+  private static final int MOST_ENTRIES_BEHIND = 256;
+
   private final Group group;
   private final GuardedNode node;
   private final ReplicatorGroup replicators;
@@ -79,13 +82,15 @@ final class Followers {
 
   /**
    * Not in mid-move, when the one who asks may be the one that is leaving. Nor while a follower may
-   * be copying the snapshot, which it would have to begin again.
+   * be copying the snapshot, which it would have to begin again. Nor to one that is far behind,
+   * whatever it thinks: the shard stands still until it has every entry.
    */
   void handTo(String follower, long snapshotIndex) {
     PeerId peer = Group.peer(follower);
     if (node.isLeader(false)
         && configurations.latest().learners().isEmpty()
         && isAlive(peer)
+        && node.getLastCommittedIndex() - nextIndex(peer) < MOST_ENTRIES_BEHIND
         && !anyNeeds(snapshotIndex, COPIER_SILENCE)) {
       node.transferLeadershipTo(peer);
     }

@@ -19,6 +19,7 @@ final class Progress {
   private volatile boolean keepingUp;
   private long steadySinceNanos;
   private long takeOverAfterNanos = STEADY.toNanos();
+  private long lookedNanos;
   private long lastReceived;
   private long receivedNanos;
   private long lastNotLeadingNanos;
@@ -42,12 +43,18 @@ final class Progress {
 
   private void pause(long nowNanos) {
     goalIndex = NO_GOAL;
+    lookedNanos = nowNanos;
     steadySinceNanos = nowNanos;
     receivedNanos = nowNanos;
   }
 
   /** Under load a follower never draws level. It keeps up if it soon has what the leader had. */
   void following(long nowNanos, long leaderIndex, long replayedIndex) {
+    if (nowNanos - lookedNanos >= STEADY.toNanos() / 2) {
+      // The process was frozen, and what it hears first is as old as what it has.
+      pause(nowNanos);
+    }
+    lookedNanos = nowNanos;
     lastNotLeadingNanos = nowNanos;
     if (goalIndex == NO_GOAL || replayedIndex >= goalIndex) {
       keepingUp =

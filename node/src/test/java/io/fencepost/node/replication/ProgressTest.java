@@ -25,6 +25,13 @@ class ProgressTest {
   }
 
   @Test
+  void aLeaderThatWasFrozenDoesNotCountThatTimeAsKeepingUp() {
+    progress.leading(nanos(1));
+    progress.following(nanos(80), 1, 1);
+    assertThat(progress.shouldTakeOver(nanos(80))).isFalse();
+  }
+
+  @Test
   void aStallIsReportedOnceEveryTenSeconds() {
     assertThat(
             LongStream.rangeClosed(1, 250)
