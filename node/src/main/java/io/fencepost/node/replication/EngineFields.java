@@ -6,13 +6,19 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
+import com.alipay.sofa.jraft.util.Utils;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 
-/** What moves and splits need of JRaft's private fields. Its version is pinned. */
+/** What moves, splits and early elections need of JRaft's private fields. Its version is pinned. */
 final class EngineFields {
   private static final Field ELECTION_TIMER = field("electionTimer");
   private static final Field CONFIGURATION = field("conf");
   private static final Field LOG = field("logManager");
+
+  private static final Field LEADER_HEARD_MS = field("lastLeaderTimestamp");
+  private static final Method ELECTION_TIMEOUT = method("handleElectionTimeout");
 
   private EngineFields() {}
 
@@ -46,6 +52,36 @@ final class EngineFields {
   /** {@link Configurations} will not do: an entry may be replayed before it reaches this disk. */
   static ConfigurationEntry configurationAt(NodeImpl node, long index) {
     return ((LogManager) read(LOG, node)).getConfiguration(index);
+  }
+
+  /** As if the leader had been silent for a whole timeout. Its next message undoes this. */
+  static void giveUpOnLeader(NodeImpl node) {
+    try {
+      LEADER_HEARD_MS.setLong(node, Utils.monotonicMs() - Engine.ELECTION_TIMEOUT_MS);
+    } catch (IllegalAccessException e) {
+      throw otherVersion(e);
+    }
+  }
+
+  /** What the election timer does: a follower without a leader asks for pre-votes. */
+  static void fireElectionTimer(NodeImpl node) {
+    try {
+      ELECTION_TIMEOUT.invoke(node);
+    } catch (InvocationTargetException e) {
+      throw new IllegalStateException("Could not begin an election", e);
+    } catch (IllegalAccessException e) {
+      throw otherVersion(e);
+    }
+  }
+
+  private static Method method(String name) {
+    try {
+      Method method = NodeImpl.class.getDeclaredMethod(name);
+      method.setAccessible(true);
+      return method;
+    } catch (NoSuchMethodException e) {
+      throw otherVersion(e);
+    }
   }
 
   private static Field field(String name) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class GuardedNode extends NodeImpl {
           .build();
   private static final long SYNC_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Engine.STEP_DOWN_MS);
+  private static final long BRIEF_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int REWIND_MS = 25;
   private static final int TURN_MS = 125;
 
@@ -43,6 +45,7 @@ final class GuardedNode extends NodeImpl {
   private final ReplicaFolder folder;
   private final ReplicaStorage storage;
   private volatile @Nullable Heard heard;
+  private volatile LongSupplier passedIndex = () -> 0;
   private volatile long snapshotTargetIndex;
   private volatile long rewoundNanos = System.nanoTime();
 
@@ -80,6 +83,34 @@ final class GuardedNode extends NodeImpl {
           @Override
           public void sendResponse(Message unheard) {}
         });
+  }
+
+  /** JRaft's own figure moves only at the end of a run of entries, however long that is. */
+  void followReplay(LongSupplier passedIndex) {
+    this.passedIndex = passedIndex;
+  }
+
+  /** Before the entries are handed in. */
+  void awaitRoomFor(AppendEntriesRequest request) {
+    CatchUpPace.awaitRoom(
+        request, () -> Math.max(passedIndex.getAsLong(), getLastAppliedLogIndex()));
+  }
+
+  /**
+   * A leader whose port turns connections away has most likely died, so its silence need not be sat
+   * out. The pre-vote still needs a majority that thinks so too, and the guard is asked as ever.
+   */
+  void turnedAwayBy(Endpoint peer) {
+    heardLately()
+        .filter(last -> Group.peer(last.address()).getEndpoint().equals(peer))
+        .filter(last -> System.nanoTime() - last.atNanos() >= BRIEF_SILENCE_NANOS)
+        .ifPresent(
+            last -> {
+              EngineFields.giveUpOnLeader(this);
+              if (turnAfter(last.address()) == 0) {
+                EngineFields.fireElectionTimer(this);
+              }
+            });
   }
 
   /** Also while it hands leadership over. */
@@ -236,9 +267,13 @@ final class GuardedNode extends NodeImpl {
     long nowNanos = System.nanoTime();
     if (nowNanos - rewoundNanos >= TimeUnit.MILLISECONDS.toNanos(REWIND_MS)) {
       rewoundNanos = nowNanos;
-      int turn = storage.configurations().latest().placesBetween(leaderAddress, group.self());
-      resetElectionTimeoutMs(Engine.ELECTION_TIMEOUT_MS + REWIND_MS + turn * TURN_MS);
+      resetElectionTimeoutMs(
+          Engine.ELECTION_TIMEOUT_MS + REWIND_MS + turnAfter(leaderAddress) * TURN_MS);
     }
+  }
+
+  private int turnAfter(String leaderAddress) {
+    return storage.configurations().latest().placesBetween(leaderAddress, group.self());
   }
 
   /**

@@ -19,6 +19,7 @@ import com.alipay.sofa.jraft.util.NamedThreadFactory;
 import com.google.protobuf.Message;
 import io.fencepost.protocol.ReplicaCall;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
@@ -44,6 +45,12 @@ class PeerClient implements RpcClient {
   /** Each peer has two wires, so that no heartbeat, vote or confirmation waits behind entries. */
   private record Route(Endpoint peer, boolean bulk) {}
 
+  private enum Ending {
+    LOST,
+    TURNED_AWAY,
+    UNREACHED
+  }
+
   private static final RequestVoteResponse NO_VOTE =
       RequestVoteResponse.newBuilder().setGranted(false).setTerm(0).build();
   private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
@@ -62,6 +69,7 @@ class PeerClient implements RpcClient {
   private volatile Predicate<RequestVoteRequest> mayStand = request -> false;
   private volatile LongConsumer sendingSnapshot = index -> {};
   private volatile Consumer<GetFileRequest> fetching = request -> {};
+  private volatile Consumer<Endpoint> turnedAway = peer -> {};
   private volatile @Nullable ReplicatorGroup replicators;
 
   @Override
@@ -82,6 +90,11 @@ class PeerClient implements RpcClient {
   /** The listener runs before each part of a snapshot is asked for, and may wait. */
   void whenFetching(Consumer<GetFileRequest> listener) {
     fetching = listener;
+  }
+
+  /** The listener hears of each try to connect that the peer's machine refused or cut off. */
+  void whenTurnedAway(Consumer<Endpoint> listener) {
+    turnedAway = listener;
   }
 
   /** JRaft shows them nowhere else. */
@@ -142,7 +155,26 @@ class PeerClient implements RpcClient {
         });
   }
 
+  /** A wire that worked is tried again at once, which tells soonest whether the peer has died. */
   private void connectAndServe(Route route) {
+    try {
+      Ending ending = serveOnce(route);
+      if (ending == Ending.LOST && !route.bulk() && isWanted(route)) {
+        ending = serveOnce(route);
+      }
+      if (ending == Ending.TURNED_AWAY && !route.bulk() && isWanted(route)) {
+        turnedAway.accept(route.peer());
+      }
+    } finally {
+      served.remove(route);
+    }
+  }
+
+  private boolean isWanted(Route route) {
+    return !threads.isShutdown() && wantedNanos.containsKey(route);
+  }
+
+  private Ending serveOnce(Route route) {
     Endpoint peer = route.peer();
     try (SocketChannel socket = SocketChannel.open()) {
       // Or the kernel would go on sending what was given up, and deliver it long after a repair.
@@ -153,13 +185,14 @@ class PeerClient implements RpcClient {
       if (Boolean.FALSE.equals(reached.put(peer, true))) {
         LOG.info("The replication connection to {} is back", peer);
       }
-      serve(route, new OpenCalls(new Wire(socket)));
+      OpenCalls calls = new OpenCalls(new Wire(socket));
+      serve(route, calls);
+      return calls.hasHeard() ? Ending.LOST : Ending.TURNED_AWAY;
     } catch (IOException e) {
       if (!threads.isShutdown() && reached.replace(peer, true, false)) {
         LOG.warn("Lost the replication connection to {}, and will keep trying", peer);
       }
-    } finally {
-      served.remove(route);
+      return e instanceof ConnectException ? Ending.TURNED_AWAY : Ending.UNREACHED;
     }
   }
 

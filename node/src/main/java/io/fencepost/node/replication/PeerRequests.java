@@ -117,6 +117,9 @@ final class PeerRequests implements Wire.Receiver {
     @Override
     protected Message processRequest0(
         RaftServerService node, AppendEntriesRequest request, RpcRequestClosure done) {
+      if (node instanceof GuardedNode own) {
+        own.awaitRoomFor(request);
+      }
       return node.handleAppendEntriesRequest(request, done);
     }
 

@@ -78,6 +78,7 @@ final class Replica implements ReplicatedLog {
     node = new GuardedNode(group, guard, folder, storage);
     Quorums quorums = new Quorums(group.self(), () -> Lineup.of(node.getCurrentConf()).voters());
     machine = new ListenerMachine(listener, leadership, quorums, folder, storage);
+    node.followReplay(machine::passedIndex);
     leaderCalls = new LeaderCalls(group, node, leadership, quorums, storage, machine);
     answers = new Answers(group, node, guard, folder, storage);
     armGuard(start);
@@ -96,6 +97,7 @@ final class Replica implements ReplicatedLog {
     upkeep = new Upkeep(group, node, guard, folder, storage, machine, inquiry);
     mover = new Mover(group, node, leadership, quorums, followers, storage, steps);
     client.standOnlyIf(upkeep::mayStand);
+    client.whenTurnedAway(node::turnedAwayBy);
     client.whenFetching(pace::beforeFetching);
     SentSnapshots sent =
         new SentSnapshots(snapshot -> machine.runOrFail(() -> listener.checkSnapshot(snapshot)));

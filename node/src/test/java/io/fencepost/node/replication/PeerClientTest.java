@@ -11,6 +11,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,21 @@ class PeerClientTest {
   void aFrozenPeerWhoseKernelAcceptsConnectionsDoesNotCountAsReached() throws IOException {
     try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       forAWhile(() -> !connect(new Endpoint("127.0.0.1", frozen.getLocalPort())));
+    }
+  }
+
+  @Test
+  void aPeerThatDiesIsReportedWithoutAnotherCallToConnect() {
+    Queue<Endpoint> turnedAway = new ConcurrentLinkedQueue<>();
+    try (ClaimedPorts ports = new ClaimedPorts()) {
+      Endpoint peer = new Endpoint("127.0.0.1", ports.get(0));
+      try (PeerServer unused =
+          new PeerServer(peer, "127.0.0.1", call -> Optional.empty(), group -> {})) {
+        await().until(() -> connect(peer));
+        client.whenTurnedAway(turnedAway::add);
+        assertThat(turnedAway).isEmpty();
+      }
+      await().until(() -> turnedAway.contains(peer));
     }
   }
 
