@@ -59,6 +59,8 @@ public final class Main {
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     // A loop's next timer is then set when it changes, and not each time that the loop sleeps.
     System.getProperties().putIfAbsent("io.netty.channel.epoll.epollWaitThreshold", "0");
+    // Its first event of each kind generates a class, on a loop, just as a node has begun to lead.
+    System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
   }
 
   static CommandLine commandLine() {

@@ -135,6 +135,7 @@ public final class Node implements Host, AutoCloseable {
             founding,
             config.settings(),
             this::beganServing);
+    shards.warmUpWith(server::drill);
     Router started = Router.start(charter, config.member(), shards, peers);
     Placement placing =
         new Placement(

@@ -41,8 +41,10 @@ public final class ApiServer implements AutoCloseable {
 
   private final Exchanges exchanges;
   private final Server server;
+  private final InetSocketAddress address;
 
   public ApiServer(Host host, InetSocketAddress address) {
+    this.address = address;
     long budgetBytes = Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 8);
     Admission admission = new Admission(budgetBytes);
     exchanges = new Exchanges(host, admission, budgetBytes);
@@ -113,6 +115,11 @@ public final class ApiServer implements AutoCloseable {
 
   public void start() {
     server.start().join();
+  }
+
+  /** Runs the code between a socket and a shard for a second or two. It changes nothing. */
+  public void drill() {
+    Drill.run(address);
   }
 
   /** Tells every stream. It does not block. */

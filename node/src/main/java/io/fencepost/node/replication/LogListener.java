@@ -47,7 +47,10 @@ public interface LogListener {
    */
   void checkSnapshot(Path folder);
 
-  /** While it says no, the replica does not ask for its shard back. It may still be elected. */
+  /**
+   * Asked once the replica keeps up, and would ask for its shard back. While it says no, that
+   * waits. The replica may still be elected.
+   */
   boolean isReadyToLead();
 
   /**

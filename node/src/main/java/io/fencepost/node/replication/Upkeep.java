@@ -109,12 +109,13 @@ final class Upkeep {
     Lineup lineup = storage.configurations().latest();
     return group.shouldLead()
         && !leaving
-        && machine.isReadyToLead()
         && lineup.voters().contains(group.self())
         && lineup.learners().isEmpty()
         && lineup.voters().stream()
             .filter(voter -> !voter.equals(group.self()))
-            .allMatch(voter -> node.client().checkConnection(Group.peer(voter).getEndpoint()));
+            .allMatch(voter -> node.client().checkConnection(Group.peer(voter).getEndpoint()))
+        && progress.isKeepingUp()
+        && machine.isReadyToLead();
   }
 
   private void call(Heard leader, Purpose purpose) {

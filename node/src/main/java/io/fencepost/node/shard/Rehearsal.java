@@ -28,13 +28,11 @@ import java.util.List;
  * restarted node gets its shards back. It touches no disk, no network and no real shard.
  */
 final class Rehearsal {
-  /** Enough for the JVM's first compiler, which is many times faster than its interpreter. */
-  private static final int ROUNDS = 300;
-
   private static final int ENTITIES = 8;
+  private static final int KEYS = 300;
   private static final long ROUND_NANOS = 10_000_000;
   private static final ByteString VALUE =
-      ByteString.copyFromUtf8("{\"visits\": 1, \"ward\": \"a\"}");
+      ByteString.copyFromUtf8("{\"visits\": 1, \"ward\": \"" + "a".repeat(150) + "\"}");
   private static final ByteString OPERATIONS =
       ByteString.copyFromUtf8("[{\"op\": \"increment\", \"path\": \"/visits\", \"value\": 1}]");
   private static final List<Database> DATABASES =
@@ -49,16 +47,21 @@ final class Rehearsal {
           DATABASES,
           Settings.DEFAULTS,
           ports.ports());
+  private final int rounds;
   private long requests;
   private long logTimeMillis;
   private int saved;
 
+  Rehearsal(int rounds) {
+    this.rounds = rounds;
+  }
+
   void run() {
     shard.beganLeading(1, 0);
     ports.pass(ROUND_NANOS, shard::tick);
-    for (int round = 0; round < ROUNDS; round++) {
+    for (int round = 0; round < rounds; round++) {
       for (int i = 0; i < ENTITIES; i++) {
-        String entity = "entity-" + (round * i) % ROUNDS;
+        String entity = "entity-" + (round * i) % KEYS;
         send(entity, Request.newBuilder().setRead(Read.getDefaultInstance()));
         send(entity, Request.newBuilder().setLock(Lock.newBuilder().setCallers(1)));
       }
@@ -66,7 +69,7 @@ final class Rehearsal {
       ports.pass(ROUND_NANOS, shard::tick);
     }
     shard.report();
-    checkState(saved == ROUNDS * (ENTITIES + 1), "The rehearsal saved %s writes", saved);
+    checkState(saved == rounds * (ENTITIES + 1), "The rehearsal saved %s writes", saved);
   }
 
   private void replay(LogEntry entry) {

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +74,7 @@ final class Replica implements LogListener {
   private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
   private final CompletableFuture<Void> led = new CompletableFuture<>();
   private final Semaphore roomForEntries = new Semaphore(MAX_UNREPLAYED_BYTES);
+  private final LongAdder replayedBytes = new LongAdder();
   private volatile HashRange range;
   private volatile boolean hasState;
   private volatile boolean leading;
@@ -253,7 +255,7 @@ final class Replica implements LogListener {
 
   @Override
   public boolean isReadyToLead() {
-    return !node.isRehearsing();
+    return node.warmUp.isReadyFor(replayedBytes.sum());
   }
 
   @Override
@@ -335,6 +337,7 @@ final class Replica implements LogListener {
       shard.replay(entry);
     }
     replayedIndex = index;
+    replayedBytes.add(bytes);
     if (entry.hasBeginReign()) {
       range = shard.range();
       hasState = true;
@@ -353,6 +356,7 @@ final class Replica implements LogListener {
       tokenSkip.paid();
     }
     LOG.info("Serving shard {} in term {}", id, term);
+    node.warmUp.beganServing();
     led.complete(null);
     node.onServing.accept(
         ShardLeader.newBuilder()

@@ -95,12 +95,18 @@ public final class Shards implements AutoCloseable {
       shards.keeper.start(founding);
       charter.getDatabasesList().forEach(node::connect);
       if (!founding || node.holdings.all().isEmpty()) {
-        node.rehearse();
+        node.warmUp.begin();
       }
+      shards.warmUpWith(() -> node.drill(charter.getDatabasesList()));
       return shards;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot use the data folder " + data + ": " + e, e);
     }
+  }
+
+  /** The drill runs once at most, before this node first asks to lead a busy shard. */
+  public void warmUpWith(Runnable drill) {
+    node.warmUp.add(drill);
   }
 
   /** Soon opens the replicas that the charter wants on this node. An older charter is ignored. */

@@ -20,10 +20,14 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** What the replicas on one node share. */
 final class Surroundings implements AutoCloseable {
+  private static final int DRILL_CALLS = 1_000;
+  private static final long DRILL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   final String nodeName;
   final Settings settings;
   final Holdings holdings = new Holdings();
@@ -45,6 +49,8 @@ final class Surroundings implements AutoCloseable {
   /** Grows as needed, but a shard has one snapshot under way at most. */
   final ExecutorService disk = Executors.newCachedThreadPool(daemons("disk"));
 
+  final WarmUp warmUp = new WarmUp(disk);
+
   final ScheduledExecutorService scrubber =
       Executors.newSingleThreadScheduledExecutor(daemons("scrubber"));
 
@@ -52,7 +58,6 @@ final class Surroundings implements AutoCloseable {
   private final DiskRoom room;
   private final long backlogRoomBytes;
   private volatile Set<String> peersShortOfDisk = Set.of();
-  private volatile boolean rehearsing;
 
   Surroundings(
       String nodeName,
@@ -104,21 +109,16 @@ final class Surroundings implements AutoCloseable {
     target(database).apply(List.of());
   }
 
-  /** In the background. A node whose rehearsal failed is only slower to begin with. */
-  void rehearse() {
-    rehearsing = true;
-    disk.execute(
-        () -> {
-          try {
-            new Rehearsal().run();
-          } finally {
-            rehearsing = false;
-          }
-        });
-  }
-
-  boolean isRehearsing() {
-    return rehearsing;
+  /** Empty batches, so that the way to the databases is compiled before it is needed. */
+  void drill(List<Database> databases) {
+    if (databases.isEmpty()) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    for (int i = 0; i < DRILL_CALLS && System.nanoTime() - startNanos < DRILL_NANOS; i++) {
+      connect(databases.get(i % databases.size()));
+      LockSupport.parkNanos(DRILL_NANOS / DRILL_CALLS / 2);
+    }
   }
 
   @Override

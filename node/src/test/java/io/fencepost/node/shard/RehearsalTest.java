@@ -8,6 +8,6 @@ class RehearsalTest {
   /** It throws unless they are. Refused writes would warm the wrong code, and nobody would know. */
   @Test
   void everyRehearsedWriteIsSaved() {
-    assertThatNoException().isThrownBy(new Rehearsal()::run);
+    assertThatNoException().isThrownBy(new Rehearsal(WarmUp.SHORT_ROUNDS)::run);
   }
 }
