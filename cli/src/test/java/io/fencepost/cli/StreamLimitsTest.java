@@ -75,6 +75,20 @@ abstract class StreamLimitsTest {
   }
 
   @Test
+  void onlyATimedRequestIsToldItsTimeAtTheNodeAndAWaitForTheLockCounts() {
+    startReading();
+    http.lock("held");
+    Lock brief = Lock.newBuilder().setWaitMs(200).build();
+    send(Request.newBuilder().setId(1).setEntity("held").setLock(brief).setTimed(true));
+    send(Request.newBuilder().setId(2).setEntity("held").setLock(brief));
+
+    eventually().until(() -> responses.stream().filter(Response::hasFailure).count() == 2);
+    assertThat(responses.stream().filter(Response::hasMicrosAtNode))
+        .singleElement()
+        .matches(answer -> answer.getId() == 1 && answer.getMicrosAtNode() > 100_000);
+  }
+
+  @Test
   void aClientThatAsksForGigabytesAndReadsNothingLosesItsStream() {
     http.commit("large", http.lock("large"), "{\"records\": \"" + "x".repeat(1_000_000) + "\"}")
         .ok();

@@ -28,7 +28,7 @@ final class Call {
   private static final Failure HELD_BACK =
       Failure.newBuilder()
           .setCode(Code.BUSY)
-          .setDetail("The shard gets more requests than it can serve. Try again shortly.")
+          .setDetail("The shard or the network to it is overloaded. Try again shortly.")
           .build();
 
   private final Router router;
@@ -42,6 +42,7 @@ final class Call {
   private @Nullable Route copyRoute;
   private @Nullable Link copyLink;
   private long copyId;
+  private long copySentNanos;
   private boolean inDoubt;
   private boolean ended;
   private @Nullable LongSupplier remainingNanos;
@@ -78,6 +79,10 @@ final class Call {
 
   long hash() {
     return hash;
+  }
+
+  long sentNanos() {
+    return copySentNanos;
   }
 
   /** Its key has passed to a child shard while a copy is out. */
@@ -169,6 +174,8 @@ final class Call {
     }
     copyRoute = route;
     copyLink = link;
+    copySentNanos = router.timers().nanos();
+    request.setTimed(route.wantsTimed(copySentNanos));
     copyId = link.ask(request, response -> answered(link, response));
   }
 

@@ -4,11 +4,13 @@ import io.fencepost.protocol.Read;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ final class Route {
   private final Backoff backoff = new Backoff();
   private final Timers.Timer nextProbe;
   private final Throttle throttle;
+  private final Pacer pacer;
+  private final TransitWatch transit;
   private @Nullable Link leader;
   private boolean trusted;
   private boolean probedClaimantLast;
@@ -43,7 +47,9 @@ final class Route {
     this.router = router;
     this.clock = clock;
     nextProbe = router.timers().create(this::probe);
-    throttle = new Throttle(router.timers(), this::sendToLeader);
+    pacer = new Pacer(router.timers(), this::sendToLeader);
+    transit = new TransitWatch(router.timers(), pacer);
+    throttle = new Throttle(router.timers(), pacer::pass);
   }
 
   /** The route to a shard that was split off this one. It starts on the same nodes and clock. */
@@ -65,7 +71,7 @@ final class Route {
       call.belongTo(child);
     }
     for (Call call :
-        Stream.concat(waiting.stream(), throttle.held().stream()).filter(passed).toList()) {
+        Stream.of(waiting, throttle.held(), pacer.held()).flatMap(Collection::stream).filter(passed).toList()) {
       remove(call);
       call.dispatch();
     }
@@ -106,11 +112,19 @@ final class Route {
     if (!atLeader.remove(call)) {
       waiting.remove(call);
       throttle.remove(call);
+      pacer.remove(call);
     }
+  }
+
+  boolean wantsTimed(long sentNanos) {
+    return transit.wouldJudge(sentNanos);
   }
 
   void answered(Call call, Response response) {
     atLeader.remove(call);
+    if (response.hasMicrosAtNode()) {
+      transit.answered(call.sentNanos(), TimeUnit.MICROSECONDS.toNanos(response.getMicrosAtNode()));
+    }
     if (!response.hasFailure()) {
       backoff.reset();
     }
@@ -187,6 +201,8 @@ final class Route {
     if (moved) {
       // The old leader may be frozen or cut off, and never answer.
       resendAll();
+      transit.forget();
+      pacer.lift();
       throttle.lift();
     }
     flush();

@@ -140,16 +140,18 @@ final class Exchange implements Caller {
     return outbox.heldBytes() - halfReadBytes > PAUSE_BYTES;
   }
 
+  private Frame settle(Frame frame) {
+    return frame.body() instanceof Response response && !response.hasLeaderChanged()
+        ? Frame.message(unanswered.settle(response))
+        : frame;
+  }
+
   private void write() {
     List<Frame> batch = outbox.take();
-    for (Frame frame : batch) {
-      if (frame.body() instanceof Response response && !response.hasLeaderChanged()) {
-        unanswered.remove(response.getId());
-      }
-    }
     if (batch.isEmpty()) {
       carrier.drained();
     } else {
+      batch.replaceAll(this::settle);
       carrier.write(Frame.encode(batch), writer);
     }
     if (paused && !isBackedUp()) {

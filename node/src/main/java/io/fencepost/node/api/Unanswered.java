@@ -1,8 +1,10 @@
 package io.fencepost.node.api;
 
 import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's share of {@link Admission}. Only the stream's event loop touches it. */
@@ -11,7 +13,7 @@ final class Unanswered {
   private static final long STREAM_BUDGET_BYTES = 32 << 20;
 
   /** A caller may use an id twice, so each charge leads to the earlier one under the same id. */
-  private record Charge(int bytes, @Nullable Charge earlier) {}
+  private record Charge(int bytes, boolean timed, long readNanos, @Nullable Charge earlier) {}
 
   private final Admission admission;
   private final Map<Long, Charge> charges = new HashMap<>();
@@ -29,20 +31,29 @@ final class Unanswered {
       return false;
     }
     chargedBytes += bytes;
-    charges.compute(request.getId(), (id, earlier) -> new Charge(bytes, earlier));
+    boolean timed = request.getTimed();
+    long readNanos = timed ? System.nanoTime() : 0;
+    charges.compute(request.getId(), (id, earlier) -> new Charge(bytes, timed, readNanos, earlier));
     return true;
   }
 
-  void remove(long id) {
+  /** Returns the answer as it is to leave: with its time at this node, if that was asked for. */
+  Response settle(Response answer) {
+    long id = answer.getId();
     Charge charge = charges.remove(id);
     if (charge == null) {
-      return;
+      return answer;
     }
     if (charge.earlier != null) {
       charges.put(id, charge.earlier);
     }
     chargedBytes -= charge.bytes;
     admission.giveBack(charge.bytes);
+    if (!charge.timed) {
+      return answer;
+    }
+    long micros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - charge.readNanos);
+    return answer.toBuilder().setMicrosAtNode(micros).build();
   }
 
   boolean contains(long id) {

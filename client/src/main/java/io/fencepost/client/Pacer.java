@@ -1,0 +1,144 @@
+package io.fencepost.client;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Holds back one route's new work while the network to its leader is congested. Otherwise it only
+ * counts.
+ *
+ * <p>It sets a rate and not a window, since one open call for each of thousands of clients is
+ * already too many, and a lock may stay open for seconds. The calls that have gathered leave
+ * together, as a volley, and the pause after it pays for them all. A volley shares its packets, and
+ * so do its grants, commits and answers. So a network that is short of packets carries more.
+ */
+final class Pacer {
+  /** Fewer would take a pause of either process, or a lost packet, for congestion. */
+  static final int LATE_ROUNDS_TO_BEGIN = Integer.getInteger("x.rounds", 3);
+
+  private static final double SECOND_NANOS = 1e9;
+  private static final double SLOWER = Double.parseDouble(System.getProperty("x.slower", "0.8"));
+
+  /** For each timely round in a row, so that the pace returns quickly once the way is free. */
+  private static final double FASTER = Double.parseDouble(System.getProperty("x.faster", "0.05"));
+
+  private static final double LEAST_CALLS_A_SECOND = 0.5;
+
+  /** A pace of this many times what is sent holds nothing back, and is dropped. */
+  private static final double AMPLE = 4;
+
+  private static final int MAX_VOLLEY_CALLS = Integer.getInteger("x.volley", 32);
+  private static final long MAX_PAUSE_SECONDS = 2;
+  private static final long TIMER_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A pace that was not used for this long says nothing about the network any more. */
+  private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Set<Call> held = new LinkedHashSet<>();
+  private final Timers timers;
+  private final Timers.Timer nextVolley;
+  private final Consumer<Call> send;
+  private double paceCallsASecond = Double.POSITIVE_INFINITY;
+  private long pauseUntilNanos;
+  private double sentCallsASecond;
+  private long lastSentNanos;
+  private int lateRounds;
+  private int timelyRounds;
+
+  Pacer(Timers timers, Consumer<Call> send) {
+    this.timers = timers;
+    this.send = send;
+    nextVolley = timers.create(this::sendVolley);
+  }
+
+  /** Sends the call at once, or with the next volley. */
+  void pass(Call call) {
+    if (isPacing() && timers.nanos() - lastSentNanos > STALE_NANOS) {
+      lift();
+    }
+    if (!isPacing()) {
+      sendCounted(call);
+      return;
+    }
+    call.heldBack();
+    held.add(call);
+    if (!nextVolley.isSet()) {
+      sendVolley();
+    }
+  }
+
+  void remove(Call call) {
+    held.remove(call);
+  }
+
+  List<Call> held() {
+    return List.copyOf(held);
+  }
+
+  void late() {
+    timelyRounds = 0;
+    if (isPacing() || ++lateRounds >= LATE_ROUNDS_TO_BEGIN) {
+      paceCallsASecond =
+          Math.max(LEAST_CALLS_A_SECOND, SLOWER * Math.min(paceCallsASecond, sentCallsASecond));
+    }
+  }
+
+  void timely() {
+    lateRounds = 0;
+    if (isPacing()) {
+      paceCallsASecond *= 1 + FASTER * ++timelyRounds;
+      if (held.isEmpty() && paceCallsASecond > AMPLE * sentCallsASecond) {
+        lift();
+      }
+    }
+  }
+
+  /** Lets all calls go. */
+  void lift() {
+    paceCallsASecond = Double.POSITIVE_INFINITY;
+    lateRounds = 0;
+    nextVolley.cancel();
+    sendHeld(held.size());
+  }
+
+  private boolean isPacing() {
+    return Double.isFinite(paceCallsASecond);
+  }
+
+  private void sendVolley() {
+    long nowNanos = timers.nanos();
+    if (nowNanos >= pauseUntilNanos) {
+      double most = Math.min(MAX_VOLLEY_CALLS, paceCallsASecond * MAX_PAUSE_SECONDS);
+      long pauseNanos = (long) (sendHeld((int) most) * SECOND_NANOS / paceCallsASecond);
+      // A timer that fires late must not lower the pace.
+      pauseUntilNanos = Math.max(pauseUntilNanos, nowNanos - TIMER_SLACK_NANOS) + pauseNanos;
+    }
+    if (!held.isEmpty()) {
+      nextVolley.setAt(pauseUntilNanos);
+    }
+  }
+
+  private int sendHeld(int most) {
+    int sent = 0;
+    while (sent < most && !held.isEmpty()) {
+      Call first = held.iterator().next();
+      held.remove(first);
+      if (!first.refuseIfTooLate()) {
+        sent++;
+        sendCounted(first);
+      }
+    }
+    return sent;
+  }
+
+  /** Each call counts for less as it ages, which makes the sum a rate over about a second. */
+  private void sendCounted(Call call) {
+    long nowNanos = timers.nanos();
+    sentCallsASecond = sentCallsASecond * Math.exp((lastSentNanos - nowNanos) / SECOND_NANOS) + 1;
+    lastSentNanos = nowNanos;
+    send.accept(call);
+  }
+}
