@@ -20,17 +20,17 @@ final class Pacer {
   static final int LATE_ROUNDS_TO_BEGIN = Integer.getInteger("x.rounds", 3);
 
   private static final double SECOND_NANOS = 1e9;
-  private static final double SLOWER = Double.parseDouble(System.getProperty("x.slower", "0.8"));
+  private static final long HICCUP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** For each timely round in a row, so that the pace returns quickly once the way is free. */
-  private static final double FASTER = Double.parseDouble(System.getProperty("x.faster", "0.05"));
+  private static final double FASTER = Double.parseDouble(System.getProperty("x.faster", "0.1"));
 
   private static final double LEAST_CALLS_A_SECOND = 0.5;
 
   /** A pace of this many times what is sent holds nothing back, and is dropped. */
   private static final double AMPLE = 4;
 
-  private static final int MAX_VOLLEY_CALLS = Integer.getInteger("x.volley", 32);
+  private static final int MAX_VOLLEY_CALLS = Integer.getInteger("x.volley", 4);
   private static final long MAX_PAUSE_SECONDS = 2;
   private static final long TIMER_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -45,6 +45,7 @@ final class Pacer {
   private long pauseUntilNanos;
   private double sentCallsASecond;
   private long lastSentNanos;
+  private long lateSinceNanos;
   private int lateRounds;
   private int timelyRounds;
 
@@ -80,10 +81,19 @@ final class Pacer {
 
   void late() {
     timelyRounds = 0;
-    if (isPacing() || ++lateRounds >= LATE_ROUNDS_TO_BEGIN) {
-      paceCallsASecond =
-          Math.max(LEAST_CALLS_A_SECOND, SLOWER * Math.min(paceCallsASecond, sentCallsASecond));
+    if (lateRounds++ == 0) {
+      lateSinceNanos = timers.nanos();
     }
+    if (!isPacing()) {
+      if (lateRounds < LATE_ROUNDS_TO_BEGIN || timers.nanos() - lateSinceNanos < HICCUP_NANOS) {
+        return;
+      }
+      lateRounds = 1;
+    }
+    // A fifth less, then a sixth, and so on: what several cuts did not cure may have another cause.
+    double share = 1 - 1.0 / (4 + lateRounds);
+    paceCallsASecond =
+        Math.max(LEAST_CALLS_A_SECOND, share * Math.min(paceCallsASecond, sentCallsASecond));
   }
 
   void timely() {

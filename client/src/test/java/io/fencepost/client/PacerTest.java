@@ -145,7 +145,7 @@ class PacerTest extends ScriptedCluster {
 
   private void congest() {
     rounds(1, NEAR_MILLIS, 0);
-    rounds(Pacer.LATE_ROUNDS_TO_BEGIN, FAR_MILLIS, 0);
+    rounds(5, FAR_MILLIS, 0);
   }
 
   private void rounds(int count, int transitMillis, int millisAtNode) {
