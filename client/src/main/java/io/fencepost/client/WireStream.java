@@ -28,10 +28,6 @@ final class WireStream extends SimpleChannelInboundHandler<ByteBuf>
   private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int BATCH_BYTES = 64 << 10;
 
-  private static final long TICK_NANOS = Integer.getInteger("x.tick", 0) * 1_000_000L;
-  private static final boolean DELAY_ACKS = Boolean.getBoolean("x.acks");
-
-  private long flushedNanos;
   private final Loop loop;
   private final Transport.Listener listener;
   private final FrameReader frames = new FrameReader();
@@ -145,11 +141,7 @@ final class WireStream extends SimpleChannelInboundHandler<ByteBuf>
   /** All that the loop queues before it gets to the flush leaves in one write. */
   private void queue(Frame frame) {
     if (unsent.isEmpty()) {
-      if (TICK_NANOS > 0) {
-        loop.schedule(Math.max(0, flushedNanos + TICK_NANOS - loop.nanos()), flusher);
-      } else {
-        loop.execute(flusher);
-      }
+      loop.execute(flusher);
     }
     unsent.add(frame);
     unsentBytes += frame.sizeBytes();
@@ -166,11 +158,6 @@ final class WireStream extends SimpleChannelInboundHandler<ByteBuf>
     unsent.clear();
     unsentBytes = 0;
     channel.writeAndFlush(bytes, channel.voidPromise());
-    long nowNanos = loop.nanos();
-    if (DELAY_ACKS && nowNanos - flushedNanos > 40_000_000 && channel.isOpen()) {
-      channel.config().setOption(io.netty.channel.epoll.EpollChannelOption.TCP_QUICKACK, false);
-    }
-    flushedNanos = nowNanos;
     silence.start();
   }
 

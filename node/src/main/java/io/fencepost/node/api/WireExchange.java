@@ -30,8 +30,6 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
   private static final Logger LOG = LoggerFactory.getLogger(WireExchange.class);
   private static final long SIGN_OF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  private static final int TICK_MILLIS = Integer.getInteger("x.tick", 0);
-
   private final Exchanges exchanges;
   private final Channel channel;
   private final Exchange exchange;
@@ -120,11 +118,7 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
     write.addListener(
         done -> {
           if (done.isSuccess()) {
-            if (TICK_MILLIS > 0) {
-              channel.eventLoop().schedule(whenWritten, TICK_MILLIS, TimeUnit.MILLISECONDS);
-            } else {
-              whenWritten.run();
-            }
+            whenWritten.run();
           } else {
             exchange.drop();
           }
