@@ -16,21 +16,15 @@ import java.util.function.Consumer;
  * so do its grants, commits and answers. So a network that is short of packets carries more.
  */
 final class Pacer {
-  /** Fewer would take a pause of either process, or a lost packet, for congestion. */
-  static final int LATE_ROUNDS_TO_BEGIN = Integer.getInteger("x.rounds", 3);
-
   private static final double SECOND_NANOS = 1e9;
-  private static final long HICCUP_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** For each timely round in a row, so that the pace returns quickly once the way is free. */
-  private static final double FASTER = Double.parseDouble(System.getProperty("x.faster", "0.1"));
-
   private static final double LEAST_CALLS_A_SECOND = 0.5;
 
   /** A pace of this many times what is sent holds nothing back, and is dropped. */
   private static final double AMPLE = 4;
 
-  private static final int MAX_VOLLEY_CALLS = Integer.getInteger("x.volley", 4);
+  /** More would save few packets, and make the rounds that steer the pace rare. */
+  private static final int MAX_VOLLEY_CALLS = 8;
+
   private static final long MAX_PAUSE_SECONDS = 2;
   private static final long TIMER_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -45,9 +39,8 @@ final class Pacer {
   private long pauseUntilNanos;
   private double sentCallsASecond;
   private long lastSentNanos;
-  private long lateSinceNanos;
-  private int lateRounds;
-  private int timelyRounds;
+  private int cutsInARow;
+  private int raisesInARow;
 
   Pacer(Timers timers, Consumer<Call> send) {
     this.timers = timers;
@@ -79,43 +72,34 @@ final class Pacer {
     return List.copyOf(held);
   }
 
-  void late() {
-    timelyRounds = 0;
-    if (lateRounds++ == 0) {
-      lateSinceNanos = timers.nanos();
-    }
-    if (!isPacing()) {
-      if (lateRounds < LATE_ROUNDS_TO_BEGIN || timers.nanos() - lateSinceNanos < HICCUP_NANOS) {
-        return;
-      }
-      lateRounds = 1;
-    }
-    // A fifth less, then a sixth, and so on: what several cuts did not cure may have another cause.
-    double share = 1 - 1.0 / (4 + lateRounds);
+  boolean isPacing() {
+    return Double.isFinite(paceCallsASecond);
+  }
+
+  /** By a fifth, then by a sixth, and so on: what several cuts did not cure may be no queue. */
+  void slowDown() {
+    raisesInARow = 0;
+    double share = 1 - 1.0 / (5 + cutsInARow++);
     paceCallsASecond =
         Math.max(LEAST_CALLS_A_SECOND, share * Math.min(paceCallsASecond, sentCallsASecond));
   }
 
-  void timely() {
-    lateRounds = 0;
-    if (isPacing()) {
-      paceCallsASecond *= 1 + FASTER * ++timelyRounds;
-      if (held.isEmpty() && paceCallsASecond > AMPLE * sentCallsASecond) {
-        lift();
-      }
+  /** By a tenth, then by two, and so on, so that the pace returns quickly once the way is free. */
+  void speedUp() {
+    cutsInARow = 0;
+    paceCallsASecond *= 1 + ++raisesInARow / 10.0;
+    if (held.isEmpty() && paceCallsASecond > AMPLE * sentCallsASecond) {
+      lift();
     }
   }
 
   /** Lets all calls go. */
   void lift() {
     paceCallsASecond = Double.POSITIVE_INFINITY;
-    lateRounds = 0;
+    cutsInARow = 0;
+    pauseUntilNanos = 0;
     nextVolley.cancel();
     sendHeld(held.size());
-  }
-
-  private boolean isPacing() {
-    return Double.isFinite(paceCallsASecond);
   }
 
   private void sendVolley() {

@@ -71,7 +71,10 @@ final class Route {
       call.belongTo(child);
     }
     for (Call call :
-        Stream.of(waiting, throttle.held(), pacer.held()).flatMap(Collection::stream).filter(passed).toList()) {
+        Stream.of(waiting, throttle.held(), pacer.held())
+            .flatMap(Collection::stream)
+            .filter(passed)
+            .toList()) {
       remove(call);
       call.dispatch();
     }

@@ -70,6 +70,18 @@ class PacerTest extends ScriptedCluster {
   }
 
   @Test
+  void aWayThatIsUnsteadyWhateverItCarriesIsNotSparedForLong() {
+    congest();
+
+    for (int turn = 0; turn < 20; turn++) {
+      rounds(1, NEAR_MILLIS, 0);
+      rounds(4, 50, 0);
+    }
+
+    assertNothingIsHeldBack();
+  }
+
+  @Test
   void onePauseIsNoCongestionHoweverManyAnswersItDelays() {
     rounds(1, NEAR_MILLIS, 0);
     read(CALLS);
