@@ -422,3 +422,12 @@ The tightenings in this last table were then read by someone else again.
 - **Found by:** reading logs and folders.
 - **Fix:** that logger is off, and each group logs once that a peer is lost, and once that it is back. Those folders go with the replica.
 - **Kept found by:** `DeadPeerLogTest`, and `ReshapeTest.aNodeWhoseReplicasHaveMovedAwayKeepsNoStateAndCanHaveThemBack`.
+
+## A follower whose snapshot was ahead of its leader's never caught up
+
+- **What:** a leader died just as a follower had fetched its snapshot. The next leader asked before that was loaded, and so sent from further back.
+  SOFAJRaft takes an entry that only the snapshot covers for a mismatch. So the leader went further back, sent its own older snapshot, and began
+  again, 133,000 times in a minute. With one node dead the shard could commit nothing. Nothing was lost.
+- **Found by:** `MoveTest.aNodeThatStartedAsALearnerIsElectedWhenOnlyItsLogCanWin`, once, on a busy machine.
+- **Fix:** the follower leaves out what its snapshot covers (`CoveredEntries`), unless the terms show another history.
+- **Kept found by:** `RebuildTest.aFollowerWhoseSnapshotIsAheadOfWhatTheLeaderSendsCatchesUp`, and `CoveredEntriesTest`.

@@ -11,7 +11,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 
-/** What moves, splits and early elections need of JRaft's private fields. Its version is pinned. */
+/** What is needed of JRaft's private fields. Its version is pinned. */
 final class EngineFields {
   private static final Field ELECTION_TIMER = field("electionTimer");
   private static final Field CONFIGURATION = field("conf");
@@ -52,6 +52,11 @@ final class EngineFields {
   /** {@link Configurations} will not do: an entry may be replayed before it reaches this disk. */
   static ConfigurationEntry configurationAt(NodeImpl node, long index) {
     return ((LogManager) read(LOG, node)).getConfiguration(index);
+  }
+
+  /** Whether JRaft can tell the term of that entry. */
+  static boolean holds(NodeImpl node, long index) {
+    return ((LogManager) read(LOG, node)).getTerm(index) != 0;
   }
 
   /** As if the leader had been silent for a whole timeout. Its next message undoes this. */

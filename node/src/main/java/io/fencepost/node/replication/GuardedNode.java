@@ -247,8 +247,9 @@ final class GuardedNode extends NodeImpl {
             System.nanoTime());
     try {
       rewindElectionTimer(request.getServerId());
-      stopIfReplayedEntriesDiffer(request, done);
-      return super.handleAppendEntriesRequest(request, done);
+      AppendEntriesRequest rest = withoutCoveredEntries(request);
+      stopIfReplayedEntriesDiffer(rest, done);
+      return super.handleAppendEntriesRequest(rest, done);
     } catch (RuntimeException e) {
       // JRaft would log the entries, which hold patient data.
       if (getNodeState().isActive()) {
@@ -256,6 +257,14 @@ final class GuardedNode extends NodeImpl {
       }
       return NOT_NOW;
     }
+  }
+
+  private AppendEntriesRequest withoutCoveredEntries(AppendEntriesRequest request) {
+    Mark snapshot = storage.snapshotEnd();
+    long previous = request.getPrevLogIndex();
+    return 0 < previous && previous < snapshot.logIndex() && !EngineFields.holds(this, previous)
+        ? CoveredEntries.skip(request, snapshot)
+        : request;
   }
 
   /**

@@ -77,6 +77,10 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
     return log.end().merge(snapshotEnd).merge(new Mark(term(), 0, 0));
   }
 
+  Mark snapshotEnd() {
+    return snapshotEnd;
+  }
+
   long snapshotIndex() {
     return snapshotEnd.logIndex();
   }

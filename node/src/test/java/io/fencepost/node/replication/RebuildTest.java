@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.fencepost.protocol.ReplicaReport.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +21,40 @@ import org.junit.jupiter.api.io.TempDir;
 /** Snapshots, and replicas whose files are lost or damaged. */
 class RebuildTest {
   @TempDir Path folder;
+
+  /** As when the last leader's snapshot arrives just after the next has asked how far it is. */
+  @Test
+  void aFollowerWhoseSnapshotIsAheadOfWhatTheLeaderSendsCatchesUp() throws Exception {
+    try (Sites sites = new Sites(folder, 3)) {
+      sites.found();
+      Site b = sites.get(1);
+      Site c = sites.get(2);
+      for (String value : List.of("1", "2")) {
+        sites.write(value);
+        Sites.snapshot(sites.get(0));
+      }
+      sites.awaitEverywhere("first", "1", "2");
+      c.stop();
+      // Each is too large to travel with another.
+      for (String value : List.of("3", "4", "5", "6")) {
+        sites.write(value + "\n" + "x".repeat(600_000));
+        Sites.await().until(() -> b.values().contains(value));
+        Sites.snapshot(b);
+      }
+      // With nothing committed beyond its snapshot, c cannot tell that it is stuck.
+      sites.get(0).stopClock();
+      sites.get(0).cutTo(b, AppendEntriesRequest.class);
+      b.cutTo(c, RequestVoteRequest.class);
+      b.stop();
+      c.wipeDisk();
+      b.keepOldDisk();
+      Files.move(b.oldDisk(), c.folder);
+      sites.named("bc").forEach(Site::start);
+      sites.get(0).propose("7");
+
+      Sites.awaitAt(sites.named("ac"), "first", "1", "2", "3", "4", "5", "6", "7");
+    }
+  }
 
   @Test
   void anEmptyReplicaGetsASnapshotWhileTheLeaderHoldsTheLogForIt() throws IOException {

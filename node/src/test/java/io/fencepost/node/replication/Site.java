@@ -191,7 +191,7 @@ final class Site {
     return folder.resolveSibling(member.getName() + ".damaged");
   }
 
-  private Path oldDisk() {
+  Path oldDisk() {
     return folder.resolveSibling(member.getName() + ".old");
   }
 }
