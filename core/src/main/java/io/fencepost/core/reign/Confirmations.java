@@ -13,9 +13,12 @@ import java.util.function.Consumer;
  * Holds answers back until a majority has confirmed the leader in a round begun after they were
  * handed in. A leader that was deposed without knowing it therefore tells nobody anything. All that
  * wait share one round, and while it is out, a worker reads the records that they will need.
+ *
+ * <p>Under load the round is the next entry of the log, which costs no message of its own. It is
+ * proposed after they were handed in, and could not be committed had a later reign begun by then.
  */
 final class Confirmations {
-  private static final int MAX_ROUNDS_IN_FLIGHT = 2;
+  private static final int MAX_OWN_ROUNDS_IN_FLIGHT = 2;
 
   /** Further records are read one by one as they are answered, so that few are in memory. */
   private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
@@ -36,17 +39,18 @@ final class Confirmations {
   private final Ports ports;
   private final Records records;
   private final long term;
-  private final long gapNanos;
+  private final Proposals proposals;
   private final List<Round> inFlight = new ArrayList<>();
   private Round next = new Round();
   private long nextStartNanos;
+  private int ownRoundsInFlight;
   private int waiting;
 
-  Confirmations(Ports ports, Records records, long term, long gapNanos) {
+  Confirmations(Ports ports, Records records, long term, Proposals proposals) {
     this.ports = ports;
     this.records = records;
     this.term = term;
-    this.gapNanos = gapNanos;
+    this.proposals = proposals;
   }
 
   /** If the reign ends first, the call is told so instead. */
@@ -65,17 +69,21 @@ final class Confirmations {
     return waiting;
   }
 
-  /** Begins a round if one is due. Returns when the next will be. */
+  /**
+   * Begins a round if one is due, just before the proposals are flushed. Returns when one will be.
+   */
   long flush(long nowNanos) {
-    if (next.size() == 0 || inFlight.size() >= MAX_ROUNDS_IN_FLIGHT) {
+    if (next.size() == 0) {
       return Long.MAX_VALUE;
     }
-    if (nowNanos < nextStartNanos) {
-      return nextStartNanos;
+    boolean byEntry = proposals.hasPromptEntry(nowNanos);
+    long dueNanos = byEntry ? proposals.dueNanos() : ownRoundDueNanos();
+    if (nowNanos < dueNanos) {
+      return dueNanos;
     }
-    begin(next);
+    begin(next, byEntry);
     next = new Round();
-    nextStartNanos = nowNanos + gapNanos;
+    nextStartNanos = nowNanos + proposals.gapNanos();
     return Long.MAX_VALUE;
   }
 
@@ -87,10 +95,18 @@ final class Confirmations {
     }
   }
 
-  private void begin(Round round) {
+  private long ownRoundDueNanos() {
+    return ownRoundsInFlight < MAX_OWN_ROUNDS_IN_FLIGHT ? nextStartNanos : Long.MAX_VALUE;
+  }
+
+  private void begin(Round round, boolean byEntry) {
     inFlight.add(round);
     round.stepsLeft = round.withRecord.isEmpty() ? 1 : 2;
-    ports.log().confirm(term, () -> stepDone(round));
+    if (byEntry) {
+      proposals.addOther(entry -> {}, () -> stepDone(round), () -> {});
+    } else {
+      ask(round);
+    }
     if (!round.withRecord.isEmpty()) {
       ports
           .workers()
@@ -101,6 +117,18 @@ final class Confirmations {
                 stepDone(round);
               });
     }
+  }
+
+  private void ask(Round round) {
+    ownRoundsInFlight++;
+    ports
+        .log()
+        .confirm(
+            term,
+            () -> {
+              ownRoundsInFlight--;
+              stepDone(round);
+            });
   }
 
   private List<StoredRecord> readAhead(List<Held<Consumer<StoredRecord>>> wanted) {

@@ -21,6 +21,15 @@ import java.util.function.LongConsumer;
  */
 final class Proposals implements ProgressLog {
   private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+
+  /** Where a commit takes longer than usual, entries are spaced so that about this many are out. */
+  private static final int USUAL_ENTRIES_IN_FLIGHT = 3;
+
+  private static final int MOST_GAPS = 3;
+
+  /** A log slower than this is held up by a disk or by large entries, which no read need be. */
+  private static final long PROMPT_NANOS = 10_000_000;
+
   private static final int FULL_ENTRY_BYTES = 1 << 20;
   private static final long MAX_UNREPLAYED_BYTES = 64 << 20;
 
@@ -41,7 +50,7 @@ final class Proposals implements ProgressLog {
   private final long reign;
   private final long startMillis;
   private final long leaderlessMillis;
-  private final long gapNanos;
+  private final long leastGapNanos;
   private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
   private long nextSequence;
@@ -49,14 +58,14 @@ final class Proposals implements ProgressLog {
   private long unreplayedBytes;
   private double latencyNanos;
 
-  Proposals(Ports ports, long term, ShardState state, long gapNanos) {
+  Proposals(Ports ports, long term, ShardState state, long leastGapNanos) {
     this.ports = ports;
     this.term = term;
-    this.gapNanos = gapNanos;
+    this.leastGapNanos = leastGapNanos;
     reign = state.reign();
     startMillis = state.timeMillis();
     leaderlessMillis = state.leaderlessMillis();
-    lastProposedNanos = -gapNanos;
+    lastProposedNanos = -leastGapNanos;
   }
 
   @Override
@@ -120,20 +129,41 @@ final class Proposals implements ProgressLog {
     waiting.getLast().hurried = true;
   }
 
+  /**
+   * The time to leave between two rounds. Each costs packets and syncs, which make a busy link or
+   * disk slower still, so the gap grows with the time that a commit takes.
+   */
+  long gapNanos() {
+    long spaced = latencyNanos() / USUAL_ENTRIES_IN_FLIGHT;
+    return Math.max(leastGapNanos, Math.min(spaced, MOST_GAPS * leastGapNanos));
+  }
+
+  /** Whether an entry is being gathered, and is likely to be replayed within milliseconds. */
+  boolean hasPromptEntry(long nowNanos) {
+    return waiting.size() == 1
+        && waiting.getLast().bytes < FULL_ENTRY_BYTES
+        && latencyNanos < PROMPT_NANOS
+        && (inFlight.isEmpty() || nowNanos - inFlight.getFirst().proposedNanos < PROMPT_NANOS);
+  }
+
+  /** When the next entry may be proposed. */
+  long dueNanos() {
+    if (waiting.isEmpty() || inFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
+      return Long.MAX_VALUE;
+    }
+    boolean gathering = waiting.size() == 1 && !waiting.getLast().hurried;
+    return gathering ? lastProposedNanos + gapNanos() : 0;
+  }
+
   /** Proposes what is due. Returns when more will be. */
   long flush(long nowNanos) {
     if (inFlight.isEmpty() && nowNanos - lastProposedNanos >= IDLE_ENTRY_NANOS) {
       batchFor(0);
     }
-    while (!waiting.isEmpty() && inFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
-      if (waiting.size() == 1
-          && !waiting.getLast().hurried
-          && nowNanos < lastProposedNanos + gapNanos) {
-        return lastProposedNanos + gapNanos;
-      }
+    while (nowNanos >= dueNanos()) {
       propose(waiting.removeFirst(), nowNanos);
     }
-    return Long.MAX_VALUE;
+    return dueNanos();
   }
 
   void replayed(long sequence) {

@@ -59,7 +59,7 @@ public final class Reign {
             state,
             timers,
             proposals,
-            new Confirmations(ports, state.records(), term, gapNanos),
+            new Confirmations(ports, state.records(), term, proposals),
             new Tokens(state, proposals, begin.getReserveTokens()),
             new LockTable(settings, timers, this::turnsFor),
             new Budgets(state.queues(), budgetBytes),
