@@ -19,6 +19,7 @@ import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import java.util.function.Supplier;
 /** A leader whose log commits at once, on a hand-driven clock. Only "records" is reachable. */
 final class LoneShard implements Log, Databases, Workers, Caller {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> unsynced = new ArrayList<>();
   private final Map<Long, Response> responses = new HashMap<>();
   private final MemoryTables tables = new MemoryTables();
   private final Shard shard;
@@ -36,6 +38,8 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private long lastId;
   private boolean pharmacyUp;
   private boolean stalled;
+  private boolean syncsStalled;
+  private int ownRounds;
   private List<String> shortOfDisk = List.of();
 
   /** The default settings, but for these. */
@@ -78,8 +82,11 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     return answerTo(send(request));
   }
 
-  long send(Request.Builder request) {
-    shard.handle(Call.of(request.setId(++lastId).build(), this));
+  /** They arrive within one tick. Returns the id of the last. */
+  long send(Request.Builder... requests) {
+    for (Request.Builder request : requests) {
+      shard.handle(Call.of(request.setId(++lastId).build(), this));
+    }
     settle();
     return lastId;
   }
@@ -95,7 +102,20 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     stalled = true;
   }
 
+  /** No entry is committed, while all else goes on. */
+  void stallSyncs() {
+    syncsStalled = true;
+  }
+
+  /** How often the followers were asked for a confirmation alone. */
+  int ownRounds() {
+    return ownRounds;
+  }
+
   void resume() {
+    syncsStalled = false;
+    tasks.addAll(unsynced);
+    unsynced.clear();
     stalled = false;
     settle();
   }
@@ -139,11 +159,12 @@ final class LoneShard implements Log, Databases, Workers, Caller {
 
   @Override
   public void propose(long term, LogEntry entry) {
-    tasks.add(() -> shard.replay(entry));
+    (syncsStalled ? unsynced : tasks).add(() -> shard.replay(entry));
   }
 
   @Override
   public void confirm(long term, Runnable confirmed) {
+    ownRounds++;
     tasks.add(confirmed);
   }
 

@@ -1,0 +1,68 @@
+package io.fencepost.core;
+
+import static io.fencepost.core.Requests.PATIENT;
+import static io.fencepost.core.Requests.commit;
+import static io.fencepost.core.Requests.lock;
+import static io.fencepost.core.Requests.part;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Request;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RoundsTest {
+  private static final String OTHER = "patient/7";
+
+  private final LoneShard shard = new LoneShard(Map.of());
+  private final Request.Builder commit =
+      commit(shard.ask(lock(PATIENT)).getGranted().getToken(), part("records", "{}"));
+
+  @Test
+  void anEntryThatLeavesAnywayConfirmsTheLeaderOnceItIsCommitted() {
+    int roundsBefore = shard.ownRounds();
+    shard.stallSyncs();
+
+    long waiter = shard.send(commit, lock(OTHER));
+    assertThat(shard.answerTo(waiter).hasGranted()).isFalse();
+
+    shard.resume();
+    assertThat(shard.answerTo(waiter).hasGranted()).isTrue();
+    assertThat(shard.ownRounds()).isEqualTo(roundsBefore);
+  }
+
+  @Test
+  void anEntryThatHasLeftConfirmsNobodyWhoCameLater() {
+    shard.stallSyncs();
+    shard.send(commit);
+    int roundsBefore = shard.ownRounds();
+
+    shard.send(lock(OTHER));
+
+    assertThat(shard.ownRounds()).isEqualTo(roundsBefore + 1);
+  }
+
+  @Test
+  void grantsDoNotWaitForALogThatIsSlow() {
+    long token = shard.ask(lock("patient/8")).getGranted().getToken();
+    shard.stallSyncs();
+    shard.send(commit);
+    shard.pass(ofMillis(20));
+
+    long waiter =
+        shard.send(commit(token, part("records", "{}")).setEntity("patient/8"), lock(OTHER));
+
+    assertThat(shard.answerTo(waiter).hasGranted()).isTrue();
+  }
+
+  @Test
+  void thoseWhoWaitForAnEntryAreToldWhenTheReignEnds() {
+    shard.stallSyncs();
+    long waiter = shard.send(commit, lock(OTHER));
+
+    shard.interruptReign(ofMillis(1), ofMillis(0));
+
+    assertThat(shard.answerTo(waiter).getFailure().getCode()).isEqualTo(Code.NOT_LEADER);
+  }
+}
