@@ -43,11 +43,6 @@ final class Chains {
     this.queue = queue;
   }
 
-  /** How many entries replay has added to the line since it was last taken up. */
-  long gathered() {
-    return queue.line().end() - nextPosition;
-  }
-
   boolean hasReady() {
     return !readyFresh.isEmpty() || !readyOld.isEmpty();
   }

@@ -18,10 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Courier {
   private static final int MAX_BATCHES_IN_FLIGHT = 4;
-
-  /** A larger batch holds up the shard's thread, and whatever follows it on the link. */
-  private static final int ENOUGH_ENTRIES = 150;
-
   private static final long PROBE_NANOS = 250_000_000;
   private static final long PROGRESS_NANOS = 100_000_000;
 
@@ -127,8 +123,7 @@ public final class Courier {
 
   /** Fresh updates gather for a moment, since each batch costs the database a sync. */
   private void deliver(long nowNanos) {
-    boolean due = nowNanos >= nextDeliveryNanos || chains.gathered() >= ENOUGH_ENTRIES;
-    if (due && batchesInFlight < MAX_BATCHES_IN_FLIGHT) {
+    if (nowNanos >= nextDeliveryNanos && batchesInFlight < MAX_BATCHES_IN_FLIGHT) {
       nextDeliveryNanos = nextBeat(nowNanos, settings.deliveryMillis() * 1_000_000L);
       chains.takeUpLine();
       send(MAX_BATCHES_IN_FLIGHT);
