@@ -1,5 +1,7 @@
 package io.fencepost.node.storage.records;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +19,9 @@ final class Cleaner {
 
   /** While it sheds what it inherited on a roomy disk, the files must also have grown this much. */
   private static final double URGENT_GROWTH = 1.2;
+
+  /** How fast inherited files shrink on a roomy disk. Haste slows updates (journal/moving.md). */
+  private static final long SHED_BYTES_PER_SECOND = 4 << 20;
 
   private static final long SLACK_BYTES = 2L * Segment.FULL_BYTES;
 
@@ -36,6 +41,8 @@ final class Cleaner {
   /** The files' size at a split or a load, until the cleaner has caught up. Otherwise 0. */
   private final AtomicLong inheritedBytes = new AtomicLong();
 
+  private volatile long inheritedNanos;
+
   /**
    * @param retire is given segments that nothing points to any more
    */
@@ -54,7 +61,12 @@ final class Cleaner {
 
   /** The files as they are now may be half another shard's. That is no reason to hurry. */
   void inherit() {
+    inheritedNanos = System.nanoTime();
     inheritedBytes.set(segments.sealed().stream().mapToLong(Cleaner::costBytes).sum());
+  }
+
+  boolean isShedding() {
+    return inheritedBytes.get() > 0;
   }
 
   /** Meanwhile the index and the list of sealed segments fit together. */
@@ -76,6 +88,9 @@ final class Cleaner {
       inheritedBytes.compareAndSet(inherited, 0);
       return false;
     }
+    if (room.isRoomy() && costBytes(candidates) < inherited - dueToBeShed()) {
+      return false;
+    }
     Segment copy = segments.create();
     List<Move> moves = new ArrayList<>();
     for (Segment source : sources) {
@@ -91,6 +106,10 @@ final class Cleaner {
     room.cleanedAway(sources.stream().mapToLong(Segment::bytes).sum());
     retire.accept(sources);
     return true;
+  }
+
+  private long dueToBeShed() {
+    return SHED_BYTES_PER_SECOND * NANOSECONDS.toMillis(System.nanoTime() - inheritedNanos) / 1000;
   }
 
   private synchronized void replace(List<Segment> sources, Segment copy, List<Move> moves) {

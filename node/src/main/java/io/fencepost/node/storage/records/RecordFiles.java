@@ -56,7 +56,7 @@ public final class RecordFiles implements AutoCloseable {
   /** Writes, links and retires in the order asked, so that a snapshot finds all of its files. */
   private final ScheduledExecutorService writing = thread("record-writer");
 
-  private final ExecutorService cleaning = thread("record-cleaner");
+  private final ScheduledExecutorService cleaning = thread("record-cleaner");
   private final Semaphore roomInMemory = new Semaphore(MAX_UNWRITTEN_SEGMENTS);
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
   private final AtomicInteger splitsUnderWay = new AtomicInteger();
@@ -83,6 +83,7 @@ public final class RecordFiles implements AutoCloseable {
     cleaner = new Cleaner(segments, index, files, room, this::retire);
     writing.scheduleWithFixedDelay(
         () -> attempt(files::trim), TRIM_MILLIS, TRIM_MILLIS, TimeUnit.MILLISECONDS);
+    cleaning.scheduleWithFixedDelay(this::goOnShedding, 1, 1, TimeUnit.SECONDS);
   }
 
   /** Reads a snapshot's files against their checksums, on any thread. */
@@ -239,6 +240,13 @@ public final class RecordFiles implements AutoCloseable {
   private void beginShedding() {
     cleaner.inherit();
     cleaning.execute(() -> attempt(this::clean));
+  }
+
+  /** Not at any other time: during a load, rows that are not indexed yet would pass for dead. */
+  private void goOnShedding() {
+    if (cleaner.isShedding()) {
+      attempt(this::clean);
+    }
   }
 
   /** Starts over whenever the cleaner has moved a row meanwhile. Null for a key that has none. */
