@@ -2,6 +2,7 @@ package io.fencepost.node.placement;
 
 import io.fencepost.node.Charters;
 import io.fencepost.node.placement.Outlook.Group;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.MoveStep;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +101,25 @@ final class Moves {
     }
     return most(
         most(all, this::gap), it -> Math.min(it.group().width(), gap(it) - it.group().width()));
+  }
+
+  /** The hand-overs that even out leadership. */
+  List<Move> forLeadersInPlace() {
+    return forLeaders().stream().filter(it -> it.isHandOver() && !it.group().isBusy()).toList();
+  }
+
+  /**
+   * Gives each empty node a shard that is yet to be split, unless that is more than its share. The
+   * halves of a split share their files, so a copy of either costs as much as one of the whole.
+   */
+  List<Move> toEmptyNodes() {
+    long share = Charters.REPLICAS * KeyHash.SPACE / outlook.active().size();
+    if (outlook.groups().stream().anyMatch(group -> group.width() > share + ROUNDING)) {
+      return List.of();
+    }
+    List<Move> leading = forLeaders();
+    return (leading.isEmpty() ? forReplicas() : leading)
+        .stream().filter(it -> outlook.held(it.step().getTo()) == 0).toList();
   }
 
   /** Exactly then does the sum of the squares of the loads fall, which is why planning ends. */

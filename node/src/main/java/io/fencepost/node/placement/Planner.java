@@ -22,6 +22,9 @@ import java.util.function.Supplier;
  * zones, even leadership, even replicas. Each step serves the first aim that is not met, and harms
  * none before it. If the best step must wait for a busy node, the planner waits, rather than take a
  * lesser one that a later move would have to correct.
+ *
+ * <p>One thing goes before splitting: an empty node first gets a whole shard, and then leads half
+ * of it (journal/moving.md).
  */
 final class Planner {
   private Planner() {}
@@ -88,7 +91,8 @@ final class Planner {
       return beginOne(charter, outlook, urgent);
     }
     if (Steps.shardCount(charter) < Math.min(outlook.active().size(), Charters.MAX_SHARDS)) {
-      return splitWidest(charter, outlook);
+      List<Move> first = firstOf(List.of(moves::forLeadersInPlace, moves::toEmptyNodes));
+      return first.isEmpty() ? splitWidest(charter, outlook) : beginOne(charter, outlook, first);
     }
     if (outlook.isSplitting()) {
       return Optional.empty();

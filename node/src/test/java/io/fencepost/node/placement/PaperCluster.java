@@ -28,6 +28,7 @@ final class PaperCluster {
   final Map<String, Identity> answers = new HashMap<>();
 
   final List<PlacementStep> finished = new ArrayList<>();
+  long copiedHashes;
   Charter charter;
 
   /**
@@ -91,6 +92,7 @@ final class PaperCluster {
             ? Steps.finishSplit(charter, step)
             : Steps.finishMove(charter, step, Steps.replicasAfter(replicas, step.getMove())));
     finished.add(step);
+    copiedHashes += isCopy(step) ? Layouts.width(Layouts.group(charter, step.getShard())) : 0;
     return true;
   }
 

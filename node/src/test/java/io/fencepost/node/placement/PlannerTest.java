@@ -2,8 +2,10 @@ package io.fencepost.node.placement;
 
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.PlacementStep;
@@ -33,18 +35,35 @@ class PlannerTest {
   @CsvSource({
     "3,6,0", "3,6,3", "6,12,0", "6,12,3", "3,24,0", "3,24,3", "12,24,0", "3,96,0", "3,96,3"
   })
-  void doublingSplitsFirstAndThenCopiesOnlyWhatTheNewNodesHold(int from, int to, int zones) {
+  void doublingCopiesOnlyWhatTheNewNodesHoldInTwoMovesForEach(int from, int to, int zones) {
     PaperCluster cluster = new PaperCluster(from, from, zones, 1);
 
     cluster.add(to - from);
     cluster.settle();
 
-    assertThat(cluster.finished.subList(0, to - from)).allMatch(PlacementStep::hasSplit);
     assertThat(cluster.charter.getShardsCount()).isEqualTo(to);
-    assertThat(cluster.copies()).isEqualTo(3L * (to - from));
+    assertThat(cluster.copies()).isEqualTo(2L * (to - from));
+    assertThat(cluster.copiedHashes)
+        .isCloseTo(3 * KeyHash.SPACE * (to - from) / to, within(ROUNDING));
     assertThat(Layouts.activeNodes(cluster.charter))
         .allMatch(node -> cluster.heldBy(node).size() == 3 && cluster.ledBy(node).size() == 1);
     assertSound(cluster);
+  }
+
+  @Test
+  void newNodesGetWholeShardsBeforeAnySplitsAndLeadBeforeTheNextCopy() {
+    PaperCluster cluster = new PaperCluster(3, 3, 0, 1);
+    cluster.add(3);
+
+    cluster.plan();
+    assertThat(cluster.charter.getStepsList()).hasSize(3).allMatch(PlacementStep::hasMove);
+    while (cluster.charter.getShardsCount() < 6) {
+      cluster.finishAStep();
+    }
+    cluster.plan();
+
+    assertThat(cluster.copies()).isEqualTo(3);
+    assertThat(Layouts.activeNodes(cluster.charter)).allMatch(it -> cluster.ledBy(it).size() == 1);
   }
 
   @ParameterizedTest
