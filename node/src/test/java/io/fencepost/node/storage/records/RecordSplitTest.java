@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import java.io.IOException;
@@ -109,6 +112,29 @@ class RecordSplitTest {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> checkReloaded(part) < liveBytes * 8 / 5 + 3L * Segment.FULL_BYTES);
+    }
+  }
+
+  @Test
+  void nothingIsShedWhileALoadIsUnderWay() throws IOException {
+    begin();
+    write(20_000);
+    Path snapshot = newFolder();
+    List<String> names = parts.get(0).records().snapshot(snapshot).join();
+    List<Path> slowFiles =
+        Lists.transform(
+            names,
+            name -> {
+              if (name.equals(Iterables.getLast(names))) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_500));
+              }
+              return snapshot.resolve(name);
+            });
+
+    Path folder = newFolder();
+    try (RecordFiles loaded = new RecordFiles(folder, Ranges.ALL)) {
+      loaded.load(slowFiles);
+      check(new Part(Ranges.ALL, loaded, folder));
     }
   }
 
