@@ -5,8 +5,6 @@ import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Paces one replica's copying of snapshots, so that the logs on both disks hardly notice. It waits,
@@ -21,9 +19,10 @@ final class CopyPace implements SnapshotThrottle {
    */
   private static final int LEARNER_PART_BYTES = 256 << 10;
 
-  private static final Duration LEARNER_PAUSE = Duration.ofMillis(8);
+  private static final int LEARNER_BYTES_PER_SECOND = 40 << 20;
 
   private final RateLimiter nodeLimit;
+  private final RateLimiter learnerLimit = RateLimiter.create(LEARNER_BYTES_PER_SECOND);
   private final Group group;
   private final ReplicaFolder folder;
 
@@ -40,11 +39,12 @@ final class CopyPace implements SnapshotThrottle {
 
   @Override
   public long throttledByThroughput(long wantedBytes) {
+    boolean learns = group.shouldLearn();
     int bytes =
-        (int)
-            Math.min(
-                wantedBytes,
-                group.shouldLearn() ? LEARNER_PART_BYTES : Engine.SNAPSHOT_CHUNK_BYTES);
+        (int) Math.min(wantedBytes, learns ? LEARNER_PART_BYTES : Engine.SNAPSHOT_CHUNK_BYTES);
+    if (learns) {
+      learnerLimit.acquire(bytes);
+    }
     nodeLimit.acquire(bytes);
     return bytes;
   }
@@ -59,9 +59,6 @@ final class CopyPace implements SnapshotThrottle {
       return;
     } catch (IOException e) {
       throw folder.stop("Could not store a snapshot", e);
-    }
-    if (group.shouldLearn()) {
-      LockSupport.parkNanos(LEARNER_PAUSE.toNanos());
     }
   }
 }
