@@ -17,8 +17,6 @@ final class CopyPace implements SnapshotThrottle {
   /**
    * A voter that rebuilds leaves its shard one fault from stopping. A learner can take its time.
    */
-  private static final int LEARNER_PART_BYTES = 256 << 10;
-
   private static final int LEARNER_BYTES_PER_SECOND = 40 << 20;
 
   private final RateLimiter nodeLimit;
@@ -41,7 +39,7 @@ final class CopyPace implements SnapshotThrottle {
   public long throttledByThroughput(long wantedBytes) {
     boolean learns = group.shouldLearn();
     int bytes =
-        (int) Math.min(wantedBytes, learns ? LEARNER_PART_BYTES : Engine.SNAPSHOT_CHUNK_BYTES);
+        (int) Math.min(wantedBytes, learns ? Engine.SMALL_CHUNK_BYTES : Engine.SNAPSHOT_CHUNK_BYTES);
     if (learns) {
       learnerLimit.acquire(bytes);
     }

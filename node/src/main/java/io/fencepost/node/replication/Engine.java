@@ -15,6 +15,7 @@ final class Engine {
 
   private static final int MIB = 1 << 20;
   static final int SNAPSHOT_CHUNK_BYTES = MIB;
+  static final int SMALL_CHUNK_BYTES = MIB / 4;
 
   private Engine() {}
 
@@ -31,10 +32,10 @@ final class Engine {
             // start.
             "com.google.protobuf.use_unsafe_pre22_gencode",
             true,
-            // The buffer for a chunk of a snapshot grows by this much at a time, copying as it
-            // goes.
+            // A snapshot's sender fills this much, however little was asked for. For more, its
+            // buffer grows by this much at a time, copying as it goes.
             "jraft.byte_buf.size",
-            SNAPSHOT_CHUNK_BYTES);
+            SMALL_CHUNK_BYTES);
     properties.forEach((key, value) -> System.getProperties().putIfAbsent(key, value.toString()));
   }
 
