@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
   private static final Duration GONE = Duration.ofSeconds(5);
+  private static final Duration TAKE_OVER_WAIT = Duration.ofSeconds(6);
   private static final Duration PROMOTION_WAIT = Duration.ofSeconds(1);
 
   private record Underway(Lineup from, Lineup to, long beganNanos) {}
@@ -46,6 +47,7 @@ final class Mover {
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
   private long silenceTerm;
   private volatile List<String> latestGoal = List.of();
+  private volatile long goalSetNanos;
   private volatile @Nullable Underway underway;
 
   Mover(
@@ -76,7 +78,10 @@ final class Mover {
     if (leadership.term() == 0) {
       return CompletableFuture.completedFuture(waiting("a leader"));
     }
-    latestGoal = goal;
+    if (!goal.equals(latestGoal)) {
+      goalSetNanos = System.nanoTime();
+      latestGoal = goal;
+    }
     goal.stream()
         .filter(voter -> !voter.equals(group.self()))
         .forEach(voter -> node.client().connect(Group.peer(voter).getEndpoint()));
@@ -136,6 +141,9 @@ final class Mover {
   private ReshapeResponse take(MovePlan plan) {
     MovePlan.Step step = plan.next();
     if (step instanceof MovePlan.Change change) {
+      if (wouldForestallTakeOver(plan.present(), change.next())) {
+        return waiting("the replica that should lead to take over");
+      }
       List<String> unreached = unreachedNewcomers(plan.present(), change.next());
       return unreached.isEmpty()
           ? change(plan.present(), change.next())
@@ -162,6 +170,16 @@ final class Mover {
             .toBuilder()
             .setVotersInPlace(true)
             .build();
+  }
+
+  /**
+   * Nobody takes over while there is a learner. This node would go on leading for the whole copy,
+   * and send it besides the one that placement counts on.
+   */
+  private boolean wouldForestallTakeOver(Lineup from, Lineup to) {
+    return !from.learners().containsAll(to.learners())
+        && !group.shouldLead()
+        && System.nanoTime() - goalSetNanos < TAKE_OVER_WAIT.toNanos();
   }
 
   /** Every restart waits for a learner, so a node that is down is not made one. */
