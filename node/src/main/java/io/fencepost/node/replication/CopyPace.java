@@ -39,7 +39,8 @@ final class CopyPace implements SnapshotThrottle {
   public long throttledByThroughput(long wantedBytes) {
     boolean learns = group.shouldLearn();
     int bytes =
-        (int) Math.min(wantedBytes, learns ? Engine.SMALL_CHUNK_BYTES : Engine.SNAPSHOT_CHUNK_BYTES);
+        (int)
+            Math.min(wantedBytes, learns ? Engine.SMALL_CHUNK_BYTES : Engine.SNAPSHOT_CHUNK_BYTES);
     if (learns) {
       learnerLimit.acquire(bytes);
     }
