@@ -116,10 +116,16 @@ final class Planner {
         Moves.most(
             outlook.groups(),
             group -> isBeingSplit(charter, group) ? group.width() / 2 : group.width());
-    return widest.stream()
-        .filter(outlook::canSplit)
-        .findFirst()
-        .map(group -> Steps.beginSplit(charter, Layouts.group(charter, group.id())));
+    // A node that holds a shard and leads none needs no further copy to lead half of it.
+    List<Group> heldByIdle =
+        widest.stream()
+            .filter(group -> group.replicas().stream().anyMatch(node -> outlook.led(node) == 0))
+            .toList();
+    return (heldByIdle.isEmpty() ? widest : heldByIdle)
+        .stream()
+            .filter(outlook::canSplit)
+            .findFirst()
+            .map(group -> Steps.beginSplit(charter, Layouts.group(charter, group.id())));
   }
 
   private static boolean isBeingSplit(Charter charter, Group group) {
