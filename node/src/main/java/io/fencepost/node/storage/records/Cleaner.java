@@ -20,7 +20,7 @@ final class Cleaner {
   /** While it sheds what it inherited on a roomy disk, the files must also have grown this much. */
   private static final double URGENT_GROWTH = 1.2;
 
-  /** How fast inherited files shrink on a roomy disk. Haste slows updates (journal/moving.md). */
+  /** How fast inherited files shrink, unless the disk is tight (journal/moving.md). */
   private static final long SHED_BYTES_PER_SECOND = 4 << 20;
 
   private static final long SLACK_BYTES = 2L * Segment.FULL_BYTES;
@@ -88,7 +88,7 @@ final class Cleaner {
       inheritedBytes.compareAndSet(inherited, 0);
       return false;
     }
-    if (room.isRoomy() && costBytes(candidates) < inherited - dueToBeShed()) {
+    if (!room.isTight() && costBytes(candidates) < inherited - dueToBeShed()) {
       return false;
     }
     Segment copy = segments.create();

@@ -57,10 +57,6 @@ final class Room {
     return Doubles.constrainToRange(MOST_SLACK * freeShare / ROOMY_SHARE, LEAST_SLACK, MOST_SLACK);
   }
 
-  boolean isRoomy() {
-    return freeShare >= ROOMY_SHARE;
-  }
-
   boolean isTight() {
     return freeShare < TIGHT_SHARE;
   }
