@@ -20,7 +20,7 @@ final class Cleaner {
   /** While it sheds what it inherited on a roomy disk, the files must also have grown this much. */
   private static final double URGENT_GROWTH = 1.2;
 
-  /** How fast inherited files shrink, unless the disk is tight (journal/moving.md). */
+  /** How fast inherited files shrink (journal/moving.md). */
   private static final long SHED_BYTES_PER_SECOND = 4 << 20;
 
   private static final long SLACK_BYTES = 2L * Segment.FULL_BYTES;
@@ -43,6 +43,9 @@ final class Cleaner {
 
   private volatile long inheritedNanos;
 
+  /** Then haste would only fill a tight disk: a file stays until both halves have let go of it. */
+  private volatile boolean sharesFiles;
+
   /**
    * @param retire is given segments that nothing points to any more
    */
@@ -60,7 +63,8 @@ final class Cleaner {
   }
 
   /** The files as they are now may be half another shard's. That is no reason to hurry. */
-  void inherit() {
+  void inherit(boolean shared) {
+    sharesFiles = shared;
     inheritedNanos = System.nanoTime();
     inheritedBytes.set(segments.sealed().stream().mapToLong(Cleaner::costBytes).sum());
   }
@@ -88,7 +92,7 @@ final class Cleaner {
       inheritedBytes.compareAndSet(inherited, 0);
       return false;
     }
-    if (!room.isTight() && costBytes(candidates) < inherited - dueToBeShed()) {
+    if ((sharesFiles || !room.isTight()) && costBytes(candidates) < inherited - dueToBeShed()) {
       return false;
     }
     Segment copy = segments.create();

@@ -186,7 +186,7 @@ public final class RecordFiles implements AutoCloseable {
   public void load(List<Path> snapshotFiles) throws IOException {
     new Loader(segments, index).load(snapshotFiles);
     room.snapshotTaken();
-    beginShedding();
+    beginShedding(/* shared= */ false);
   }
 
   /**
@@ -202,7 +202,7 @@ public final class RecordFiles implements AutoCloseable {
             () -> {
               Index upper = index.split(at, ofChild);
               List<Segment> sealed = segments.sealed();
-              cleaner.inherit();
+              cleaner.inherit(/* shared= */ true);
               return CompletableFuture.supplyAsync(
                   () -> found(folder, ofChild, upper, sealed), writing);
             });
@@ -213,7 +213,7 @@ public final class RecordFiles implements AutoCloseable {
   /** Forgets the records from that key hash on. */
   public void dropFrom(long at) {
     cleaner.betweenMoves(() -> index.split(at, segments));
-    beginShedding();
+    beginShedding(/* shared= */ false);
   }
 
   @Override
@@ -233,12 +233,12 @@ public final class RecordFiles implements AutoCloseable {
     }
     checkHealth();
     RecordFiles child = new RecordFiles(ofChild, upper, () -> Room.Disk.of(folder));
-    child.beginShedding();
+    child.beginShedding(/* shared= */ true);
     return child;
   }
 
-  private void beginShedding() {
-    cleaner.inherit();
+  private void beginShedding(boolean shared) {
+    cleaner.inherit(shared);
     cleaning.execute(() -> attempt(this::clean));
   }
 
