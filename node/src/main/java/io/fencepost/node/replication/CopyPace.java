@@ -17,7 +17,7 @@ final class CopyPace implements SnapshotThrottle {
   /**
    * A voter that rebuilds leaves its shard one fault from stopping. A learner can take its time.
    */
-  private static final int LEARNER_BYTES_PER_SECOND = 40 << 20;
+  private static final int LEARNER_BYTES_PER_SECOND = 64 << 20;
 
   private final RateLimiter nodeLimit;
   private final RateLimiter learnerLimit = RateLimiter.create(LEARNER_BYTES_PER_SECOND);

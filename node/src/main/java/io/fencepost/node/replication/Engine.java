@@ -15,7 +15,7 @@ final class Engine {
 
   private static final int MIB = 1 << 20;
   static final int SNAPSHOT_CHUNK_BYTES = MIB;
-  static final int SMALL_CHUNK_BYTES = MIB / 4;
+  static final int SMALL_CHUNK_BYTES = MIB / 2;
 
   private Engine() {}
 
