@@ -31,8 +31,10 @@ import org.slf4j.LoggerFactory;
 final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
   private static final Duration GONE = Duration.ofSeconds(5);
-  private static final Duration TAKE_OVER_WAIT = Duration.ofSeconds(6);
   private static final Duration PROMOTION_WAIT = Duration.ofSeconds(1);
+
+  /** Enough for a node to warm up, and ask. */
+  private static final Duration TAKE_OVER_WAIT = Duration.ofSeconds(15);
 
   private record Underway(Lineup from, Lineup to, long beganNanos) {}
 
@@ -141,7 +143,7 @@ final class Mover {
   private ReshapeResponse take(MovePlan plan) {
     MovePlan.Step step = plan.next();
     if (step instanceof MovePlan.Change change) {
-      if (wouldForestallTakeOver(plan.present(), change.next())) {
+      if (wouldForestallTakeOver(plan, change.next())) {
         return waiting("the replica that should lead to take over");
       }
       List<String> unreached = unreachedNewcomers(plan.present(), change.next());
@@ -176,9 +178,12 @@ final class Mover {
    * Nobody takes over while there is a learner. This node would go on leading for the whole copy,
    * and send it besides the one that placement counts on.
    */
-  private boolean wouldForestallTakeOver(Lineup from, Lineup to) {
-    return !from.learners().containsAll(to.learners())
-        && !group.shouldLead()
+  private boolean wouldForestallTakeOver(MovePlan plan, Lineup next) {
+    return !plan.present().learners().containsAll(next.learners())
+        && group.wishedVoters().stream()
+            .limit(1)
+            .map(plan.answers()::get)
+            .anyMatch(heir -> heir != null && heir.getKeepingUp())
         && System.nanoTime() - goalSetNanos < TAKE_OVER_WAIT.toNanos();
   }
 
