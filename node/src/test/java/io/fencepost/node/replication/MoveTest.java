@@ -246,6 +246,22 @@ class MoveTest {
   }
 
   @Test
+  void theReplicaThatShouldLeadTakesOverBeforeALearnerIsAdded() throws IOException {
+    try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.found();
+      Site b = sites.get(1);
+      await().until(() -> b.report().getRole() == Role.FOLLOWER);
+      Charter.Builder charter = sites.charter.toBuilder().setVersion(1);
+      charter.getShardsBuilder(0).setReplicas(0, "b").setReplicas(1, "a");
+      sites.all.forEach(site -> site.replication().adopt(charter.build()));
+
+      sites.addLearnerFor("bad");
+
+      assertThat(b.leads()).isTrue();
+    }
+  }
+
+  @Test
   void aReplicaThatIsDeletedLeavesNoThreadsOfItsOwn() throws IOException {
     try (Sites sites = new Sites(folder, 2, 3)) {
       sites.found();
