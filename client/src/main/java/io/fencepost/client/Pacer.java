@@ -41,6 +41,7 @@ final class Pacer {
   private long lastSentNanos;
   private int cutsInARow;
   private int raisesInARow;
+  private boolean helped;
 
   Pacer(Timers timers, Consumer<Call> send) {
     this.timers = timers;
@@ -76,6 +77,11 @@ final class Pacer {
     return Double.isFinite(paceCallsASecond);
   }
 
+  /** Whether a round has been timely since pacing began. */
+  boolean hasHelped() {
+    return helped;
+  }
+
   /** By a fifth, then by a sixth, and so on: what several cuts did not cure may be no queue. */
   void slowDown() {
     raisesInARow = 0;
@@ -86,6 +92,7 @@ final class Pacer {
 
   /** By a tenth, then by two, and so on, so that the pace returns quickly once the way is free. */
   void speedUp() {
+    helped = true;
     cutsInARow = 0;
     paceCallsASecond *= 1 + ++raisesInARow / 10.0;
     if (held.isEmpty() && paceCallsASecond > AMPLE * sentCallsASecond) {
@@ -97,6 +104,7 @@ final class Pacer {
   void lift() {
     paceCallsASecond = Double.POSITIVE_INFINITY;
     cutsInARow = 0;
+    helped = false;
     pauseUntilNanos = 0;
     nextVolley.cancel();
     sendHeld(held.size());
@@ -105,7 +113,8 @@ final class Pacer {
   private void sendVolley() {
     long nowNanos = timers.nanos();
     if (nowNanos >= pauseUntilNanos) {
-      double most = Math.min(MAX_VOLLEY_CALLS, paceCallsASecond * MAX_PAUSE_SECONDS);
+      // Single calls make the rounds short, and so soon show whether pacing helps at all.
+      double most = helped ? Math.min(MAX_VOLLEY_CALLS, paceCallsASecond * MAX_PAUSE_SECONDS) : 1;
       long pauseNanos = (long) (sendHeld((int) most) * SECOND_NANOS / paceCallsASecond);
       // A timer that fires late must not lower the pace.
       pauseUntilNanos = Math.max(pauseUntilNanos, nowNanos - TIMER_SLACK_NANOS) + pauseNanos;

@@ -94,6 +94,9 @@ final class TransitWatch {
       leastNanos = transitNanos;
       toleranceNanos *= 2;
       lenientUntilNanos = nowNanos + LENIENT_NANOS;
+      if (!pacer.hasHelped()) {
+        pacer.lift();
+      }
     }
   }
 }

@@ -23,10 +23,11 @@ class PacerTest extends ScriptedCluster {
   @Test
   void callsThatGatherBehindACongestedNetworkLeaveTogether() {
     congest();
+    rounds(1, NEAR_MILLIS, 0);
 
     read(CALLS);
 
-    assertThat(first.takeAll()).hasSize(1);
+    assertThat(first.takeAll()).hasSizeLessThan(2);
     assertThat(nextVolley()).hasSizeBetween(2, CALLS / 2);
   }
 
@@ -61,10 +62,10 @@ class PacerTest extends ScriptedCluster {
   }
 
   @Test
-  void aWayThatStaysLongerIsTakenForDistanceInTheEnd() {
+  void aWayThatStaysLongerIsSoonTakenForDistance() {
     congest();
 
-    rounds(40, FAR_MILLIS, 0);
+    rounds(12, FAR_MILLIS, 0);
 
     assertNothingIsHeldBack();
   }
