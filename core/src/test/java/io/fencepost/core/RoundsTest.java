@@ -57,6 +57,21 @@ class RoundsTest {
   }
 
   @Test
+  void grantsDoNotWaitForSyncsThatTakeLongerThanTheNetwork() {
+    long token = shard.ask(lock("patient/8")).getGranted().getToken();
+    shard.stallSyncs();
+    shard.send(commit);
+    shard.freeze(ofMillis(2));
+    shard.resume();
+    shard.stallSyncs();
+
+    long waiter =
+        shard.send(commit(token, part("records", "{}")).setEntity("patient/8"), lock(OTHER));
+
+    assertThat(shard.answerTo(waiter).hasGranted()).isTrue();
+  }
+
+  @Test
   void thoseWhoWaitForAnEntryAreToldWhenTheReignEnds() {
     shard.stallSyncs();
     long waiter = shard.send(commit, lock(OTHER));

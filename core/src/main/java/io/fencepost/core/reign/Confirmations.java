@@ -14,11 +14,18 @@ import java.util.function.Consumer;
  * handed in. A leader that was deposed without knowing it therefore tells nobody anything. All that
  * wait share one round, and while it is out, a worker reads the records that they will need.
  *
- * <p>Under load the round is the next entry of the log, which costs no message of its own. It is
- * proposed after they were handed in, and could not be committed had a later reign begun by then.
+ * <p>Where the network takes longer than a sync, the round is the next entry of the log, if one is
+ * being gathered. That costs no message. It is proposed after they were handed in, and could not be
+ * committed had a later reign begun by then.
  */
 final class Confirmations {
   private static final int MAX_OWN_ROUNDS_IN_FLIGHT = 2;
+
+  /** An entry serves as the round only if a commit takes at most this many times an own round. */
+  private static final int SLOWEST_ENTRY = 2;
+
+  /** An own round goes at least this often, so that its time stays known. */
+  private static final long OWN_ROUND_NANOS = 50_000_000;
 
   /** Further records are read one by one as they are answered, so that few are in memory. */
   private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
@@ -44,6 +51,8 @@ final class Confirmations {
   private Round next = new Round();
   private long nextStartNanos;
   private int ownRoundsInFlight;
+  private long lastAskedNanos;
+  private double ownLatencyNanos;
   private int waiting;
 
   Confirmations(Ports ports, Records records, long term, Proposals proposals) {
@@ -76,14 +85,14 @@ final class Confirmations {
     if (next.size() == 0) {
       return Long.MAX_VALUE;
     }
-    boolean byEntry = proposals.hasPromptEntry(nowNanos);
+    boolean byEntry = mayGoByEntry(nowNanos);
     long dueNanos = byEntry ? proposals.dueNanos() : ownRoundDueNanos();
     if (nowNanos < dueNanos) {
       return dueNanos;
     }
     begin(next, byEntry);
     next = new Round();
-    nextStartNanos = nowNanos + proposals.gapNanos();
+    nextStartNanos = nowNanos + proposals.gapNanos((long) ownLatencyNanos);
     return Long.MAX_VALUE;
   }
 
@@ -93,6 +102,12 @@ final class Confirmations {
       round.plain.forEach(held -> held.call().fail(Failures.NOT_LEADER));
       round.withRecord.forEach(held -> held.call().fail(Failures.NOT_LEADER));
     }
+  }
+
+  private boolean mayGoByEntry(long nowNanos) {
+    return proposals.hasPromptEntry(nowNanos)
+        && proposals.latencyNanos() <= SLOWEST_ENTRY * ownLatencyNanos
+        && nowNanos - lastAskedNanos < OWN_ROUND_NANOS;
   }
 
   private long ownRoundDueNanos() {
@@ -120,6 +135,8 @@ final class Confirmations {
   }
 
   private void ask(Round round) {
+    long askedNanos = ports.nanoClock().getAsLong();
+    lastAskedNanos = askedNanos;
     ownRoundsInFlight++;
     ports
         .log()
@@ -127,6 +144,8 @@ final class Confirmations {
             term,
             () -> {
               ownRoundsInFlight--;
+              long tookNanos = ports.nanoClock().getAsLong() - askedNanos;
+              ownLatencyNanos += (tookNanos - ownLatencyNanos) / 16;
               stepDone(round);
             });
   }

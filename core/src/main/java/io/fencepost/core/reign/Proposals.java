@@ -22,8 +22,8 @@ import java.util.function.LongConsumer;
 final class Proposals implements ProgressLog {
   private static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
-  /** Where a commit takes longer than usual, entries are spaced so that about this many are out. */
-  private static final int USUAL_ENTRIES_IN_FLIGHT = 3;
+  /** Where rounds take long, they are spaced so that about this many are out. */
+  private static final int USUAL_ROUNDS_IN_FLIGHT = 3;
 
   private static final int MOST_GAPS = 3;
 
@@ -131,10 +131,10 @@ final class Proposals implements ProgressLog {
 
   /**
    * The time to leave between two rounds. Each costs packets and syncs, which make a busy link or
-   * disk slower still, so the gap grows with the time that a commit takes.
+   * disk slower still, so the gap grows with the time that one takes.
    */
-  long gapNanos() {
-    long spaced = latencyNanos() / USUAL_ENTRIES_IN_FLIGHT;
+  long gapNanos(long roundNanos) {
+    long spaced = roundNanos / USUAL_ROUNDS_IN_FLIGHT;
     return Math.max(leastGapNanos, Math.min(spaced, MOST_GAPS * leastGapNanos));
   }
 
@@ -152,7 +152,7 @@ final class Proposals implements ProgressLog {
       return Long.MAX_VALUE;
     }
     boolean gathering = waiting.size() == 1 && !waiting.getLast().hurried;
-    return gathering ? lastProposedNanos + gapNanos() : 0;
+    return gathering ? lastProposedNanos + gapNanos(latencyNanos()) : 0;
   }
 
   /** Proposes what is due. Returns when more will be. */
