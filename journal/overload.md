@@ -1,7 +1,7 @@
 # Overload
 
 The target: at twice the highest rate, at least 80% of that rate still completes, memory stays bounded, and
-no election is provoked.
+no election is provoked. The first round dealt with a shard's limit, and [the second](#second-round-the-queue-is-in-the-network) with the network's.
 
 ## How it was measured
 
@@ -85,3 +85,97 @@ so that the simulator meets them all the time, 5,000 seeds found no violation.
 - Other clients get `BUSY`, or 429, and must slow down themselves. The second row above is what happens if they do not.
 - 19,000 patches that reach one entity at once delayed the other updates by over 3 s and cost leases, before as after.
 - The bound is a constant. By arithmetic it caps a shard at 20,000 updates a second if each spends 100 ms with it.
+
+## Second round: the queue is in the network
+
+On 24 nodes, `growth.json` [completed 140,000 a second](../docs/performance.md#growthjson) where it could do 244,000. The shards were
+not busy, so they refused nobody. Each client sends each node three updates a second, so every message is a packet, and is acknowledged
+by another. Once packets are dropped, repeats, pings and new connections add more.
+
+### How it was measured
+
+Three nodes did not show it: with 6,000 clients they completed 80,000 a second. Half of `growth.json`'s cluster did: 12 nodes and 12
+load machines of 8 cores, with all 6,000 clients. Idle links took 1.1 to 1.5 ms, and at any time a few machines lost up to 3.6 cores
+to other tenants. It held 200,000 a second at p99 78 ms, and 240,000 for 8 s at p99 4.5 s, so twice the highest rate is 480,000.
+
+    FENCEPOST_JAVA_OPTS=-Dfencepost.client.threads=5 ./fencepost bench workloads/flood.json --nodes $NODES --load-machines 12 --stores records=4
+
+*Goodput* is the successes a second from 10 to 30 s. Each row is one run, in the order in which they ran, of `f9d7c31` with the
+change named. Every verdict names `too_many_failures`, as it must, and no other rule. No node had over 3.6 GB of heap or 4.8 GB resident.
+
+| | goodput | unknown | functions run again | lag p99 s | elections |
+| --- | --- | --- | --- | --- | --- |
+| before | 145,000 | 3,806 | 35,088 | 8.5 | 0 |
+| paced to a queue of 30 ms, volleys of 4 (`08ce683`) | 242,000 | 143 | 2,760 | 0.5 | 0 |
+| the same with 15 ms, volleys of 8, and the least transit kept for 30 s instead of 10 | 364,000 | 13 | 1,851 | 0.3 | 0 |
+| no pacing; a write tick of 5 ms on both sides, and delayed acknowledgements | 177,000 | 972 | 9,215 | 4.2 | 0 |
+| begins at 30 ms and steers to 15; gives up if cuts do not help (`0bc3baa`) | 329,000 | 8 | 12,403 | 2.9 | **2** |
+| before | 156,000 | 2,590 | 31,709 | 12.9 | 0 |
+| `0bc3baa` again | 353,000 | 12 | 2,479 | 0.3 | 0 |
+| **and single calls until pacing has helped (`8581200`)** | 382,000 | 0 | 5,838 | 0.6 | 0 |
+
+So 60 to 65% of the highest rate completed before, and now 160% of it. The last four paced runs differ by no more than the machines did.
+The two elections were of one shard, whose leader was losing 3 cores. Its reign ended 2 s into the flood, when clients had hardly begun to pace.
+
+### What was chosen
+
+**The node says how long it had a request** (`micros_at_node`), for about ten requests a second on each route. The rest of the round trip
+is *transit*. A convoy, a slow disk and a caller who thinks do not show in it, and it costs no packet (`TransitWatch`).
+
+**A route whose transit has stood 30 ms above its least for a second is paced** (`Pacer`). The pace falls while transit is 15 ms above the
+least, and rises while it is not. Locks, patches and reads wait in the client, and are refused as `BUSY` once they have waited for
+longer than they have left. Commits, renewals and releases never wait.
+
+**What has gathered leaves together,** up to eight calls, and the pause after them pays for all. They share a packet, and mostly so do
+their grants, commits and answers. That is why goodput ends above the old limit: a node took in 105,000 to 110,000 packets a second
+for 382,000 updates, against 113,000 to 132,000 for 145,000. Its CPU fell from 173 µs an update to 112.
+
+### What lost
+
+- **A write tick and delayed acknowledgements** (`907eafd`, removed in `ea885e3`). A connection that carries a few messages a second has
+  nothing to gather in 5 ms. At the peak with 600 clients, a tick of 3 ms saved no packets, and turning `TCP_QUICKACK` off saved under a tenth
+  of those that a node takes in. Together they bound nothing, so the collapse stayed.
+- **A window of open calls** was not built. The least window is one, which for 6,000 clients and 24 shards is 144,000 open calls, where
+  244,000 a second need 11,000. `Throttle` has the same flaw: it never sends fewer than four calls a second on a route, and `growth.json` offers three.
+- **Credit from the node** was not built. A node does not see a queue at the client's end, and that was the longest.
+
+### Wrong guesses
+
+- **That any threshold under a lease would do.** These links queue about 40 ms and then drop. Steering to 30 ms above a least that
+  crept up with the queue kept them dropping: goodput began at 286,000 and sank to 217,000.
+- **That big volleys are free.** The pace is steered once for each volley. With up to 32 calls and no second of grace (`907eafd`), a cold start at the
+  peak cut the pace, and it took long to return: the warm-up's p99 reached 3.9 to 8.7 s in three runs of four, against 0.7 and 2.2 s before.
+- **That a longer way is soon told from a queue.** We added 80 ms to one load machine's link in mid-run, at 20,000 a second. With `0bc3baa` its
+  clients ran at 40% of their rate for 15 s, and 4,541 updates failed. Now they send single calls until a round is timely, and stop pacing after twelve
+  cuts in vain. The same step then cost them p99 2.1 s for some five seconds, and none failed.
+
+### Where bytes run out instead
+
+Three nodes capped at 250 Mbit/s, 6,000 clients. They hold 25,000 a second; 56,000 were offered for 30 s. Volleys save little here.
+
+| | goodput | unknown | lag p99 s | new reigns | seconds without a full `/v1/status` |
+| --- | --- | --- | --- | --- | --- |
+| before | 23,100 | 1,310 | 1.9 | 7 | 6 |
+| `0bc3baa`, the same machines | 27,800 | 6 | 0.2 | 0 | 0 |
+| `8581200`, other machines | 27,200 | 2 | 0.3 | 0 | 0 |
+
+### What it must not harm
+
+`peak-short.json` on sets of three nodes and three load machines, old and new in turn. All were clean.
+
+| | p50 / p99 ms, run by run | node CPU µs an update |
+| --- | --- | --- |
+| before | 12.0 / 30, 14.9 / 69, 18.5 / 188, 20.6 / 499, 14.9 / 150 | 186 to 190 |
+| `0bc3baa`, then twice `8581200` | 12.9 / 43, 18.3 / 97, 16.3 / 108, 15.4 / 67, 15.7 / 64 | 187 to 193 |
+
+In `convoy.json` cut to 30 s, 5,000 writers completed 19,983 updates by lock and 113,161 by patch with `0bc3baa`. The runs of the old code
+before and after it completed 19,580 and 104,585, and 16,697 and 83,926. `torture --seconds 90` was clean with seed 41 (`0bc3baa`) and seed 42 (`8581200`).
+
+### What is left
+
+- A flood's first five seconds or so are as bad as before, and can cost an election. Replication has no precedence on the link.
+- Beyond the old limit, updates wait in the client for seconds: p50 was 3.7 s in the last row. It is a way to survive, and no way to a p99 of 20 ms.
+- A link that becomes over 30 ms longer costs its clients a few slow seconds. A node or client that is starved of processor time looks the same.
+- After twelve more cuts than raises the client takes the delay for distance. A flood of over four times what the bytes allow would get past that, by arithmetic.
+- Only the Java client paces. It has two controls in a row, `Throttle` and `Pacer`, and one might do for both.
+- All 24 nodes were not run again.
