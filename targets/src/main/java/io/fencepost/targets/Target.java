@@ -1,6 +1,9 @@
 package io.fencepost.targets;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +24,29 @@ public interface Target extends AutoCloseable {
    *     reached; any of the writes may then have been applied.
    */
   CompletableFuture<List<Answer>> apply(List<Write> writes);
+
+  /**
+   * What the database has committed for each entity, in order; never from a replica that lags. Like
+   * all calls here it does not block, and fails within a bounded time if there is no answer. Values
+   * may be large, so ask for a few hundred at a time, and for fewer if that fails.
+   */
+  CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues);
+
+  /**
+   * The next entities that have a token or a value, in an order of the database's own. A page may
+   * be short anywhere, and is empty only at the end.
+   *
+   * @param after the last entity of the page before, or empty for the first page
+   */
+  CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues);
+
+  /** Whether a value that was read back is what writing that part leaves. Either may be empty. */
+  default boolean matches(ByteString part, ByteString held) {
+    return part.equals(held);
+  }
+
+  /** Tests whatever deliveries depend on, and changes no data. It reports failure as a finding. */
+  CompletableFuture<List<Finding>> check();
 
   @Override
   void close();

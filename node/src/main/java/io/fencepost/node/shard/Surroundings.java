@@ -6,7 +6,7 @@ import io.fencepost.core.Settings;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.Target;
-import io.fencepost.targets.store.DividedStore;
+import io.fencepost.targets.Targets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -98,7 +98,7 @@ final class Surroundings implements AutoCloseable {
   }
 
   Target target(Database database) {
-    return targets.computeIfAbsent(database, first -> DividedStore.connect(first.getAddress()));
+    return targets.computeIfAbsent(database, Targets::connect);
   }
 
   /**

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import java.util.ArrayList;
@@ -12,6 +14,8 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * One database that is kept in several stores, each of which has its own entities. Its address is
@@ -48,23 +52,25 @@ public final class DividedStore implements Target {
   /** Fails if any store that it needs does. An empty batch asks them all. */
   @Override
   public CompletableFuture<List<Answer>> apply(List<Write> writes) {
-    List<List<Write>> batches = new ArrayList<>();
-    stores.forEach(store -> batches.add(new ArrayList<>()));
-    int[] places = new int[writes.size()];
-    for (int i = 0; i < places.length; i++) {
-      places[i] = storeOf(writes.get(i).getEntity(), stores.size());
-      batches.get(places[i]).add(writes.get(i));
-    }
-    List<CompletableFuture<List<Answer>>> calls = new ArrayList<>();
-    for (int i = 0; i < stores.size(); i++) {
-      boolean isNeeded = writes.isEmpty() || !batches.get(i).isEmpty();
-      calls.add(
-          isNeeded
-              ? stores.get(i).apply(batches.get(i))
-              : CompletableFuture.completedFuture(List.of()));
-    }
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .thenApply(answered -> merge(calls, places));
+    return scatter(writes, Write::getEntity, StoreClient::apply);
+  }
+
+  @Override
+  public CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues) {
+    return scatter(entities, entity -> entity, (store, some) -> store.read(some, withValues));
+  }
+
+  /** One store after the other. An entity tells which store it came from. */
+  @Override
+  public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
+    return page(after.isEmpty() ? 0 : storeOf(after, stores.size()), after, mostRows, withValues);
+  }
+
+  @Override
+  public CompletableFuture<List<Finding>> check() {
+    List<CompletableFuture<List<Finding>>> calls = stores.stream().map(StoreClient::check).toList();
+    return allOf(calls)
+        .thenApply(done -> calls.stream().flatMap(call -> call.join().stream()).toList());
   }
 
   @Override
@@ -72,8 +78,46 @@ public final class DividedStore implements Target {
     stores.forEach(StoreClient::close);
   }
 
-  private static List<Answer> merge(List<CompletableFuture<List<Answer>>> calls, int[] places) {
-    List<Iterator<Answer>> answers = calls.stream().map(call -> call.join().iterator()).toList();
+  private CompletableFuture<List<HeldRow>> page(
+      int store, String after, int mostRows, boolean withValues) {
+    return stores
+        .get(store)
+        .page(after, mostRows, withValues)
+        .thenCompose(
+            rows ->
+                rows.isEmpty() && store + 1 < stores.size()
+                    ? page(store + 1, "", mostRows, withValues)
+                    : CompletableFuture.completedFuture(rows));
+  }
+
+  private <Q, A> CompletableFuture<List<A>> scatter(
+      List<Q> questions,
+      Function<Q, String> entityOf,
+      BiFunction<StoreClient, List<Q>, CompletableFuture<List<A>>> ask) {
+    List<List<Q>> batches = new ArrayList<>();
+    stores.forEach(store -> batches.add(new ArrayList<>()));
+    int[] places = new int[questions.size()];
+    for (int i = 0; i < places.length; i++) {
+      places[i] = storeOf(entityOf.apply(questions.get(i)), stores.size());
+      batches.get(places[i]).add(questions.get(i));
+    }
+    List<CompletableFuture<List<A>>> calls = new ArrayList<>();
+    for (int i = 0; i < stores.size(); i++) {
+      boolean isNeeded = questions.isEmpty() || !batches.get(i).isEmpty();
+      calls.add(
+          isNeeded
+              ? ask.apply(stores.get(i), batches.get(i))
+              : CompletableFuture.completedFuture(List.of()));
+    }
+    return allOf(calls).thenApply(answered -> merge(calls, places));
+  }
+
+  private static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> calls) {
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static <A> List<A> merge(List<CompletableFuture<List<A>>> calls, int[] places) {
+    List<Iterator<A>> answers = calls.stream().map(call -> call.join().iterator()).toList();
     return Arrays.stream(places).mapToObj(place -> answers.get(place).next()).toList();
   }
 }

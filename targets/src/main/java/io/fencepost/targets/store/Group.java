@@ -61,13 +61,15 @@ final class Group {
     if (flaw != null) {
       return answer.setVerdict(Verdict.REJECTED).setMessage(flaw).build();
     }
-    if (write.getToken() <= row.token()) {
+    boolean restores = write.getKind() == Write.Kind.RESTORE;
+    if (restores ? write.getToken() < row.token() : write.getToken() <= row.token()) {
       return answer.setVerdict(Verdict.STALE).build();
     }
-    if (write.getPrevious() != row.token()) {
+    if (!restores && write.getPrevious() != row.token()) {
       return answer.setVerdict(Verdict.GAP).build();
     }
-    apply(write, row);
+    boolean keepsValue = write.getKind() == Write.Kind.TOKEN_ONLY;
+    apply(keepsValue ? write.toBuilder().setValue(row.value()).build() : write, row);
     return answer.setVerdict(Verdict.APPLIED).setToken(write.getToken()).build();
   }
 
@@ -91,7 +93,8 @@ final class Group {
     if (entity.isEmpty() || Utf8.encodedLength(entity) > Limits.MAX_KEY_BYTES) {
       return "An entity's key must have 1 to " + Limits.MAX_KEY_BYTES + " bytes.";
     }
-    if (write.getToken() <= 0 || write.getToken() >= Limits.TOKEN_LIMIT) {
+    long leastToken = write.getKind() == Write.Kind.RESTORE ? 0 : 1;
+    if (write.getToken() < leastToken || write.getToken() >= Limits.TOKEN_LIMIT) {
       return "A token must be above 0 and below 2^53.";
     }
     if (write.getValue().size() > Limits.MAX_PART_BYTES) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.RunningHash;
 import io.fencepost.protocol.StoredEntity;
 import io.fencepost.protocol.Write;
@@ -41,6 +42,11 @@ record Row(long token, long count, long runningHash, ByteString value) {
   Row after(Write write, long valueHash) {
     long hash = RunningHash.next(runningHash, write.getToken(), valueHash);
     return new Row(write.getToken(), count + 1, hash, write.getValue());
+  }
+
+  HeldRow held(String entity, boolean withValue) {
+    HeldRow.Builder held = HeldRow.newBuilder().setEntity(entity).setToken(token);
+    return (withValue ? held.setValue(value) : held).build();
   }
 
   StoredEntity describe(String entity, boolean withValue) {

@@ -7,8 +7,13 @@ import com.google.common.net.HostAndPort;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AnswerBatch;
 import io.fencepost.protocol.AppliedWrite;
+import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.HistoryRequest;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.PageRequest;
+import io.fencepost.protocol.ReadRowsRequest;
 import io.fencepost.protocol.ScanRequest;
 import io.fencepost.protocol.StoreGetRequest;
 import io.fencepost.protocol.StoreGrpc;
@@ -17,6 +22,7 @@ import io.fencepost.protocol.StoreStatsRequest;
 import io.fencepost.protocol.StoredEntity;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.WriteBatch;
+import io.fencepost.targets.Findings;
 import io.fencepost.targets.Target;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -34,13 +40,14 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
  * One connection to a stand-in store. Any thread may call it. Futures complete on a network thread
  * that other stores share, so what follows them must not block.
  *
- * <p>Every method but {@link #apply} blocks, and throws {@link io.grpc.StatusRuntimeException} if
+ * <p>The methods that return no future block, and throw {@link io.grpc.StatusRuntimeException} if
  * the store cannot be reached.
  */
 public final class StoreClient implements Target {
@@ -56,10 +63,12 @@ public final class StoreClient implements Target {
       new NioEventLoopGroup(2, new DefaultThreadFactory("store-client", /* daemon= */ true));
 
   private final EventLoop loop = LOOPS.next();
+  private final String address;
   private final ManagedChannel channel;
 
   /** Connects to {@code host:port} on first use. The store need not be up yet. */
   public StoreClient(String address) {
+    this.address = address;
     HostAndPort store = StoreAddress.parse(address);
     channel =
         NettyChannelBuilder.forAddress(store.getHost(), store.getPort())
@@ -79,11 +88,45 @@ public final class StoreClient implements Target {
   /** The writes together must fit in {@link Limits#MAX_MESSAGE_BYTES}. */
   @Override
   public CompletableFuture<List<Answer>> apply(List<Write> writes) {
-    List<Write> batch = List.copyOf(writes);
-    CompletableFuture<List<Answer>> answers = new CompletableFuture<>();
-    // Starting a call serialises it, which is too slow for the caller's thread.
-    loop.execute(() -> send(batch, answers));
-    return answers;
+    WriteBatch batch = WriteBatch.newBuilder().addAllWrites(writes).build();
+    return this.<AnswerBatch>call((store, answer) -> store.apply(batch, answer))
+        .thenApply(AnswerBatch::getAnswersList);
+  }
+
+  @Override
+  public CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues) {
+    ReadRowsRequest request =
+        ReadRowsRequest.newBuilder().addAllEntities(entities).setWithValues(withValues).build();
+    return this.<HeldRows>call((store, answer) -> store.read(request, answer))
+        .thenApply(HeldRows::getRowsList);
+  }
+
+  @Override
+  public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
+    PageRequest request =
+        PageRequest.newBuilder()
+            .setAfter(after)
+            .setMostRows(mostRows)
+            .setWithValues(withValues)
+            .build();
+    return this.<HeldRows>call((store, answer) -> store.page(request, answer))
+        .thenApply(HeldRows::getRowsList);
+  }
+
+  /** A store has no rights, mapping or settings that could be wrong. */
+  @Override
+  public CompletableFuture<List<Finding>> check() {
+    return apply(List.of())
+        .handle(
+            (answers, failure) ->
+                List.of(
+                    failure == null
+                        ? Findings.good("connection", "The store at " + address + " answers.")
+                        : Findings.problem(
+                            "connection",
+                            "The store at "
+                                + address
+                                + " does not answer. Start it, or correct its address.")));
   }
 
   /** An entity that was never written has token 0. */
@@ -118,12 +161,13 @@ public final class StoreClient implements Target {
     channel.shutdownNow();
   }
 
-  private void send(List<Write> writes, CompletableFuture<List<Answer>> answers) {
-    StreamObserver<AnswerBatch> observer =
+  private <T> CompletableFuture<T> call(BiConsumer<StoreGrpc.StoreStub, StreamObserver<T>> method) {
+    CompletableFuture<T> answers = new CompletableFuture<>();
+    StreamObserver<T> observer =
         new StreamObserver<>() {
           @Override
-          public void onNext(AnswerBatch batch) {
-            answers.complete(batch.getAnswersList());
+          public void onNext(T answer) {
+            answers.complete(answer);
           }
 
           @Override
@@ -142,9 +186,12 @@ public final class StoreClient implements Target {
             }
           }
         };
-    StoreGrpc.newStub(channel)
-        .withDeadlineAfter(DEADLINE_SECONDS, SECONDS)
-        .apply(WriteBatch.newBuilder().addAllWrites(writes).build(), observer);
+    // Starting a call serialises it, which is too slow for the caller's thread.
+    loop.execute(
+        () ->
+            method.accept(
+                StoreGrpc.newStub(channel).withDeadlineAfter(DEADLINE_SECONDS, SECONDS), observer));
+    return answers;
   }
 
   /** gRPC would back off for up to two minutes, while the returned store's backlog grows. */

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.fencepost.protocol.AppliedWrite;
 import io.fencepost.protocol.AppliedWrites;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.StoredEntity;
 import io.fencepost.targets.rocks.DurableFolders;
 import io.fencepost.targets.rocks.RocksLibrary;
@@ -143,6 +144,13 @@ final class StoreFiles implements AutoCloseable {
         rocks.newIterator(rows),
         FIRST_ENTITY_KEY,
         (key, value) -> List.of(Row.decode(value).describe(new String(key, UTF_8), withValues)));
+  }
+
+  Cursor<HeldRow> rowsAfter(String entity, boolean withValues) {
+    return new Cursor<>(
+        rocks.newIterator(rows),
+        (entity + '\0').getBytes(UTF_8),
+        (key, value) -> List.of(Row.decode(value).held(new String(key, UTF_8), withValues)));
   }
 
   Cursor<AppliedWrite> history(long from, boolean withValues) {

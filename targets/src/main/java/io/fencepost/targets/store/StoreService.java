@@ -1,9 +1,15 @@
 package io.fencepost.targets.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fencepost.protocol.AnswerBatch;
 import io.fencepost.protocol.AppliedWrite;
 import io.fencepost.protocol.AppliedWrites;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.HistoryRequest;
+import io.fencepost.protocol.PageRequest;
+import io.fencepost.protocol.ReadRowsRequest;
 import io.fencepost.protocol.ScanRequest;
 import io.fencepost.protocol.StoreGetRequest;
 import io.fencepost.protocol.StoreGrpc;
@@ -17,10 +23,14 @@ import io.grpc.stub.StreamObserver;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** Runs on the network thread, and hands whatever touches the disk to another. */
 final class StoreService extends StoreGrpc.StoreImplBase {
+  private static final int PAGE_BYTES = 2 << 20;
+
   private final StoreFiles files;
   private final Committer committer;
   private final Executor reader;
@@ -45,14 +55,55 @@ final class StoreService extends StoreGrpc.StoreImplBase {
       fail(caller, Status.INVALID_ARGUMENT, "Name an entity.");
       return;
     }
-    reader.execute(
+    answerFromDisk(
+        caller,
+        () ->
+            files
+                .read(List.of(entity))
+                .getOrDefault(entity, Row.NEVER_WRITTEN)
+                .describe(entity, /* withValue= */ true));
+  }
+
+  @Override
+  public void read(ReadRowsRequest request, StreamObserver<HeldRows> caller) {
+    List<String> entities = request.getEntitiesList();
+    if (entities.contains("")) {
+      fail(caller, Status.INVALID_ARGUMENT, "An entity's key cannot be empty.");
+      return;
+    }
+    answerFromDisk(
+        caller,
         () -> {
-          try {
-            Row row = files.read(List.of(entity)).getOrDefault(entity, Row.NEVER_WRITTEN);
-            answer(caller, row.describe(entity, /* withValue= */ true));
-          } catch (IllegalStateException e) {
-            fail(caller, Status.INTERNAL, String.valueOf(e.getMessage()));
+          Map<String, Row> found = files.read(entities);
+          HeldRows.Builder rows = HeldRows.newBuilder();
+          for (String entity : entities) {
+            rows.addRows(
+                found
+                    .getOrDefault(entity, Row.NEVER_WRITTEN)
+                    .held(entity, request.getWithValues()));
           }
+          return rows.build();
+        });
+  }
+
+  @Override
+  public void page(PageRequest request, StreamObserver<HeldRows> caller) {
+    answerFromDisk(
+        caller,
+        () -> {
+          HeldRows.Builder page = HeldRows.newBuilder();
+          try (Cursor<HeldRow> rows =
+              files.rowsAfter(request.getAfter(), request.getWithValues())) {
+            long bytes = 0;
+            while (page.getRowsCount() < request.getMostRows()
+                && bytes < PAGE_BYTES
+                && rows.hasNext()) {
+              HeldRow row = requireNonNull(rows.next());
+              bytes += row.getSerializedSize();
+              page.addRows(row);
+            }
+          }
+          return page.build();
         });
   }
 
@@ -80,6 +131,17 @@ final class StoreService extends StoreGrpc.StoreImplBase {
     answer(
         caller,
         StoreStats.newBuilder().setApplied(files.applied()).setNowMicros(nowMicros).build());
+  }
+
+  private <T> void answerFromDisk(StreamObserver<T> caller, Supplier<T> read) {
+    reader.execute(
+        () -> {
+          try {
+            answer(caller, read.get());
+          } catch (IllegalStateException e) {
+            fail(caller, Status.INTERNAL, String.valueOf(e.getMessage()));
+          }
+        });
   }
 
   private static <T> void answer(StreamObserver<T> caller, T answer) {

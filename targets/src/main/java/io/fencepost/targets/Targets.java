@@ -1,0 +1,14 @@
+package io.fencepost.targets;
+
+import io.fencepost.protocol.Database;
+import io.fencepost.targets.store.DividedStore;
+
+/** Knows every kind of target, by its address. */
+public final class Targets {
+  private Targets() {}
+
+  /** Returns at once. The database need not be up yet. */
+  public static Target connect(Database database) {
+    return DividedStore.connect(database.getAddress());
+  }
+}
