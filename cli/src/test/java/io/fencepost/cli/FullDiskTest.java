@@ -17,32 +17,44 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Nodes on file systems that are really small. It is skipped where it may not mount any. */
+/**
+ * Nodes on file systems that are really small, mounted in the test's own temporary folder. It is
+ * skipped where it may not mount any. {@code DiskRoomTest} and {@code BoundsTest} never are.
+ */
 class FullDiskTest {
   private static final List<String> NODES = List.of("node-1", "node-2", "node-3");
   private static final int WRITERS = 8;
   private static final int VALUE_BYTES = 48 << 10;
 
   @RegisterExtension final TestCluster cluster = new TestCluster(spec -> spec.shards(1));
-  private final List<String> mounted = new ArrayList<>();
+  private final List<String> mounted = new CopyOnWriteArrayList<>();
   private final Map<String, Long> savedVersions = new ConcurrentHashMap<>();
   private final List<String> refused = new ArrayList<>();
 
+  /** A mount would outlive a run that is interrupted. */
+  private final Thread atExit = new Thread(this::unmountAll);
+
+  @BeforeEach
+  void unmountAtExit() {
+    Runtime.getRuntime().addShutdownHook(atExit);
+  }
+
   @AfterEach
-  void unmount() throws Exception {
+  void unmount() {
     cluster.processes().kill(cluster.processes().nodes());
-    for (String folder : mounted) {
-      assertThat(succeeds("umount", folder)).isTrue();
-    }
+    assertThat(unmountAll()).as("what is still mounted").isEmpty();
+    Runtime.getRuntime().removeShutdownHook(atExit);
   }
 
   @Test
@@ -131,7 +143,9 @@ class FullDiskTest {
     cluster.processes().stop(node);
     Path aside = Files.move(data, data.resolveSibling(node + ".aside"));
     Files.createDirectory(data);
-    assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", "size=640m", "tmpfs", data.toString()));
+    assumeTrue(
+        succeeds("mount", "-t", "tmpfs", "-o", "size=640m", "tmpfs", data.toString()),
+        "No disk was really filled, because this user may not mount a tmpfs.");
     mounted.add(data.toString());
     try (Stream<Path> files = Files.walk(aside).skip(1)) {
       for (Path file : files.toList()) {
@@ -142,7 +156,17 @@ class FullDiskTest {
     cluster.processes().awaitCaughtUp();
   }
 
-  private static boolean succeeds(String... command) throws IOException, InterruptedException {
-    return new ProcessBuilder(command).start().waitFor() == 0;
+  /** Returns those that it could not. */
+  private List<String> unmountAll() {
+    mounted.removeIf(folder -> succeeds("umount", "--lazy", folder));
+    return mounted;
+  }
+
+  private static boolean succeeds(String... command) {
+    try {
+      return new ProcessBuilder(command).start().onExit().join().exitValue() == 0;
+    } catch (IOException notInstalled) {
+      return false;
+    }
   }
 }

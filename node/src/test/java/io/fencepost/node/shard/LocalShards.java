@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -35,6 +36,11 @@ final class LocalShards implements AutoCloseable {
   static final List<String> FOUNDERS = NODES.subList(0, 3);
   static final String DATABASE = "records";
   static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final long DISK_BYTES = 100L << 30;
+
+  /** The nodes that are told that their disk has no room left. */
+  final Set<String> fullDisks = ConcurrentHashMap.newKeySet();
 
   final StoreServer database;
   final Charter charter;
@@ -150,7 +156,7 @@ final class LocalShards implements AutoCloseable {
             member(node),
             "127.0.0.1",
             data,
-            DiskRoom.of(data),
+            new DiskRoom(DISK_BYTES, () -> fullDisks.contains(node) ? 0 : DISK_BYTES),
             founding,
             settings,
             led -> {}));
