@@ -402,8 +402,12 @@ The tightenings in this last table were then read by someone else again.
 - **The first fix was not enough,** twice. If the child was lost on all its nodes, its keys stayed with the parent, to which nobody sends them, for good. That
   split now lists voters and founds the child again. And a parent that served already kept the keys of a child that turned up later. It now begins a new reign.
 - **Kept found by:** `OverriddenSplitTest`, and `MissedSplitTest.aChildThatIsLostWithTwoDisksIsFoundedAgainByTheNodeThatMissedTheSplit`.
-- **Still open,** by reasoning alone: a split that placement has not yet recorded, and whose child only a silent node has, is made again after an override.
-  No key has two owners then. But if that node returns, its copy of the child and the others' begin from different states, and nothing compares them.
+- **A review found two more,** both where a log has missed two splits, and only the lowest border was heeded. If the child there lived, a lost child above it was
+  dropped and never founded. If it was lost and could not be founded, the parent kept a living child's keys too. A leader now logs every missed split before it serves,
+  in the order of the children's numbers, which is the order in which they were made. Going from the top down would let both a child and its parent found a grandchild.
+- **A split under way,** whose child only a silent node has, would have been made again, from another state. The override is now refused while one of that shard's
+  voters is silent and not declared gone, unless a node that answers has the child. `OverriddenSplitTest` has all three, and each failed before.
+- **Still open,** by reasoning alone: that refusal needs a node that answers to have heard of the step. And a lost child whose voters were not its parent's is not founded again.
 
 ## A full disk stopped every node
 
@@ -412,7 +416,7 @@ The tightenings in this last table were then read by someone else again.
 - **Fix:** a node keeps a reserve (`DiskRoom`). Below it, each shard in which it votes answers new writes with `BUSY`. Unlike `BACKLOG_FULL` that logs no
   receipt, which would itself take room. Leaders hear of a follower's disk when they ask who leads what, about five times a second.
   Letting a follower fill up and stop would have kept the shard writing, but with two replicas, whose disks are likely to be next.
-- **Kept found by:** `FullDiskTest`, where it may mount a file system, and otherwise `BoundsTest`, `DiskRoomTest` and `DirectoryTest`.
+- **Kept found by:** `FullDiskTest`, where it may mount a file system, and everywhere by `BoundsTest`, `DiskRoomTest` and `DirectoryTest`.
 - **Still open:** a replica that is being copied to a node does not heed its reserve, and placement does not see it.
 
 ## A dead follower filled its leader's log, and removed replicas left folders

@@ -14,11 +14,11 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Where shards began when an operator overrode the restart guard. The log that a shard goes on from
@@ -29,7 +29,7 @@ final class Borders {
   private static final String PREFIX = "border-";
 
   private final Path data;
-  private final NavigableMap<Long, Split> byHash = new ConcurrentSkipListMap<>();
+  private final Map<Long, Split> byHash = new ConcurrentHashMap<>();
 
   Borders(Path data) throws IOException {
     this.data = data;
@@ -56,10 +56,15 @@ final class Borders {
     }
   }
 
-  /** If it lists no voters, it founds no child: the shard only gives up those keys. */
-  Optional<Split> missedBy(HashRange range) {
-    return Optional.ofNullable(byHash.higherEntry(range.getFrom()))
-        .map(Map.Entry::getValue)
-        .filter(border -> border.getAt() < range.getUntil());
+  /**
+   * The earliest split within that range whose child is younger than the given shard. Shards are
+   * numbered as they are made, so each child is founded by its own parent, with the range that it
+   * had. A split that lists no voters founds no child: the shard only gives up those keys.
+   */
+  Optional<Split> missedBy(HashRange range, int afterShard) {
+    return byHash.values().stream()
+        .filter(border -> range.getFrom() < border.getAt() && border.getAt() < range.getUntil())
+        .filter(border -> border.getChild() > afterShard)
+        .min(Comparator.comparingInt(Split::getChild));
   }
 }

@@ -1,15 +1,22 @@
 package io.fencepost.node.shard;
 
 import io.fencepost.core.Shard;
+import io.fencepost.protocol.Split;
+import java.util.Optional;
 
 /** Begins a replica's reigns with what an override has left to do. Its shard's thread calls it. */
 final class Claims {
+  private static final int NO_SHARD = -1;
+
   private final Shard shard;
   private final TokenSkip tokenSkip;
   private final Borders borders;
 
   /** 0 unless the log says that this replica leads. */
   private long term;
+
+  /** Each split is tried once, since one whose voters are not this shard's has no effect. */
+  private int lastChild = NO_SHARD;
 
   Claims(Shard shard, TokenSkip tokenSkip, Borders borders) {
     this.shard = shard;
@@ -19,11 +26,10 @@ final class Claims {
 
   void beganLeading(long newTerm) {
     term = newTerm;
-    borders
-        .missedBy(shard.range())
-        .ifPresentOrElse(
-            missed -> shard.beganLeading(term, tokenSkip.tokens(), missed),
-            () -> shard.beganLeading(term, tokenSkip.tokens()));
+    lastChild = NO_SHARD;
+    if (!claimAtNextBorder()) {
+      shard.beganLeading(term, tokenSkip.tokens());
+    }
   }
 
   void stoppedLeading() {
@@ -33,8 +39,22 @@ final class Claims {
 
   /** Ends a reign that serves keys beyond a border, and begins another. */
   void heedBorders() {
-    if (term > 0 && borders.missedBy(shard.range()).isPresent()) {
+    if (term > 0 && borders.missedBy(shard.range(), NO_SHARD).isPresent()) {
       beganLeading(term);
     }
+  }
+
+  /**
+   * A reign begins with one split at most. So call this as soon as one has begun, before it serves.
+   * True if that reign has ended again.
+   */
+  boolean claimAtNextBorder() {
+    Optional<Split> missed = borders.missedBy(shard.range(), lastChild);
+    missed.ifPresent(
+        split -> {
+          lastChild = split.getChild();
+          shard.beganLeading(term, tokenSkip.tokens(), split);
+        });
+    return missed.isPresent();
   }
 }

@@ -341,7 +341,7 @@ final class Replica implements LogListener {
     if (entry.hasBeginReign()) {
       range = shard.range();
       hasState = true;
-      if (shard.isServing()) {
+      if (shard.isServing() && !claims.claimAtNextBorder()) {
         beganServing(entry);
       }
     }

@@ -8,7 +8,9 @@ import com.google.common.io.MoreFiles;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
+import io.fencepost.protocol.NodeStanding;
 import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.Response;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** An operator lets a shard go on from a replica that has missed a split. */
 class OverriddenSplitTest {
   private static final long HALF = KeyHash.SPACE / 2;
+  private static final long QUARTER = KeyHash.SPACE / 4;
 
   @Test
   void theParentDoesNotTakeBackTheKeysOfAChildThatLivesElsewhere(@TempDir Path root)
@@ -97,6 +100,90 @@ class OverriddenSplitTest {
     }
   }
 
+  @Test
+  void itIsRefusedWhileOnlyASilentNodeCanHaveTheChildOfASplitUnderWay() {
+    assertThatThrownBy(
+            () -> OverrideSurvey.borders(splitUnderWay().build(), List.of(empty("b"), empty("c"))))
+        .hasMessageContaining("Shard 0 is being split, and only a can tell");
+  }
+
+  @Test
+  void aSplitUnderWayIsNoObstacleIfNoOtherCopyOfItsChildCanTurnUp() {
+    Charter charter = splitUnderWay().build();
+    List<NodeReport> all = List.of(empty("a"), empty("b"), unsplit("c"));
+    assertThat(OverrideSurvey.borders(charter, all)).hasSize(1);
+
+    NodeReport.Builder withChild = empty("b").toBuilder();
+    withChild.addReplicasBuilder().setShard(1).setRange(range(HALF, KeyHash.SPACE));
+    assertThat(OverrideSurvey.borders(charter, List.of(withChild.build(), unsplit("c"))))
+        .contains(border(1, HALF).build());
+
+    Charter.Builder withoutA = splitUnderWay();
+    withoutA.addStandingsBuilder().setName("a").setState(NodeStanding.State.GONE);
+    assertThat(OverrideSurvey.borders(withoutA.build(), all.subList(1, 3))).hasSize(1);
+  }
+
+  @Test
+  void aParentThatMissedTwoSplitsFoundsTheLostChildOfTheFirst(@TempDir Path root)
+      throws IOException {
+    try (LocalShards cluster = new LocalShards(root, Long.MAX_VALUE)) {
+      cluster.start("d");
+      awaitSaving(cluster, entityFrom(HALF));
+
+      Split.Builder lost = border(1, HALF).addAllVoters(members(cluster, "a", "b", "c"));
+      tellBorders(cluster, lost, border(2, QUARTER));
+
+      awaitSaving(cluster, entityFrom(0));
+      assertThat(nodesThatSave(cluster, entityFrom(QUARTER))).isEmpty();
+      awaitSaving(cluster, entityFrom(HALF));
+    }
+  }
+
+  @Test
+  void aLostChildThatCannotBeFoundedDoesNotHideTheBorderOfOneThatLives(@TempDir Path root)
+      throws IOException {
+    try (LocalShards cluster = new LocalShards(root, Long.MAX_VALUE)) {
+      cluster.start("d");
+      awaitSaving(cluster, entityFrom(HALF));
+
+      Split.Builder moved = border(1, QUARTER).addAllVoters(members(cluster, "a", "b", "d"));
+      tellBorders(cluster, moved, border(2, HALF));
+
+      awaitSaving(cluster, entityFrom(0));
+      assertThat(nodesThatSave(cluster, entityFrom(HALF))).isEmpty();
+    }
+  }
+
+  private static Split.Builder border(int child, long at) {
+    return Split.newBuilder().setChild(child).setAt(at);
+  }
+
+  private static List<Member> members(LocalShards cluster, String... names) {
+    return cluster.charter.getMembersList().stream()
+        .filter(member -> List.of(names).contains(member.getName()))
+        .toList();
+  }
+
+  private static void tellBorders(LocalShards cluster, Split.Builder one, Split.Builder other) {
+    tellAll(
+        cluster,
+        OverrideGuardRequest.newBuilder().setPrepareOnly(true).addBorders(one).addBorders(other));
+  }
+
+  private static void awaitSaving(LocalShards cluster, String entity) {
+    await().atMost(LocalShards.PATIENCE).until(() -> !nodesThatSave(cluster, entity).isEmpty());
+  }
+
+  private static Charter.Builder splitUnderWay() {
+    Charter.Builder charter = Charter.newBuilder();
+    charter
+        .addShardsBuilder()
+        .setRange(range(0, KeyHash.SPACE))
+        .addAllReplicas(LocalShards.FOUNDERS);
+    charter.addStepsBuilder().getSplitBuilder().setChild(1).setAt(HALF);
+    return charter;
+  }
+
   private static List<NodeReport> reports(LocalShards cluster) {
     return LocalShards.NODES.stream()
         .map(
@@ -127,7 +214,7 @@ class OverriddenSplitTest {
   private static String entityFrom(long hash) {
     return IntStream.iterate(0, number -> number + 1)
         .mapToObj(number -> "patient/" + number)
-        .filter(entity -> KeyHash.contains(range(hash, hash + HALF), KeyHash.of(entity)))
+        .filter(entity -> KeyHash.contains(range(hash, hash + QUARTER), KeyHash.of(entity)))
         .findFirst()
         .orElseThrow();
   }
