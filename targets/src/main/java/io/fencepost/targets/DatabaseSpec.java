@@ -1,0 +1,163 @@
+package io.fencepost.targets;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.JsonFormat;
+import io.fencepost.protocol.ColumnMapping;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.store.DividedStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/**
+ * Reads and checks how an operator describes a database. What is wrong is thrown as {@link
+ * IllegalArgumentException}, whose message never quotes something that might hold a password.
+ */
+public final class DatabaseSpec {
+  public static final int MAX_CONNECTIONS = 64;
+
+  /** Every charter and every reign's first record carries each database's description. */
+  private static final int MAX_BYTES = 16 * 1024;
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+  private static final Pattern PASSWORD_KEY = Pattern.compile("\"password\"\\s*:");
+
+  private DatabaseSpec() {}
+
+  /** Reads {@code name=address}. The result has no id yet, and is not {@link #checked}. */
+  public static Database parse(String spec) {
+    String[] pair = spec.split("=", 2);
+    checkArgument(
+        pair.length == 2 && !isJdbc(spec),
+        "Write each database as NAME=HOST:PORT or NAME=jdbc:postgresql://HOST:PORT/DATABASE.");
+    return Database.newBuilder().setName(checkName(pair[0])).setAddress(pair[1]).build();
+  }
+
+  public static boolean isJdbc(String address) {
+    return address.regionMatches(true, 0, "jdbc:", 0, "jdbc:".length());
+  }
+
+  /** Reads a JSON object whose keys are the fields of {@link JdbcOptions}. */
+  public static JdbcOptions options(String json) {
+    checkArgument(
+        !PASSWORD_KEY.matcher(json).find(),
+        "The options must not hold a password. Give \"password_file\" or \"password_env\" instead.");
+    JdbcOptions.Builder options = JdbcOptions.newBuilder();
+    try {
+      JsonFormat.parser().merge(json, options);
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new IllegalArgumentException(
+          "The options cannot be read: %s. docs/configuration.md lists them."
+              .formatted(malformed.getMessage()),
+          malformed);
+    }
+    return options.build();
+  }
+
+  public static JdbcOptions options(Path file) throws IOException {
+    return options(Files.readString(file));
+  }
+
+  /** As {@link #options(String)} reads them. */
+  public static String toJson(JdbcOptions options) {
+    try {
+      return JsonFormat.printer().preservingProtoFieldNames().print(options);
+    } catch (InvalidProtocolBufferException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+
+  /** Whatever can be told without connecting. Only a checked database may be logged or shown. */
+  public static Database checked(Database database) {
+    String name = checkName(database.getName());
+    if (isJdbc(database.getAddress())) {
+      JdbcAddress.parse(database.getAddress());
+      checkArgument(
+          !JdbcAddress.hasSecret(database.getAddress()),
+          "The URL of %s holds a password, and URLs are logged and shown. Take it out, and give"
+              + " the option password_file or password_env, which each node reads for itself.",
+          name);
+      checkOptions(database.getJdbc());
+    } else {
+      checkArgument(
+          DividedStore.storesOf(database.getAddress()).stream().allMatch(DatabaseSpec::isStore),
+          "The address of %s is not an address. Write host:port for a stand-in store, or a URL"
+              + " such as jdbc:postgresql://host:5432/pharmacy.",
+          name);
+      checkArgument(!database.hasJdbc(), "%s is a stand-in store, which takes no options.", name);
+    }
+    checkArgument(
+        database.getSerializedSize() <= MAX_BYTES,
+        "The description of %s is over %s bytes. Move long statements into a procedure.",
+        name,
+        MAX_BYTES);
+    return database;
+  }
+
+  /**
+   * Where its tokens are kept, as far as its description tells. Two databases that shared a place
+   * would take each other's tokens for their own.
+   */
+  public static List<String> fences(Database database) {
+    if (!isJdbc(database.getAddress())) {
+      return DividedStore.storesOf(database.getAddress());
+    }
+    String table = fenceTable(database.getJdbc()).toLowerCase(Locale.ROOT);
+    return JdbcAddress.parse(database.getAddress()).placesOf(table);
+  }
+
+  /** The one that the options name, or the default for their way of writing. */
+  public static String fenceTable(JdbcOptions options) {
+    if (!options.getFenceTable().isEmpty()) {
+      return options.getFenceTable();
+    }
+    return options.hasColumns() || options.hasStatements() ? "fencepost_fence" : "fencepost_parts";
+  }
+
+  private static void checkOptions(JdbcOptions options) {
+    checkArgument(
+        Integer.compareUnsigned(options.getConnections(), MAX_CONNECTIONS) <= 0,
+        "Give each node 1 to %s connections.",
+        MAX_CONNECTIONS);
+    checkArgument(
+        !options.hasPasswordFile() || Path.of(options.getPasswordFile()).isAbsolute(),
+        "Give the whole path of password_file, since each node reads it for itself.");
+    checkArgument(
+        !options.hasPasswordEnv() || options.getPasswordEnv().matches("[A-Za-z_]\\w*"),
+        "password_env takes the name of an environment variable, and not the password.");
+    ColumnMapping columns = options.getColumns();
+    checkArgument(
+        !options.hasColumns()
+            || (!columns.getTable().isEmpty()
+                && !columns.getKeyColumn().isEmpty()
+                && columns.getFieldsCount() > 0),
+        "\"columns\" needs a table, a key_column and at least one of fields.");
+    checkArgument(
+        !options.hasStatements() || !options.getStatements().getWrite().isBlank(),
+        "\"statements\" needs at least write.");
+  }
+
+  private static String checkName(String name) {
+    checkArgument(
+        NAME.matcher(name).matches(),
+        "The database name is not allowed. Use 1 to 64 letters, digits, '-', '_' or '.', starting"
+            + " with a letter or digit.");
+    return name;
+  }
+
+  private static boolean isStore(String address) {
+    try {
+      HostAndPort parsed = HostAndPort.fromString(address);
+      return parsed.getPortOrDefault(0) > 0 && parsed.getHost().matches("[\\w.:%-]+");
+    } catch (IllegalArgumentException malformed) {
+      return false;
+    }
+  }
+}
