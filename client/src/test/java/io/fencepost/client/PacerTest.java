@@ -27,7 +27,7 @@ class PacerTest extends ScriptedCluster {
 
     read(CALLS);
 
-    assertThat(first.takeAll()).hasSizeLessThan(2);
+    assertThat(first.takeAll()).isEmpty();
     assertThat(nextVolley()).hasSizeBetween(2, CALLS / 2);
   }
 
