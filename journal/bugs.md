@@ -435,3 +435,13 @@ The tightenings in this last table were then read by someone else again.
 - **Found by:** `MoveTest.aNodeThatStartedAsALearnerIsElectedWhenOnlyItsLogCanWin`, once, on a busy machine.
 - **Fix:** the follower leaves out what its snapshot covers (`CoveredEntries`), unless the terms show another history.
 - **Kept found by:** `RebuildTest.aFollowerWhoseSnapshotIsAheadOfWhatTheLeaderSendsCatchesUp`, and `CoveredEntriesTest`.
+
+## A review of tests that changed with the work on restarts, rounds, disks and moves
+
+An engineer who wrote none of it read every change to an existing test, mutant and simulator class.
+
+- The two mutants that follow `CoveredEntries` plant the same defects. They, and eight more on rounds, splits and the guard, were run and caught.
+- `MemoryTables` behaves as the simulator's storage did, and every write still passes through the sum by which replicas are compared.
+- `PlannerTest` no longer demands that splits come first, since the plan changed. It pins the number of copies, and now also the keys copied.
+- One assertion in `PacerTest` had come to allow two results, and is exact again.
+- Only `FullDiskTest`, which may be skipped, joined a full disk to a running shard. `DiskRoomTest` now does so too.
