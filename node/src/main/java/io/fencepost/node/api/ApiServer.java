@@ -68,7 +68,7 @@ public final class ApiServer implements AutoCloseable {
         calls -> calls.decorate(admission::admitWhileArriving).decorate(ApiServer::serveQuietly));
     EntityService entities = new EntityService(host, admission);
     builder.serviceUnder("/v1/entities", entities).service("/v1/entities", entities);
-    new OperatorPages(host, admission, new Metrics(exchanges, admission)).addTo(builder);
+    new OperatorPages(host, new Metrics(exchanges, admission)).addTo(builder);
     server = builder.build();
   }
 

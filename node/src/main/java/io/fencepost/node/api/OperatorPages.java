@@ -31,13 +31,18 @@ final class OperatorPages {
   /** What gathering a page may hold in memory meanwhile, so that a flood of them is bounded. */
   private static final int GATHERING_BYTES = 256 << 10;
 
+  private static final int MOST_GATHERINGS = 32;
+
+  /**
+   * A budget of their own, because an operator needs them most when callers have used up theirs.
+   */
+  private final Admission admission = new Admission((long) MOST_GATHERINGS * GATHERING_BYTES);
+
   private final Host host;
-  private final Admission admission;
   private final Metrics metrics;
 
-  OperatorPages(Host host, Admission admission, Metrics metrics) {
+  OperatorPages(Host host, Metrics metrics) {
     this.host = host;
-    this.admission = admission;
     this.metrics = metrics;
   }
 
