@@ -12,6 +12,7 @@
   <modules>
     <module>protocol</module>
     <module>core</module>
+    <module>testbed</module>
     <module>targets</module>
     <module>client</module>
     <module>node</module>
@@ -60,6 +61,21 @@
         <groupId>io.fencepost</groupId>
         <artifactId>fencepost-harness</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.fencepost</groupId>
+        <artifactId>fencepost-testbed</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.13</version>
+      </dependency>
+      <dependency>
+        <groupId>org.mariadb.jdbc</groupId>
+        <artifactId>mariadb-java-client</artifactId>
+        <version>3.5.11</version>
       </dependency>
       <dependency>
         <groupId>io.grpc</groupId>

@@ -29,6 +29,10 @@
       <artifactId>fencepost-targets</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.fencepost</groupId>
+      <artifactId>fencepost-testbed</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -23,7 +23,7 @@ class ArchitectureTest {
   @Test
   void modulesDependOneWay() {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module : "protocol core targets client node harness cli".split(" ", -1)) {
+    for (String module : "protocol testbed core targets client node harness cli".split(" ", -1)) {
       modules = modules.layer(module).definedBy("io.fencepost." + module + "..");
     }
     modules = modules.whereLayer("protocol").mayNotAccessAnyLayer();
@@ -32,7 +32,10 @@ class ArchitectureTest {
     modules = modules.whereLayer("client").mayOnlyAccessLayers("protocol");
     modules = modules.whereLayer("node").mayOnlyAccessLayers("core", "targets", "protocol");
     modules =
-        modules.whereLayer("harness").mayOnlyAccessLayers("client", "core", "targets", "protocol");
+        modules
+            .whereLayer("harness")
+            .mayOnlyAccessLayers("client", "core", "targets", "protocol", "testbed");
+    modules = modules.whereLayer("testbed").mayNotAccessAnyLayer();
     modules.check(PRODUCTION);
   }
 

@@ -6,11 +6,11 @@ import io.fencepost.harness.peer.PeerCallers;
 import io.fencepost.harness.peer.PeerPlace;
 import io.fencepost.harness.peer.PeerServer;
 import io.fencepost.harness.workload.Workload;
-import io.fencepost.peers.Programs;
-import io.fencepost.peers.ServerProcess;
 import io.fencepost.peers.SessionCallers;
 import io.fencepost.peers.Startup;
 import io.fencepost.peers.etcd.api.StatusResponse;
+import io.fencepost.testbed.Programs;
+import io.fencepost.testbed.ServerProcess;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
@@ -38,25 +38,26 @@ public final class EtcdPeer implements Peer {
         IntStream.range(0, place.servers().size())
             .mapToObj(i -> "member" + i + "=" + memberUrl(place.servers().get(i)))
             .collect(Collectors.joining(","));
-    return ServerProcess.start(
-        List.of(
-            "env",
-            "GOGC=400",
-            Programs.find("etcd", List.of(), "etcd-server").toString(),
-            "--name=member" + place.index(),
-            "--data-dir=" + place.data(),
-            "--listen-client-urls=http://" + listening,
-            "--advertise-client-urls=http://" + self,
-            "--listen-peer-urls=" + memberUrl(listening),
-            "--initial-advertise-peer-urls=" + memberUrl(self),
-            "--initial-cluster=" + members,
-            "--logger=zap",
-            "--log-level=error",
-            "--experimental-backend-bbolt-freelist-type=map",
-            "--quota-backend-bytes=" + (8L << 30),
-            "--max-request-bytes=" + (16 << 20)),
-        place.log(),
-        "KILL");
+    return PeerServer.of(
+        ServerProcess.start(
+            List.of(
+                "env",
+                "GOGC=400",
+                Programs.find("etcd", List.of(), "etcd-server").toString(),
+                "--name=member" + place.index(),
+                "--data-dir=" + place.data(),
+                "--listen-client-urls=http://" + listening,
+                "--advertise-client-urls=http://" + self,
+                "--listen-peer-urls=" + memberUrl(listening),
+                "--initial-advertise-peer-urls=" + memberUrl(self),
+                "--initial-cluster=" + members,
+                "--logger=zap",
+                "--log-level=error",
+                "--experimental-backend-bbolt-freelist-type=map",
+                "--quota-backend-bytes=" + (8L << 30),
+                "--max-request-bytes=" + (16 << 20)),
+            place.log(),
+            "KILL"));
   }
 
   @Override

@@ -1,31 +1,19 @@
 package io.fencepost.peers.postgres;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-
 import com.google.common.net.HostAndPort;
-import com.sun.security.auth.module.UnixSystem;
 import io.fencepost.harness.peer.PeerPlace;
 import io.fencepost.harness.peer.PeerServer;
-import io.fencepost.peers.Programs;
-import io.fencepost.peers.ServerProcess;
 import io.fencepost.peers.Startup;
+import io.fencepost.testbed.Postgres;
+import io.fencepost.testbed.ServerFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Makes and starts the primary, which has index 0, or a standby. */
 final class PostgresSetup {
-  /** PostgreSQL refuses to run as root, so root runs it as nobody. */
-  private static final int NOBODY = 65_534;
-
-  private static final int OLDEST_VERSION = 15;
-  private static final int NEWEST_VERSION = 30;
   private static final int SEGMENT_MEGABYTES = 16;
   private static final int MOST_READY_SEGMENTS = 384;
   private static final int SEGMENTS_IN_4_GIB = 256;
@@ -66,79 +54,41 @@ final class PostgresSetup {
           + " GRANT CREATE ON SCHEMA public TO bench";
 
   private final PeerPlace place;
-  private final Path initdb;
+  private final Postgres postgres = new Postgres();
+  private final ServerFolder folder;
   private final String data;
-  private final boolean isRoot = new UnixSystem().getUid() == 0;
 
   PostgresSetup(PeerPlace place) throws IOException {
-    List<Path> debianFolders =
-        IntStream.iterate(
-                NEWEST_VERSION, version -> version >= OLDEST_VERSION, version -> version - 1)
-            .mapToObj(version -> Path.of("/usr/lib/postgresql/" + version + "/bin"))
-            .toList();
     this.place = place;
-    this.initdb = Programs.find("initdb", debianFolders, "postgresql").toRealPath();
+    this.folder = new ServerFolder(place.data(), place.log());
     this.data = place.data().toString();
   }
 
   PeerServer start() throws IOException {
-    makeFolder();
+    folder.create();
     if (place.index() == 0) {
-      makePrimary();
+      postgres.initialize(folder, ROLE, SETTINGS, ACCESS);
     } else {
       copyPrimary();
     }
     layOutLog();
-    return launch(
-        List.of(
-            program("postgres"),
-            "-D" + data,
-            "--listen_addresses=" + place.self().getHost(),
-            "--port=" + place.self().getPort(),
-            "--cluster_name=" + (place.index() == 0 ? "primary" : "standby" + place.index()),
-            "--shared_buffers=" + place.memoryMegabytes() + "MB"));
-  }
-
-  private void makeFolder() throws IOException {
-    Files.createDirectory(
-        place.data(),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    if (isRoot) {
-      Files.setAttribute(place.data(), "unix:uid", NOBODY);
-      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(place.folder());
-      permissions.add(PosixFilePermission.OTHERS_EXECUTE);
-      Files.setPosixFilePermissions(place.folder(), permissions);
-      if (!launch(List.of("test", "-w", data, "-a", "-x", program("postgres"))).succeeds()) {
-        throw new IOException(
-            "PostgreSQL runs as nobody, who cannot reach %s or %s; choose another --dir"
-                .formatted(data, initdb));
-      }
-    }
-  }
-
-  private void makePrimary() throws IOException {
-    run(
-        program("initdb"),
-        "--pgdata=" + data,
-        "--username=postgres",
-        "--auth=reject",
-        "--no-locale");
-    run(
-        "sh",
-        "-c",
-        "echo \"$2\" | \"$0\" --single -D \"$1\" -c exit_on_error=on postgres",
-        program("postgres"),
-        data,
-        ROLE);
-    Files.writeString(place.data().resolve("postgresql.conf"), SETTINGS, APPEND);
-    Files.writeString(place.data().resolve("pg_hba.conf"), ACCESS);
+    return PeerServer.of(
+        folder.launch(
+            List.of(
+                postgres.program("postgres"),
+                "-D" + data,
+                "--listen_addresses=" + place.self().getHost(),
+                "--port=" + place.self().getPort(),
+                "--cluster_name=" + (place.index() == 0 ? "primary" : "standby" + place.index()),
+                "--shared_buffers=" + place.memoryMegabytes() + "MB"),
+            postgres.stopSignal()));
   }
 
   private void copyPrimary() throws IOException {
     HostAndPort primary = place.servers().get(0);
     Startup.await("the primary at " + primary, () -> Schema.ask(primary, "SELECT 1"));
-    run(
-        program("pg_basebackup"),
+    folder.run(
+        postgres.program("pg_basebackup"),
         "--pgdata=" + data,
         "--host=" + primary.getHost(),
         "--port=" + primary.getPort(),
@@ -166,7 +116,7 @@ final class PostgresSetup {
     for (long segment = last + 1; segment <= last + count; segment++) {
       String name =
           "00000001%08X%08X".formatted(segment / SEGMENTS_IN_4_GIB, segment % SEGMENTS_IN_4_GIB);
-      run(
+      folder.run(
           "dd",
           "if=/dev/zero",
           "of=" + log.resolve(name),
@@ -175,22 +125,5 @@ final class PostgresSetup {
           "conv=fsync",
           "status=none");
     }
-  }
-
-  private String program(String name) {
-    return initdb.resolveSibling(name).toString();
-  }
-
-  private void run(String... command) throws IOException {
-    if (!launch(List.of(command)).succeeds()) {
-      throw new IOException(command[0] + " failed; see " + place.log());
-    }
-  }
-
-  /** SIGQUIT has the server end its children and free its shared memory, with no checkpoint. */
-  private ServerProcess launch(List<String> command) throws IOException {
-    List<String> user =
-        isRoot ? List.of("--reuid=" + NOBODY, "--regid=" + NOBODY, "--clear-groups") : List.of();
-    return ServerProcess.start(user, command, place.log(), "QUIT");
   }
 }

@@ -8,9 +8,9 @@ import io.fencepost.harness.peer.PeerCallers;
 import io.fencepost.harness.peer.PeerPlace;
 import io.fencepost.harness.peer.PeerServer;
 import io.fencepost.harness.workload.Workload;
-import io.fencepost.peers.ServerProcess;
 import io.fencepost.peers.SessionCallers;
 import io.fencepost.peers.Startup;
+import io.fencepost.testbed.ServerProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -54,24 +54,25 @@ public final class ZooKeeperPeer implements Peer {
     Files.createDirectory(place.data());
     Files.writeString(place.data().resolve("myid"), place.index() + 1 + "\n");
     Path settings = Files.writeString(place.data().resolve("zoo.cfg"), settings(place));
-    return ServerProcess.start(
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xms" + place.memoryMegabytes() + "m",
-            "-Xmx" + place.memoryMegabytes() + "m",
-            "-XX:+UseZGC",
-            "-XX:+AlwaysPreTouch",
-            "-XX:+UseTransparentHugePages",
-            "-XX:+PerfDisableSharedMem",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-Djute.maxbuffer=" + (16 << 20),
-            "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
-            "-cp",
-            System.getProperty("java.class.path"),
-            QuorumPeerMain.class.getName(),
-            settings.toString()),
-        place.log(),
-        "KILL");
+    return PeerServer.of(
+        ServerProcess.start(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xms" + place.memoryMegabytes() + "m",
+                "-Xmx" + place.memoryMegabytes() + "m",
+                "-XX:+UseZGC",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseTransparentHugePages",
+                "-XX:+PerfDisableSharedMem",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-Djute.maxbuffer=" + (16 << 20),
+                "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+                "-cp",
+                System.getProperty("java.class.path"),
+                QuorumPeerMain.class.getName(),
+                settings.toString()),
+            place.log(),
+            "KILL"));
   }
 
   @Override

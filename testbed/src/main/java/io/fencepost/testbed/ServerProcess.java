@@ -1,8 +1,7 @@
-package io.fencepost.peers;
+package io.fencepost.testbed;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fencepost.harness.peer.PeerServer;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,12 +15,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /** A program that writes to a log, and that the kernel stops if this JVM is killed outright. */
-public final class ServerProcess implements PeerServer {
+public final class ServerProcess implements AutoCloseable {
   /** The kernel stops a child when the thread that started it ends, so this one never does. */
   private static final Executor PARENT_THREAD =
       Executors.newSingleThreadExecutor(
           task -> {
-            Thread thread = new Thread(task, "peer-parent");
+            Thread thread = new Thread(task, "server-parent");
             thread.setDaemon(true);
             return thread;
           });
@@ -41,8 +40,8 @@ public final class ServerProcess implements PeerServer {
   }
 
   /** The same, with the options of {@code setpriv} that choose another user. */
-  public static ServerProcess start(
-      List<String> user, List<String> command, Path log, String stopSignal) throws IOException {
+  static ServerProcess start(List<String> user, List<String> command, Path log, String stopSignal)
+      throws IOException {
     Files.createDirectories(requireNonNull(log.getParent()));
     List<String> whole = new ArrayList<>(List.of("setsid", "setpriv", "--pdeathsig", stopSignal));
     whole.addAll(user);
@@ -62,11 +61,11 @@ public final class ServerProcess implements PeerServer {
     return process.onExit().join().exitValue() == 0;
   }
 
-  @Override
   public ProcessHandle process() {
     return process.toHandle();
   }
 
+  /** Returns once it has ended. */
   @Override
   public void close() {
     if (process.isAlive()) {
@@ -76,7 +75,7 @@ public final class ServerProcess implements PeerServer {
     }
   }
 
-  private static Process start(ProcessBuilder builder) {
+  static Process start(ProcessBuilder builder) {
     try {
       return builder.start();
     } catch (IOException e) {

@@ -1,4 +1,4 @@
-package io.fencepost.peers;
+package io.fencepost.testbed;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Finds a peer's server programs. */
+/** Finds servers' programs. */
 public final class Programs {
   private static final String FOLDER_VARIABLE = "FENCEPOST_PEER_BIN";
 

@@ -1,0 +1,257 @@
+package io.fencepost.testbed;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A private PostgreSQL or MariaDB on a loopback port, which syncs every commit. It holds the empty
+ * database {@code hospital}, whose owner {@code fencepost} needs no password. It ends with this
+ * JVM, however that ends.
+ */
+public final class DatabaseServer implements AutoCloseable {
+  public enum Kind {
+    POSTGRES,
+    MARIADB
+  }
+
+  private static final int SMALL_MEMORY_MEGABYTES = 32;
+  private static final Duration LONGEST_START = Duration.ofMinutes(3);
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  // Below the ports of local clusters and of outgoing connections, which could take a dead
+  // server's.
+  private static final int FREE_PORTS_FROM = 6_100;
+  private static final int FREE_PORTS_UNTIL = 10_000;
+
+  private final Kind kind;
+  private final Engine engine;
+  private final ServerFolder folder;
+  private final int port;
+  private final int memoryMegabytes;
+  private final String adminPassword = UUID.randomUUID().toString();
+
+  private Map<String, String> environment = Map.of();
+  private @Nullable ServerProcess process;
+  private @Nullable Freeze freeze;
+
+  private DatabaseServer(Kind kind, ServerFolder folder, int port, int memoryMegabytes)
+      throws IOException {
+    this.kind = kind;
+    this.engine = kind == Kind.POSTGRES ? new Postgres() : new MariaDb();
+    this.folder = folder;
+    this.port = port;
+    this.memoryMegabytes = memoryMegabytes;
+  }
+
+  /** Starts a small server on a free port, with its files below {@code folder}. */
+  public static DatabaseServer start(Kind kind, Path folder) {
+    Path own = folder.toAbsolutePath().resolve(kind.name() + "-" + UUID.randomUUID());
+    var files = new ServerFolder(own.resolve("data"), own.resolve("server.log"));
+    DatabaseServer server = install(kind, files, freePort(), SMALL_MEMORY_MEGABYTES);
+    server.restart();
+    return server;
+  }
+
+  /** Makes a server's files, but leaves it to {@link #restart} to start it. */
+  public static DatabaseServer install(
+      Kind kind, ServerFolder folder, int port, int memoryMegabytes) {
+    try {
+      var server = new DatabaseServer(kind, folder, port, memoryMegabytes);
+      folder.create();
+      server.engine.install(folder, server.adminPassword);
+      return server;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public int port() {
+    return port;
+  }
+
+  /** Reaches the database as its owner. */
+  public String url() {
+    return url("fencepost");
+  }
+
+  /** For a user that the administrator has made, whose password the caller adds. */
+  public String url(String user) {
+    String scheme = kind == Kind.POSTGRES ? "postgresql" : "mariadb";
+    return "jdbc:%s://127.0.0.1:%d/hospital?user=%s".formatted(scheme, port, user);
+  }
+
+  public Connection connect() throws SQLException {
+    return DriverManager.getConnection(url());
+  }
+
+  /** With every right: to make users, change settings and end others' sessions. */
+  public Connection connectAsAdmin() throws SQLException {
+    return DriverManager.getConnection(url("admin") + "&password=" + adminPassword);
+  }
+
+  /** Runs statements as the owner, each in a transaction of its own. */
+  public void execute(String... statements) {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+
+  /** Adds to the server's environment from its next start on. */
+  public synchronized void setEnvironment(Map<String, String> environment) {
+    this.environment = environment;
+  }
+
+  public synchronized boolean isRunning() {
+    return process != null && process.process().isAlive();
+  }
+
+  /** The server's main process, as of its last start. */
+  public synchronized ProcessHandle process() {
+    return requireNonNull(process, "the server has not been started").process();
+  }
+
+  /** Kills the server if it runs, starts it on the same files and port, and waits for it. */
+  public synchronized void restart() {
+    kill();
+    List<String> command = new ArrayList<>(List.of("env"));
+    environment.forEach((name, value) -> command.add(name + "=" + value));
+    command.addAll(engine.command(folder, port, memoryMegabytes));
+    unchecked(
+        () -> {
+          folder.claim();
+          process = folder.launch(command, engine.stopSignal());
+          awaitConnection();
+        });
+  }
+
+  /** SIGKILL for the server and all its children at once. Returns when they have ended. */
+  public synchronized void kill() {
+    if (isRunning()) {
+      freeze();
+      List<ProcessHandle> all = requireNonNull(freeze).processes();
+      all.forEach(ProcessHandle::destroyForcibly);
+      while (all.stream().anyMatch(DatabaseServer::holdsFiles)) {
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+      requireNonNull(process).close();
+      unchecked(() -> engine.tidy(folder));
+    }
+    thaw();
+  }
+
+  /** SIGSTOP for the server and all its children. Connections stay open, and nothing answers. */
+  public synchronized void freeze() {
+    if (freeze == null && isRunning()) {
+      unchecked(() -> freeze = new Freeze(process()));
+    }
+  }
+
+  public synchronized void thaw() {
+    if (freeze != null) {
+      unchecked(freeze::end);
+      freeze = null;
+    }
+  }
+
+  /** Copies the files to a new folder, like a disk's snapshot: a running server stands still. */
+  public synchronized void copyTo(Path copy) {
+    freeze();
+    try {
+      unchecked(() -> folder.run("cp", "-aT", folder.data().toString(), copy.toString()));
+    } finally {
+      thaw();
+    }
+  }
+
+  /** Kills the server, and starts it on a copy that {@link #copyTo} made. */
+  public synchronized void restoreFrom(Path copy) {
+    kill();
+    String data = folder.data().toString();
+    unchecked(
+        () -> {
+          folder.run("find", data, "-mindepth", "1", "-delete");
+          folder.run("cp", "-aT", copy.toString(), data);
+          Files.deleteIfExists(folder.data().resolve("postmaster.pid"));
+        });
+    restart();
+  }
+
+  /** Leaves the files to whoever owns the folder. */
+  @Override
+  public void close() {
+    kill();
+  }
+
+  private void awaitConnection() throws IOException {
+    long deadline = System.nanoTime() + LONGEST_START.toNanos();
+    while (true) {
+      try {
+        connectAsAdmin().close();
+        return;
+      } catch (SQLException notYet) {
+        if (!isRunning() || System.nanoTime() - deadline > 0) {
+          kill();
+          throw new IOException(
+              "%s did not start on port %d:\n%s".formatted(kind, port, folder.endOfLog()), notYet);
+        }
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+    }
+  }
+
+  /** Asks no more than that, since in a container nobody may ever collect an ended orphan. */
+  private static boolean holdsFiles(ProcessHandle process) {
+    return process.isAlive() && Files.exists(Path.of("/proc/" + process.pid() + "/cwd"));
+  }
+
+  private static int freePort() {
+    for (int tried = FREE_PORTS_FROM; tried < FREE_PORTS_UNTIL; tried++) {
+      int port = ThreadLocalRandom.current().nextInt(FREE_PORTS_FROM, FREE_PORTS_UNTIL);
+      try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException taken) {
+        continue;
+      }
+    }
+    throw new IllegalStateException("no port is free for a database server");
+  }
+
+  private interface FileWork {
+    void run() throws IOException;
+  }
+
+  private static void unchecked(FileWork work) {
+    try {
+      work.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+}
