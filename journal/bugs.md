@@ -445,3 +445,11 @@ An engineer who wrote none of it read every change to an existing test, mutant a
 - `PlannerTest` no longer demands that splits come first, since the plan changed. It pins the number of copies, and now also the keys copied.
 - One assertion in `PacerTest` had come to allow two results, and is exact again.
 - Only `FullDiskTest`, which may be skipped, joined a full disk to a running shard. `DiskRoomTest` now does so too.
+
+## A thawed leader stopped its shard a second time
+
+- **What:** a leader that had been frozen for 8 s asked for its shard back 0.1 s after it woke, thousands of entries behind. The transfer stopped the
+  shard for 355 ms and failed, and later hand-backs waited ever longer. Nothing was lost.
+- **Found by:** `bench workloads/failover.json` at full scale on separate machines, in the nodes' logs.
+- **Fix:** [time asleep does not count as keeping up, and the leader looks for itself](lost-leader.md#where-the-time-went).
+- **Kept found by:** `ProgressTest.aLeaderThatWasFrozenDoesNotCountThatTimeAsKeepingUp`.

@@ -74,3 +74,79 @@ suspect that the starved load generator got to its grants only after their lease
 
 What is still cold is JRaft's side of leading, and the way from a stream to the shard. A class-data archive would cover those, but takes
 70 MB and a training run at each build, and was not kept without a figure in its favour.
+
+## At the peak, on separate machines
+
+Three nodes of 8 cores and three machines for the load, with idle round trips of 0.9 to 2.0 ms. Other tenants took up to 3 cores from a machine at times, and the
+median update took 11 ms in the first run and up to 25 in later ones, so only runs made in turn compare. *Before* is `f9d7c31` in the first run of each kind, and `6c7f7db` after that.
+The timeline is from JRaft's log, each thread's processor time and each node's traffic by the second, and `-Xlog:jit+compilation=debug,class+load`.
+
+### Where the time went
+
+| a planned hand-over, in ms, two of each | to a node that has led | to a restarted node |
+| --- | --- | --- |
+| the reign ends, and the successor has every entry and stands | 6, 6 | 0, 10 |
+| it has the votes | 7, 10 | 7, 16 |
+| it has probed a follower, committed two entries, and serves | 18, 14 | 11, 81 |
+
+Callers waited 62 and 185 ms at most in those two restarts. No timer is on that way, and the new leader tells every client at once. So the first two ideas, a quicker transfer and quicker clients, had nothing to remove.
+These four things had.
+
+1. **A thawed node asked for its shard back at once.** It took its 8 s of sleep for 8 s of keeping up, since the first messages that it read were as old as its log.
+   The transfer stopped the shard for 355 ms and failed. Each try doubles the wait for the next, so the hand-back after the partition came 33 s late, and
+   the next fault left one node leading all three shards. Now a gap between two looks starts the count again, and a leader hands nothing to a follower that is 256 entries behind.
+2. **Catching up sent much of the log twice.** JRaft's follower takes entries until 128 MiB are unreplayed and then refuses one, 44 times in one catch-up. Each time
+   the leader sends its whole window of 16 MiB again. The follower now takes old entries no faster than it replays them (`CatchUpPace`).
+3. **A dead leader's silence was sat out,** though its machine said at once that nobody listened. A lost wire is now tried again immediately. If that is turned
+   away, each follower gives up on the leader, and the first in turn asks for pre-votes. One follower that is wrong therefore deposes nobody.
+4. **The compilers took 2.3 cores for 2 s from the hand-back on,** in spite of the rehearsal. Before it asks for a busy shard, a node now rehearses 45,000 writes,
+   reads from its own API, sends its databases empty batches, and waits for the compilers (`WarmUp`). That takes 3 to 5.5 s, most of which it had to wait anyway.
+
+### What it gave
+
+`failover.json`, two runs of each, in turn. All were clean, and no update failed.
+
+| | before | after |
+| --- | --- | --- |
+| kill: the longest wait of a shard, ms | 459, 458 | 256, 493 |
+| and until the successor served | 470, 500 | 230, 190 |
+| pause | 513, 513 | 445, 495 |
+| isolate | 625, 621 | 540, 470 |
+| rollback | 456, 537 | 371, 340 |
+| wipe | 519, 437 | 436, 444 |
+| from the end of the pause to the hand-back, s | 15.6, 13.2 | 4.4, 7.5 |
+| from the end of the partition | 32.6, 32.8 | 5.8, 8.9 |
+| from the start after the kill | 16.6, 16.0 | 16.9, 18.8 |
+| from the start after the wipe | 37.5, 45.8 | 36.0, 50.8 |
+| MiB that the leaders sent in the 16 s from the start after the kill, beyond their 140 a second | 1,790, 1,870 | 1,030, 1,050 |
+| p99 of the whole run, ms | 562, 545 | 508, 432 |
+
+The 493 came 10 s after the kill. Two shards' confirmations went unanswered for 0.7 s between the two survivors, while the third shard's, between the same two, went on.
+We suspect lost packets. And the early election helps only as soon as the kernel has torn the dead process down, which took 0.1 s at the kill, but 0.35 and 0.45 s at the rollback and wipe
+that we looked at. There the timer was as quick.
+
+`restart.json`, three runs of each, all clean. Its second stream has no busy entities. A pair is the first restart and the second.
+
+| | before | after |
+| --- | --- | --- |
+| the longest wait of a shard, ms | 107 and 114, 167 and 183, 306 and 79 | 290 and 83, 387 and 86, 152 and 71 |
+| second stream: p99 of the worst 100 ms in the 1.5 s from the hand-back, ms | 1,261 and 626, 786 and 1,011, 1,081 and 487 | 782 and 391, 667 and 354, 618 and 352 |
+| second stream: p99 of the run | 435, 388, 276 | 191, 125, 107 |
+| first stream: p99 of the run | 1,260, 797, 829 | 493, 472, 395 |
+
+**The slow second after a hand-back is about halved, but the longest wait is no shorter, and the target of 100 ms is missed.** In the run with 387 ms, the shard
+served 76 ms after the node asked for it, and then saved next to nothing for 0.4 s, though its thread was busy for under half of that second. We do not know why.
+
+### Wrong guesses, and what was left
+
+- **That compiled code stays compiled.** After the thorough warm-up, some 130 optimised methods were still thrown away in the first 0.4 s of leading, and 110 classes loaded.
+  The compiler had bet on the rehearsal's types, and on a follower's branches. Its work in the 4 s after a hand-back fell only from 6.4 s to 3.6. One of the classes was an event
+  that Netty generates for the flight recorder, on an API loop, so those events are now off after all.
+- **No such bets** (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`). One run gave waits of 89 and 94 ms and worst windows of 303 and 350, for about 6% more processor time
+  on every update. That is too dear for an event so rare, on the strength of one run.
+- **A whole scratch cluster inside the node** would warm exactly the right code. It was not built: it needs ports and files, and its failures would stop the real node.
+- **That the windows of seconds were the fault's.** Most are the busiest entities' queues. While two nodes carried the peak, the stream without busy entities had a p99 of 29 to 74 ms
+  in the median window, against 22 to 53 with three. The two that serve are unevenly loaded: one leads two shards, and sends 94 MiB a second through a tunnel that then takes about
+  two cores. A few more milliseconds for each pass of a lock are more than the busiest entity has to spare.
+- **Sharing the leaders evenly** needs six shards on three nodes, and successors chosen by load. Not built or measured.
+- **A slower copy after a wipe** would spare the survivors' links, but leaves the shard one fault from stopping for longer. It was left at its pace.
