@@ -33,6 +33,6 @@ public final class Failures {
   public static Failure unknownDatabase(String name) {
     return ofThisCopy(
         Code.UNKNOWN_DATABASE,
-        "No database is named '" + name + "'. `fencepost status` lists the cluster's databases.");
+        "No database named '" + name + "' takes updates. See `fencepost database list`.");
   }
 }

@@ -41,11 +41,15 @@ public final class Shard {
   private static final long IDLE_NANOS = 1_000_000_000;
 
   private final HashRange range;
-  private final List<Database> foundingDatabases;
   private final Settings settings;
   private final Ports ports;
   private ShardState state;
   private long attempts;
+
+  /** The newest list that this replica was told of. Only the log changes what it goes by. */
+  private List<Database> databases;
+
+  private long databasesVersion;
 
   /** Proposed but not yet replayed. */
   private @Nullable BeginReign claim;
@@ -57,7 +61,7 @@ public final class Shard {
   /** Starts empty, on empty storage. */
   public Shard(HashRange range, List<Database> foundingDatabases, Settings settings, Ports ports) {
     this.range = range;
-    this.foundingDatabases = foundingDatabases;
+    databases = foundingDatabases;
     this.settings = settings;
     this.ports = ports;
     state = new ShardState(ports.storage(), ShardImage.getDefaultInstance());
@@ -101,6 +105,23 @@ public final class Shard {
       claim(BeginReign.newBuilder().setTerm(reign.term()).setSplit(split));
       whenClaimEnds = done;
     }
+  }
+
+  /**
+   * Tells it of a list of databases. If it leads, now or later, while its log has an older one, it
+   * begins a new reign whose record carries the list. Says whether that ends a reign now.
+   */
+  public boolean adoptDatabases(long version, List<Database> list) {
+    if (version > databasesVersion) {
+      databasesVersion = version;
+      databases = list;
+    }
+    return claimForNewerDatabases();
+  }
+
+  /** As far as this replica has replayed. */
+  public List<Database> databases() {
+    return state.queues().all().stream().map(ApplyQueue::database).toList();
   }
 
   /** As far as this replica has replayed. */
@@ -172,6 +193,7 @@ public final class Shard {
 
   /** Does what is due. Returns the nanoseconds until it wants calling again, if nothing happens. */
   public long tick() {
+    claimForNewerDatabases();
     if (reign == null) {
       return IDLE_NANOS;
     }
@@ -194,13 +216,22 @@ public final class Shard {
     state = new ShardState(ports.storage(), image);
   }
 
+  private boolean claimForNewerDatabases() {
+    if (reign == null || databasesVersion <= state.queues().version()) {
+      return false;
+    }
+    beganLeading(reign.term(), 0);
+    return true;
+  }
+
   private void claim(BeginReign.Builder begin) {
     stoppedLeading();
     begin
         .setAttempt(++attempts)
         .setReserveTokens(settings.tokenBlock())
         .setRange(range)
-        .addAllDatabases(foundingDatabases);
+        .addAllDatabases(databases)
+        .setDatabasesVersion(databasesVersion);
     if (leaderSeenNanos != null) {
       begin.setSinceLastLeaderMs((ports.nanoClock().getAsLong() - leaderSeenNanos) / 1_000_000);
     }

@@ -8,7 +8,8 @@ import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ShardLayout;
-import io.fencepost.targets.store.DividedStore;
+import io.fencepost.targets.DatabaseSpec;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.regex.Pattern;
 public final class Charters {
   public static final int REPLICAS = 3;
   public static final int MAX_SHARDS = 1024;
+  public static final int MAX_DATABASES = 128;
   public static final long FOUNDING_VERSION = 1;
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
@@ -28,6 +30,16 @@ public final class Charters {
   /** Equal hash ranges, which the members take turns to lead. */
   public static Charter draft(
       String clusterId, List<Member> members, int shards, Map<String, String> databaseAddresses) {
+    List<Database> databases =
+        databaseAddresses.entrySet().stream()
+            .map(it -> Database.newBuilder().setName(it.getKey()).setAddress(it.getValue()).build())
+            .toList();
+    return draft(clusterId, members, shards, databases);
+  }
+
+  /** The same, for databases with options. They get their ids here. */
+  public static Charter draft(
+      String clusterId, List<Member> members, int shards, List<Database> databases) {
     require(!members.isEmpty(), "A cluster needs at least one node.");
     require(shards >= 1 && shards <= MAX_SHARDS, "A cluster has 1 to " + MAX_SHARDS + " shards.");
     Charter.Builder charter = Charter.newBuilder().setClusterId(clusterId).addAllMembers(members);
@@ -42,13 +54,8 @@ public final class Charters {
     }
     charter.setVersion(FOUNDING_VERSION);
     charter.getPlacementBuilder().setId(Placement.GROUP).addAllReplicas(founders.pick(shards));
-    databaseAddresses.forEach(
-        (name, address) ->
-            charter.addDatabases(
-                Database.newBuilder()
-                    .setId(charter.getDatabasesCount() + 1)
-                    .setName(name)
-                    .setAddress(address)));
+    databases.forEach(
+        it -> charter.addDatabases(it.toBuilder().setId(charter.getDatabasesCount() + 1)));
     return checked(charter.build());
   }
 
@@ -57,7 +64,8 @@ public final class Charters {
     return charter.equals(founding)
         || (charter.getVersion() > FOUNDING_VERSION
             && charter.getClusterId().equals(founding.getClusterId())
-            && charter.getDatabasesList().equals(founding.getDatabasesList()));
+            && (charter.getDatabasesVersion() > 0
+                || charter.getDatabasesList().equals(founding.getDatabasesList())));
   }
 
   public static Charter checked(Charter charter) {
@@ -136,21 +144,26 @@ public final class Charters {
         "A group's replicas must be different members of the cluster.");
   }
 
-  private static void checkDatabases(List<Database> databases) {
+  public static void checkDatabases(List<Database> databases) {
     require(!databases.isEmpty(), "A cluster needs at least one database.");
+    require(
+        databases.size() <= MAX_DATABASES,
+        "A cluster has " + MAX_DATABASES + " databases at most.");
     Set<Integer> ids = new HashSet<>();
     Set<String> names = new HashSet<>();
-    Set<String> addresses = new HashSet<>();
+    Map<String, String> fences = new HashMap<>();
     for (Database database : databases) {
-      String name = checkName("The database name", database.getName());
+      String name = DatabaseSpec.checked(database).getName();
       require(names.add(name), "Two databases are called %s.".formatted(name));
       require(
           database.getId() > 0 && ids.add(database.getId()),
           "Each database needs its own id above 0.");
-      for (String store : DividedStore.storesOf(database.getAddress())) {
+      for (String fence : DatabaseSpec.fences(database)) {
+        String other = fences.put(fence, name);
         require(
-            addresses.add(checkAddress("The database address", store)),
-            "Two databases are at %s. Give each its own.".formatted(store));
+            other == null,
+            "Two databases are at %s: %s and %s would take each other's tokens for their own. Give each its own address or fence_table."
+                .formatted(fence, other, name));
       }
     }
   }

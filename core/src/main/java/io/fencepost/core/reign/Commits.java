@@ -80,7 +80,7 @@ final class Commits {
     for (Update update : commit.getUpdatesList()) {
       Step.Builder step = Step.newBuilder().setToken(grant.token + intent.getStepsCount());
       for (Part part : update.getPartsList()) {
-        ApplyQueue queue = reign.state().queues().named(part.getDatabase());
+        ApplyQueue queue = reign.state().queues().open(part.getDatabase());
         if (queue == null) {
           call.fail(Failures.unknownDatabase(part.getDatabase()));
           return;

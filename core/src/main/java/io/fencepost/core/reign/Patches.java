@@ -70,7 +70,7 @@ final class Patches implements Turns {
     Receipt receipt = receipts.find(call.entity(), identity);
     List<Call> copies = open.get(Identity.of(call));
     if (receipt != null) {
-      answer(call, Outcomes.answerFrom(receipt, call));
+      answer(call, Outcomes.answerFrom(withoutRemovedParts(receipt), call));
     } else if (copies != null && copies.size() < MAX_COPIES) {
       copies.add(call);
     } else if (copies != null) {
@@ -135,6 +135,22 @@ final class Patches implements Turns {
     copiesToRetry.forEach(copy -> copy.fail(Failures.OUTCOME_UNKNOWN));
   }
 
+  /** A receipt names its parts, and such a name may be gone by now, or be another database's. */
+  private Receipt withoutRemovedParts(Receipt receipt) {
+    if (receipt.getSaved().getPartsCount() == 0) {
+      return receipt;
+    }
+    Receipt.Builder shown = receipt.toBuilder();
+    shown.getSavedBuilder().clearParts();
+    for (Part part : receipt.getSaved().getPartsList()) {
+      ApplyQueue queue = reign.state().queues().named(part.getDatabase());
+      if (queue != null && queue.existedAt(receipt.getSaved().getVersion())) {
+        shown.getSavedBuilder().addParts(part);
+      }
+    }
+    return shown.build();
+  }
+
   /** Its receipt would outstay all others. */
   private boolean isFromTheFuture(Receipt identity) {
     long latestMillis = reign.proposals().timeMillis() + reign.settings().receiptMillis();
@@ -143,7 +159,7 @@ final class Patches implements Turns {
 
   private void admit(Call call) {
     for (Part part : call.request().getPatch().getPartsList()) {
-      if (!databaseIds.containsKey(part.getDatabase())) {
+      if (reign.state().queues().open(part.getDatabase()) == null) {
         call.fail(Failures.unknownDatabase(part.getDatabase()));
         return;
       }

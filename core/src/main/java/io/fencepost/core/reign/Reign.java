@@ -63,7 +63,9 @@ public final class Reign {
             new Tokens(state, proposals, begin.getReserveTokens()),
             new LockTable(settings, timers, this::turnsFor),
             new Budgets(state.queues(), budgetBytes),
-            LeaderReport.newBuilder().setReign(state.reign()));
+            LeaderReport.newBuilder()
+                .setReign(state.reign())
+                .setDatabasesVersion(state.queues().version()));
     grants = new Grants(context);
     commits = new Commits(context, grants);
     patches = new Patches(context);

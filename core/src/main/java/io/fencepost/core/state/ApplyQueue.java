@@ -21,10 +21,11 @@ import java.util.function.Supplier;
  * the part in the backlog comes before the part in the line.
  */
 public final class ApplyQueue {
-  private final Database database;
+  private final long addedAtToken;
   private final Line line;
   private final Backlog backlog;
   private final Ages ages;
+  private Database database;
   private long backlogBytes;
   private long parked;
   private String sweptTo;
@@ -33,6 +34,7 @@ public final class ApplyQueue {
 
   ApplyQueue(Storage storage, QueueImage image) {
     database = image.getDatabase();
+    addedAtToken = image.getAddedAtToken();
     line =
         new Line(
             image.getLineList().stream().map(QueueEntry::from).toList(), image.getNextPosition());
@@ -47,6 +49,11 @@ public final class ApplyQueue {
 
   public Database database() {
     return database;
+  }
+
+  /** False for an update from before this database was added, whatever name it gave. */
+  public boolean existedAt(long token) {
+    return token > addedAtToken;
   }
 
   public Line line() {
@@ -161,10 +168,21 @@ public final class ApplyQueue {
     }
   }
 
+  /** The same database, at another address or with other options. */
+  void describeAs(Database changed) {
+    database = changed;
+  }
+
+  /** Its database has been removed. */
+  void discard() {
+    backlog.clear();
+  }
+
   Supplier<QueueImage> image() {
     QueueImage.Builder image =
         QueueImage.newBuilder()
             .setDatabase(database)
+            .setAddedAtToken(addedAtToken)
             .setNextPosition(line.end())
             .setBacklogBytes(backlogBytes)
             .putAllBacklogFromMs(ages.image())

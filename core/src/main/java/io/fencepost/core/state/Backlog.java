@@ -88,6 +88,11 @@ public final class Backlog {
     return chosen.size();
   }
 
+  void clear() {
+    storage.deleteRange(Table.BACKLOG, prefix(database), prefix(database + 1));
+    unparkAll();
+  }
+
   void unparkAll() {
     storage.deleteRange(Table.PARKED, prefix(database), prefix(database + 1));
   }

@@ -11,6 +11,7 @@ import io.fencepost.protocol.Step;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.StoredRecord;
 import java.io.IOException;
+import java.util.function.IntPredicate;
 
 /**
  * Every entity's latest record. Workers may read it.
@@ -20,15 +21,20 @@ import java.io.IOException;
  */
 public final class Records {
   private final Storage storage;
+  private final IntPredicate isListed;
 
-  Records(Storage storage) {
+  Records(Storage storage, IntPredicate isListed) {
+    this.isListed = isListed;
     this.storage = storage;
   }
 
-  /** An entity that was never written has version 0 and no parts. */
+  /**
+   * An entity that was never written has version 0 and no parts. Those of a removed database are
+   * left out.
+   */
   public StoredRecord read(String entity) {
     byte[] joined = storage.get(Table.RECORDS, entity.getBytes(UTF_8));
-    return joined == null ? StoredRecord.getDefaultInstance() : latest(joined);
+    return joined == null ? StoredRecord.getDefaultInstance() : onlyListed(latest(joined));
   }
 
   /** False, and changes nothing, unless the intent follows the entity's current version. */
@@ -46,6 +52,15 @@ public final class Records {
             change.version(),
             change.build().toByteArray(),
             joined -> latest(joined).toByteArray());
+  }
+
+  private StoredRecord onlyListed(StoredRecord record) {
+    for (int i = record.getPartsCount() - 1; i >= 0; i--) {
+      if (!isListed.test(record.getParts(i).getDatabase())) {
+        record = record.toBuilder().removeParts(i).build();
+      }
+    }
+    return record;
   }
 
   private static StoredRecord latest(byte[] joined) {

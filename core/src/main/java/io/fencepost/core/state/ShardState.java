@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BeginReign;
-import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Intent;
 import io.fencepost.protocol.KeyHash;
@@ -27,7 +26,7 @@ import java.util.function.Supplier;
  */
 public final class ShardState {
   /** Of log entries and images. */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   /** How long after a leader's last entry a replica may still take it for the leader. */
   private static final long LEADER_MISSED_WITHIN_MILLIS = 2_000;
@@ -42,10 +41,9 @@ public final class ShardState {
     REFUSED_INTENT
   }
 
-  private final Storage storage;
   private final Records records;
   private final Receipts receipts;
-  private final ApplyQueues queues = new ApplyQueues();
+  private final ApplyQueues queues;
   private HashRange range;
   private long reign;
   private long nextSequence;
@@ -57,10 +55,9 @@ public final class ShardState {
   /** The storage must be as it was when the image was taken; both are empty for a new replica. */
   public ShardState(Storage storage, ShardImage image) {
     checkFormat(image.getFormat());
-    this.storage = storage;
-    records = new Records(storage);
+    queues = new ApplyQueues(storage, image);
+    records = new Records(storage, queues::isListed);
     receipts = new Receipts(storage, image.getReceipts());
-    image.getQueuesList().forEach(queue -> queues.add(new ApplyQueue(storage, queue)));
     range = image.getRange();
     reign = image.getReign();
     nextSequence = image.getNextSequence();
@@ -161,6 +158,7 @@ public final class ShardState {
             .setTokenCeiling(tokenCeiling)
             .setWallMs(wallMillis)
             .setLeaderlessMs(leaderlessMillis)
+            .setDatabasesVersion(queues.version())
             .setReceipts(receipts.image());
     List<Supplier<QueueImage>> queueImages = queues.all().stream().map(ApplyQueue::image).toList();
     return () -> image.addAllQueues(queueImages.stream().map(Supplier::get).toList()).build();
@@ -197,9 +195,9 @@ public final class ShardState {
   private void begin(BeginReign begin) {
     if (reign == 0) {
       range = begin.getRange();
-      for (Database database : begin.getDatabasesList()) {
-        queues.add(new ApplyQueue(storage, QueueImage.newBuilder().setDatabase(database).build()));
-      }
+    }
+    if (reign == 0 || begin.getDatabasesVersion() > queues.version()) {
+      queues.relist(begin.getDatabasesVersion(), begin.getDatabasesList(), tokenCeiling);
     }
     reign++;
     nextSequence = 0;

@@ -57,6 +57,7 @@ final class Wishes {
       case DECLARE_GONE -> declareGone(charter, change.getDeclareGone());
       case REPLACE -> replace(charter, change.getReplace());
       case SPLIT -> split(charter, change.getSplit());
+      case ADD_DATABASE, REPLACE_DATABASE, REMOVE_DATABASE -> DatabaseWishes.grant(charter, change);
       case WISH_NOT_SET ->
           throw new Refusal("This node does not know that wish. Upgrade all the nodes first.");
     };

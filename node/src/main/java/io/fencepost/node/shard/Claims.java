@@ -1,16 +1,23 @@
 package io.fencepost.node.shard;
 
 import io.fencepost.core.Shard;
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Split;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
-/** Begins a replica's reigns with what an override has left to do. Its shard's thread calls it. */
+/**
+ * Begins a replica's reigns with what an override or a new list of databases has left to do. Its
+ * shard's thread calls it.
+ */
 final class Claims {
   private static final int NO_SHARD = -1;
 
   private final Shard shard;
   private final TokenSkip tokenSkip;
   private final Borders borders;
+  private final Gaps gaps;
+  private CompletableFuture<Boolean> gap = CompletableFuture.completedFuture(true);
 
   /** 0 unless the log says that this replica leads. */
   private long term;
@@ -18,7 +25,8 @@ final class Claims {
   /** Each split is tried once, since one whose voters are not this shard's has no effect. */
   private int lastChild = NO_SHARD;
 
-  Claims(Shard shard, TokenSkip tokenSkip, Borders borders) {
+  Claims(Shard shard, TokenSkip tokenSkip, Borders borders, Gaps gaps) {
+    this.gaps = gaps;
     this.shard = shard;
     this.tokenSkip = tokenSkip;
     this.borders = borders;
@@ -35,6 +43,18 @@ final class Claims {
   void stoppedLeading() {
     term = 0;
     shard.stoppedLeading();
+    gap.complete(false);
+  }
+
+  /** Requests that arrive between the two reigns wait for the second. */
+  void adoptDatabases(Charter charter) {
+    if (shard.adoptDatabases(charter.getDatabasesVersion(), charter.getDatabasesList())) {
+      gap = gaps.open(shard.range());
+    }
+  }
+
+  void beganServing() {
+    gap.complete(true);
   }
 
   /** Ends a reign that serves keys beyond a border, and begins another. */

@@ -9,8 +9,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps requests back for the moment in which a split leaves their range unserved. Turned away,
- * their callers would back off for longer than the gap lasts. Any thread may call it.
+ * Keeps requests back for the moment in which a split, or a new list of databases, leaves their
+ * range unserved. Turned away, their callers would back off for longer than the gap lasts. Any
+ * thread may call it.
  */
 final class Gaps {
   private static final long LONGEST_MILLIS = 1_000;

@@ -94,6 +94,8 @@ final class Keeper implements Replica.Owner, AutoCloseable {
         REVIEW_MILLIS,
         REVIEW_MILLIS,
         TimeUnit.MILLISECONDS);
+    reviewing.scheduleWithFixedDelay(
+        () -> node.disconnectAllBut(charter.getDatabasesList()), 1, 1, TimeUnit.SECONDS);
   }
 
   Charter charter() {
@@ -107,6 +109,8 @@ final class Keeper implements Replica.Owner, AutoCloseable {
       replication.adopt(newer);
       charter = newer;
       namedInCharter().forEach(this::want);
+      node.prepareFor(newer.getDatabasesList());
+      holdings.all().forEach(replica -> replica.adoptDatabases(newer));
     }
   }
 
@@ -242,6 +246,8 @@ final class Keeper implements Replica.Owner, AutoCloseable {
         new Replica(
             layoutOrId(shard), charter.getDatabasesList(), folderOf(shard), store, node, this);
     holdings.add(replica);
+    // Only now, so that a charter that arrives meanwhile reaches it one way or the other.
+    replica.adoptDatabases(charter);
     return replica;
   }
 

@@ -9,6 +9,7 @@ import io.fencepost.node.replication.LogListener;
 import io.fencepost.node.replication.ReplicatedLog;
 import io.fencepost.node.replication.Replication;
 import io.fencepost.node.storage.StateStore;
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.HashRange;
@@ -76,6 +77,7 @@ final class Replica implements LogListener {
   private final Semaphore roomForEntries = new Semaphore(MAX_UNREPLAYED_BYTES);
   private final LongAdder replayedBytes = new LongAdder();
   private volatile HashRange range;
+  private volatile List<Database> databases = List.of();
   private volatile boolean hasState;
   private volatile boolean leading;
   private volatile long replayedIndex;
@@ -107,7 +109,7 @@ final class Replica implements LogListener {
             databases,
             node.settings,
             RealPorts.of(log::join, store, node, this::divide, thread, this::crash));
-    claims = new Claims(shard, tokenSkip, node.borders);
+    claims = new Claims(shard, tokenSkip, node.borders, node.gaps);
     inbox = new Inbox(thread, shard::handle);
     scrubs =
         node.scrubber.scheduleWithFixedDelay(
@@ -179,6 +181,14 @@ final class Replica implements LogListener {
     if (leading) {
       CompletableFuture.runAsync(claims::heedBorders, thread).join();
     }
+  }
+
+  void adoptDatabases(Charter charter) {
+    thread.execute(() -> claims.adoptDatabases(charter));
+  }
+
+  List<Database> databasesInUse() {
+    return leading ? databases : List.of();
   }
 
   CompletableFuture<Optional<Failure>> control(QueueControl control) {
@@ -341,6 +351,7 @@ final class Replica implements LogListener {
     if (entry.hasBeginReign()) {
       range = shard.range();
       hasState = true;
+      databases = shard.databases();
       if (shard.isServing() && !claims.claimAtNextBorder()) {
         beganServing(entry);
       }
@@ -357,6 +368,7 @@ final class Replica implements LogListener {
     }
     LOG.info("Serving shard {} in term {}", id, term);
     node.warmUp.beganServing();
+    claims.beganServing();
     led.complete(null);
     node.onServing.accept(
         ShardLeader.newBuilder()

@@ -88,16 +88,14 @@ public final class Shards implements AutoCloseable {
       Settings settings,
       Consumer<ShardLeader> onServing) {
     try {
-      Surroundings node =
-          new Surroundings(
-              self.getName(), settings, charter.getDatabasesCount(), data, room, onServing);
+      Surroundings node = new Surroundings(self.getName(), settings, data, room, onServing);
       Shards shards = new Shards(charter, data, node, Replication.start(charter, self, listenHost));
       shards.keeper.start(founding);
-      charter.getDatabasesList().forEach(node::connect);
+      node.prepareFor(charter.getDatabasesList());
       if (!founding || node.holdings.all().isEmpty()) {
         node.warmUp.begin();
       }
-      shards.warmUpWith(() -> node.drill(charter.getDatabasesList()));
+      shards.warmUpWith(() -> node.drill(shards.keeper.charter().getDatabasesList()));
       return shards;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot use the data folder " + data + ": " + e, e);

@@ -6,13 +6,10 @@ import io.fencepost.core.Settings;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.Target;
-import io.fencepost.targets.Targets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** What the replicas on one node share. */
 final class Surroundings implements AutoCloseable {
@@ -54,18 +52,13 @@ final class Surroundings implements AutoCloseable {
   final ScheduledExecutorService scrubber =
       Executors.newSingleThreadScheduledExecutor(daemons("scrubber"));
 
-  private final Map<Database, Target> targets = new ConcurrentHashMap<>();
+  private final Connections connections = new Connections(disk);
   private final DiskRoom room;
   private final long backlogRoomBytes;
   private volatile Set<String> peersShortOfDisk = Set.of();
 
   Surroundings(
-      String nodeName,
-      Settings settings,
-      int databases,
-      Path data,
-      DiskRoom room,
-      Consumer<ShardLeader> onServing)
+      String nodeName, Settings settings, Path data, DiskRoom room, Consumer<ShardLeader> onServing)
       throws IOException {
     this.nodeName = nodeName;
     this.settings = settings;
@@ -73,10 +66,9 @@ final class Surroundings implements AutoCloseable {
     this.onServing = onServing;
     backlogRoomBytes = room.bytesForBacklogs(ShardFolder.bytesIn(data));
     borders = new Borders(data);
-    int threads = Math.max(1, databases);
     fetchers =
         new ThreadPoolExecutor(
-            threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("fetcher"));
+            1, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("fetcher"));
     fetchers.allowCoreThreadTimeOut(true);
   }
 
@@ -98,14 +90,28 @@ final class Surroundings implements AutoCloseable {
   }
 
   Target target(Database database) {
-    return targets.computeIfAbsent(database, Targets::connect);
+    return connections.to(database);
+  }
+
+  /** For each list that the node hears of. */
+  void prepareFor(List<Database> databases) {
+    int threads = Math.max(databases.size(), fetchers.getMaximumPoolSize());
+    fetchers.setMaximumPoolSize(threads);
+    fetchers.setCorePoolSize(threads);
+    databases.stream().filter(it -> !connections.has(it)).forEach(this::connect);
+  }
+
+  /** A shard that this node leads goes by its log, which may be ahead of the charter or behind. */
+  void disconnectAllBut(List<Database> listed) {
+    Stream<Database> led = holdings.all().stream().flatMap(it -> it.databasesInUse().stream());
+    connections.keepOnly(Stream.concat(listed.stream(), led));
   }
 
   /**
    * Opens the connection ahead of need, with an empty batch. A process's first takes over a second
    * to load its code, part of it on the shard's thread, just as the node has begun to lead.
    */
-  void connect(Database database) {
+  private void connect(Database database) {
     target(database).apply(List.of());
   }
 
@@ -127,7 +133,7 @@ final class Surroundings implements AutoCloseable {
     fetchers.shutdown();
     disk.shutdown();
     scrubber.shutdownNow();
-    targets.values().forEach(Target::close);
+    connections.close();
   }
 
   static ThreadFactory daemons(String name) {

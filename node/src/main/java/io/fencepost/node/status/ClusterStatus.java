@@ -72,6 +72,7 @@ public record ClusterStatus(
    *
    * @param replicas where the charter has it, starting with the node that should lead
    * @param voters by the shard's own log. During a move they are four for a moment
+   * @param databasesVersion of the list of databases that its leader goes by
    */
   public record Shard(
       int id,
@@ -81,6 +82,7 @@ public record ClusterStatus(
       List<String> learners,
       Range range,
       long term,
+      long databasesVersion,
       long lockedEntities,
       long waiters) {}
 

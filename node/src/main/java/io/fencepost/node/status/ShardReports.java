@@ -102,6 +102,7 @@ final class ShardReports {
         reported ? replica.getLearnersList() : layout.getLearnersList(),
         new ClusterStatus.Range(range.getFrom(), range.getUntil()),
         replica.getTerm(),
+        report.getDatabasesVersion(),
         report.getLockedEntities(),
         report.getWaiters());
   }

@@ -1,0 +1,93 @@
+package io.fencepost.cli;
+
+import io.fencepost.node.placement.DatabaseWishes;
+import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.PlacementChange;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** A command's way to a running cluster's list of databases. */
+final class DatabaseList implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final long PAUSE_MILLIS = 50;
+
+  private final PlacementCalls placement;
+  private final StatusSource status;
+
+  DatabaseList(Endpoints endpoints) {
+    placement = new PlacementCalls(endpoints);
+    status = new StatusSource(endpoints);
+  }
+
+  /** The latest, from the placement group's leader. */
+  Charter charter() throws InterruptedException {
+    return placement.describe().getCharter();
+  }
+
+  static Database named(String name, Charter charter) {
+    List<String> names = charter.getDatabasesList().stream().map(Database::getName).toList();
+    return charter.getDatabases(QueueControls.indexOf(name, names));
+  }
+
+  /** What placement would make of the wish. It throws the refusal, if that is what it would be. */
+  static Charter foresee(Charter charter, PlacementChange.Builder wish) {
+    try {
+      return DatabaseWishes.grant(charter, wish.build());
+    } catch (StatusRuntimeException refusal) {
+      throw new IllegalArgumentException(NodeLinks.explain(refusal), refusal);
+    }
+  }
+
+  /** Changes one database, and returns it as it is now listed, once every shard has that. */
+  Database update(String name, UnaryOperator<Database.Builder> change) throws InterruptedException {
+    Database.Builder changed = change.apply(named(name, charter()).toBuilder());
+    return named(name, change(PlacementChange.newBuilder().setReplaceDatabase(changed)));
+  }
+
+  /** Returns once every shard has the change. */
+  Charter change(PlacementChange.Builder wish) throws InterruptedException {
+    Charter charter = record(wish);
+    if (!await(charter, PATIENCE, any -> true)) {
+      throw new IllegalStateException(
+          "The change is recorded, but not every shard has it yet. Each takes it up as soon as it has a leader. See `fencepost status`.");
+    }
+    return charter;
+  }
+
+  /** Returns once placement has the change. The shards follow by themselves. */
+  Charter record(PlacementChange.Builder wish) throws InterruptedException {
+    return placement.change(wish.build()).getCharter();
+  }
+
+  /** Whether, in time, every shard goes by that charter's list or a later one, and this holds. */
+  boolean await(Charter charter, Duration patience, Predicate<ClusterStatus> holds)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    while (true) {
+      Optional<ClusterStatus> now = status.tryFetch().filter(it -> hasReachedAll(charter, it));
+      if (now.filter(holds).isPresent()) {
+        return true;
+      } else if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Thread.sleep(PAUSE_MILLIS);
+    }
+  }
+
+  private static boolean hasReachedAll(Charter charter, ClusterStatus status) {
+    return status.complete()
+        && status.shards().stream()
+            .allMatch(shard -> shard.databasesVersion() >= charter.getDatabasesVersion());
+  }
+
+  @Override
+  public void close() {
+    placement.close();
+  }
+}

@@ -1,0 +1,56 @@
+package io.fencepost.node.shard;
+
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** This node's way to each database, which all its shards share. Any thread may call it. */
+final class Connections implements AutoCloseable {
+  /** A change of anything else keeps the connections. */
+  private record Way(int database, String address, JdbcOptions options) {
+    static Way to(Database database) {
+      return new Way(database.getId(), database.getAddress(), database.getJdbc());
+    }
+  }
+
+  private final Map<Way, Target> targets = new ConcurrentHashMap<>();
+  private final Executor closing;
+
+  /**
+   * @param closing may have to wait for a database that hangs
+   */
+  Connections(Executor closing) {
+    this.closing = closing;
+  }
+
+  Target to(Database database) {
+    return targets.computeIfAbsent(Way.to(database), way -> Targets.connect(database));
+  }
+
+  boolean has(Database database) {
+    return targets.containsKey(Way.to(database));
+  }
+
+  /** A call that is caught by this fails as in an outage, and the next one connects anew. */
+  void keepOnly(Stream<Database> databases) {
+    Set<Way> kept = databases.map(Way::to).collect(Collectors.toSet());
+    targets.forEach(
+        (way, target) -> {
+          if (!kept.contains(way) && targets.remove(way, target)) {
+            closing.execute(target::close);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    targets.values().forEach(Target::close);
+  }
+}
