@@ -147,8 +147,9 @@ public final class DatabaseSpec {
   private static String checkName(String name) {
     checkArgument(
         NAME.matcher(name).matches(),
-        "The database name is not allowed. Use 1 to 64 letters, digits, '-', '_' or '.', starting"
-            + " with a letter or digit.");
+        "The database name '%s' is not allowed. Use 1 to 64 letters, digits, '-', '_' or '.',"
+            + " starting with a letter or digit.",
+        name.replaceFirst("(?s):.*", ":..."));
     return name;
   }
 
