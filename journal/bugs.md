@@ -453,3 +453,11 @@ An engineer who wrote none of it read every change to an existing test, mutant a
 - **Found by:** `bench workloads/failover.json` at full scale on separate machines, in the nodes' logs.
 - **Fix:** [time asleep does not count as keeping up, and the leader looks for itself](lost-leader.md#where-the-time-went).
 - **Kept found by:** `ProgressTest.aLeaderThatWasFrozenDoesNotCountThatTimeAsKeepingUp`.
+
+## After an override, a returning node kept entries that the others had replaced
+
+- **What:** two nodes came back on old disks and were overridden while the third was silent. They elected a leader in a term that the third had already seen.
+  When it returned, its entries had the same terms and places as the new ones, so Raft took them for the same, and the replicas differed for good.
+- **Found by:** a cold review, and then the test below.
+- **Fix:** an override that goes on without a voter makes terms leap, as it does tokens.
+- **Kept found by:** `RestartTest.twoOldDisksThatAreOverriddenDoNotReuseATermOfTheSilentThird`.

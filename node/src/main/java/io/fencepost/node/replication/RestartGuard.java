@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * floor while two voters, itself included, say the same of theirs. Any thread may call.
  */
 final class RestartGuard {
+  private static final long LEAST_SKIPPED_TERMS = 100_000;
+  private static final long MOST_SKIPPED_TERMS = 10_000_000;
+
   private final String self;
   private final Runnable beforeFloor;
   private final Survey survey = new Survey();
@@ -144,9 +148,18 @@ final class RestartGuard {
         || (tooManyDisksAreLost() && !allPrepared)) {
       return false;
     }
-    // Tokens leap when a reign begins, so a leader from before the loss must not carry on.
-    take(tooManyDisksAreLost() ? heard.merge(new Mark(heard.term() + 1, 0, 0)) : heard);
+    take(heard.merge(new Mark(heard.term() + termsToSkip(), 0, 0)));
     return true;
+  }
+
+  private long termsToSkip() {
+    if (!unheard().isEmpty()) {
+      // A silent node may hold entries of terms that the others have forgotten. Were such a term
+      // used again, its entries would pass for the new ones. At random, as overrides may repeat.
+      return ThreadLocalRandom.current().nextLong(LEAST_SKIPPED_TERMS, MOST_SKIPPED_TERMS);
+    }
+    // Tokens leap when a reign begins, so a leader from before the loss must not carry on.
+    return tooManyDisksAreLost() ? 1 : 0;
   }
 
   /** A guard that has heard nobody yet, with which to learn the floor again. */

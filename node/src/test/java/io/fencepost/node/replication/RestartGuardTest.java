@@ -72,8 +72,10 @@ class RestartGuardTest {
     hear(new Mark(3, 3, 8), "b", "a");
     assertThat(guard.override(List.of("e"))).isTrue();
     assertThat(guard.waitingFor()).isEmpty();
-    assertThat(guard.mayVoteFor(new Mark(4, 3, 7))).isFalse();
-    assertThat(guard.mayVoteFor(new Mark(4, 3, 8))).isTrue();
+    long nextTerm = guard.floor().term() + 1;
+    assertThat(guard.mayVoteFor(new Mark(nextTerm, 3, 7))).isFalse();
+    assertThat(guard.mayVoteFor(new Mark(nextTerm, 3, 8))).isTrue();
+    assertThat(guard.mayVoteFor(new Mark(1_000, 3, 8))).as("a term of the silent").isFalse();
   }
 
   @Test

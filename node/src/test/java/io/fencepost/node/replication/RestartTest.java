@@ -203,6 +203,32 @@ class RestartTest {
     sites.awaitEverywhere("first", "second");
   }
 
+  @Test
+  void twoOldDisksThatAreOverriddenDoNotReuseATermOfTheSilentThird() throws IOException {
+    sites.awaitEverywhere("first");
+    sites.all.forEach(Site::stop);
+    b.keepOldDisk();
+    c.keepOldDisk();
+    sites.all.forEach(Site::start);
+    sites.write("x");
+    sites.awaitEverywhere("first", "x");
+    long forgottenTerm = a.report().getTerm();
+    sites.all.forEach(Site::stop);
+    for (Site site : List.of(b, c)) {
+      site.restoreOldDisk();
+      site.start();
+    }
+    await().until(() -> waitsOnlyForA(b) && waitsOnlyForA(c));
+    b.replication().overrideGuard(List.of("a"));
+    c.replication().overrideGuard(List.of("a"));
+    sites.write("second");
+
+    // In the same term, its "x" would pass for their "second".
+    a.start();
+    sites.awaitEverywhere("first", "second");
+    assertThat(sites.leader().report().getTerm()).isGreaterThan(forgottenTerm);
+  }
+
   private void expectAStallForTheDisksOfAAndB() {
     for (Site site : List.of(a, b)) {
       await().until(() -> site.report().getLostDisksList().equals(List.of("a", "b")));
