@@ -53,7 +53,7 @@ presumably because the machines had gone to sleep. Four of those would explain t
 Our first comparisons, one run for each variant, showed only the neighbours: the bare round trip went from 3.0 to 5.3 ms and back between runs.
 So the instrumented copy changed its variant every 600 ms, in a shuffled order and on all machines at once, and the clients kept a histogram for
 each, leaving out the first 120 ms. Compare within a column only. Each cell is one load machine's **median update / median commit**, in ms.
-The commit is also what one hand-over of a busy lock takes. A variant had 4 to 13 s, too little for a p99.
+The commit is also what one hand-over of a busy lock takes. Rows with another spacing, or with entries that confirm, allowed 8 confirmations out. A variant had 4 to 13 s, too little for a p99.
 
 | | 40,000 a second | again | a third time | 24,000 a second |
 | --- | --- | --- | --- | --- |
