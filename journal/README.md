@@ -37,6 +37,7 @@ that it is arithmetic or somebody else's.
 | [Only what changed](record-changes.md) | Replay wrote every record whole. Short chains of changes halve its processor time, and write under a third of the bytes |
 | [Fitting a small disk](disk-room.md) | Cleaning takes room before it gives any. Records now trade work for room, by the share of the disk that is free |
 | [Splitting a shard's files](splits.md) | Hard links and an index sliced by range divide 3 million records in 50 ms. Waiting for the cleaner before a move gained nothing |
+| [Growing under the peak](moving.md) | The cleaners and six shards on three nodes did the harm, not the copies. Whole shards now move before they split |
 | [The collector](collector.md) | Shenandoah, a touched heap, and fewer threads to wake |
 | [Finding the stalls](quiet-disk.md) | Deleted files and bursts of writing held up the log, and two API loops were too few |
 | [The convoy](convoy.md) | 5,000 writers go eight times as fast as ten, but a hand-over beside the peak is still too slow |

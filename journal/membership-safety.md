@@ -166,7 +166,7 @@ A child is prepared in a folder beside its own, and renamed. Half a child would 
 could do that to all three. The parent's leader then asks every 5 ms whether a majority has founded it, and stands at once: standing sooner
 would cost an election time-out.
 
-A learner fetches 256 KiB at a time, syncs it, and pauses for 8 ms, like the record files. A voter that rebuilds fetches and syncs 1 MiB
+A learner fetches and syncs 512 KiB at a time, [at a set rate](moving.md). A voter that rebuilds fetches and syncs 1 MiB
 with no pause. One node sends and receives 250 MiB/s at most. What this does to the logs' syncs has not been measured by itself.
 
 ### What SOFAJRaft 1.4.1 does instead

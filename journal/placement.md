@@ -33,6 +33,8 @@ so loads within 4,096 hashes count as equal.
 A node sends one copy at a time and receives one. When the best move must wait for a busy node, the planner waits too, and takes
 no lesser move that a later one would have to correct. In every doubling that `PlannerTest` tries, it copies exactly the replicas that the new nodes end with.
 
+The order has since gained one exception: [an empty node gets a whole shard before it is split](moving.md). That takes fewer moves than the table shows.
+
 From three nodes, on paper, with steps finishing in a random order. *Copied* is in whole data sets, of which the cluster holds three.
 The last two columns are the fullest node against the mean, with all added at once.
 
