@@ -7,6 +7,11 @@ import picocli.CommandLine.Command;
     description = "Keeps the list of databases, and steers the delivery of updates to each.",
     subcommands = {
       DatabaseListCommand.class,
+      DatabaseDescribeCommand.class,
+      DatabaseCheckCommand.class,
+      DatabaseAddCommand.class,
+      DatabaseSetCommand.class,
+      DatabaseRemoveCommand.class,
       DatabasePauseCommand.class,
       DatabaseResumeCommand.class,
       DatabaseCapCommand.class,
@@ -15,6 +20,7 @@ import picocli.CommandLine.Command;
     },
     footerHeading = "%nExamples:%n",
     footer = {
+      "  fencepost database add lab jdbc:postgresql://lab-db/lab --options lab.json",
       "  fencepost database pause pharmacy",
       "  fencepost database cap pharmacy 20000",
       "  fencepost database resume pharmacy"

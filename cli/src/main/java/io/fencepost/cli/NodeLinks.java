@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.protocol.DatabaseCheckGrpc;
 import com.google.common.base.Throwables;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;
@@ -26,6 +27,9 @@ final class NodeLinks implements AutoCloseable {
   /** Before it answers, the placement group may itself wait for a silent node. */
   private static final long PLACEMENT_TIMEOUT_SECONDS = 10;
 
+  /** A node waits for a database that hangs, and then says so. */
+  private static final long CHECK_TIMEOUT_SECONDS = 30;
+
   private final Map<String, ManagedChannel> channels = new HashMap<>();
 
   /** Good for one call. */
@@ -38,6 +42,12 @@ final class NodeLinks implements AutoCloseable {
   PlacementGrpc.PlacementBlockingStub placement(String address) {
     return PlacementGrpc.newBlockingStub(channel(address))
         .withDeadlineAfter(PLACEMENT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Good for one call. */
+  DatabaseCheckGrpc.DatabaseCheckFutureStub databaseCheck(String address) {
+    return DatabaseCheckGrpc.newFutureStub(channel(address))
+        .withDeadlineAfter(CHECK_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   private ManagedChannel channel(String address) {
@@ -72,6 +82,20 @@ final class NodeLinks implements AutoCloseable {
     throw new IllegalStateException(
         "No member of a cluster answers at %s. Check --endpoints or --dir."
             .formatted(String.join(", ", addresses)));
+  }
+
+  /** Of all that the members have. It needs no leader of the placement group. */
+  Charter newestCharter(List<String> addresses) {
+    Charter first = charter(addresses);
+    Charter newest = first;
+    for (Member member : first.getMembersList()) {
+      Charter theirs = identify(member.getAddress()).map(Identity::getCharter).orElse(first);
+      if (theirs.getVersion() > newest.getVersion()
+          && theirs.getClusterId().equals(first.getClusterId())) {
+        newest = theirs;
+      }
+    }
+    return newest;
   }
 
   /**

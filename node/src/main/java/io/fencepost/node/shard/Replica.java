@@ -352,6 +352,7 @@ final class Replica implements LogListener {
       range = shard.range();
       hasState = true;
       databases = shard.databases();
+      store.takeCompaction().ifPresent(work -> node.disk.execute(() -> freeDisk(work)));
       if (shard.isServing() && !claims.claimAtNextBorder()) {
         beganServing(entry);
       }
@@ -390,6 +391,15 @@ final class Replica implements LogListener {
     } catch (CancellationException overtaken) {
       saved.completeExceptionally(overtaken);
     } catch (RuntimeException | Error thrown) {
+      crash(thrown);
+    }
+  }
+
+  private void freeDisk(Runnable compaction) {
+    try {
+      compaction.run();
+      log.thenAccept(ReplicatedLog::snapshot);
+    } catch (RuntimeException thrown) {
       crash(thrown);
     }
   }

@@ -1,5 +1,6 @@
 package io.fencepost.node.storage;
 
+import org.rocksdb.CompactRangeOptions;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -29,6 +30,9 @@ final class Rocks implements AutoCloseable {
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+
+  private final CompactRangeOptions compacting =
+      new CompactRangeOptions().setExclusiveManualCompaction(false);
 
   private Rocks(RocksDB db, List<ColumnFamilyHandle> families) {
     this.db = db;
@@ -140,6 +144,24 @@ final class Rocks implements AutoCloseable {
     }
   }
 
+  /** Gives back the disk of deleted rows. False if that was called off. */
+  boolean compact(Table table, byte[] from, byte[] until) {
+    try {
+      db.compactRange(family(table), from, until, compacting);
+      return true;
+    } catch (RocksDBException e) {
+      if (compacting.canceled()) {
+        return false;
+      }
+      throw failure(e);
+    }
+  }
+
+  /** For good, so that closing need not wait. */
+  void callOffCompacting() {
+    compacting.setCanceled(true);
+  }
+
   boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
     try (Slice bound = new Slice(until);
         ReadOptions options = new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
@@ -161,6 +183,7 @@ final class Rocks implements AutoCloseable {
     families.forEach(ColumnFamilyHandle::close);
     db.close();
     unlogged.close();
+    compacting.close();
   }
 
   private ColumnFamilyHandle family(Table table) {

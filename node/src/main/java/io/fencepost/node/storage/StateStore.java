@@ -1,5 +1,6 @@
 package io.fencepost.node.storage;
 
+import java.util.ArrayList;
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.port.Storage;
 import io.fencepost.node.replication.DamagedDataException;
@@ -39,6 +40,7 @@ public final class StateStore implements Storage, AutoCloseable {
 
   private final Path folder;
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
+  private final List<Supplier<Boolean>> compactions = new ArrayList<>();
   private Rocks rocks;
   private RecordFiles records;
   private long logIndex;
@@ -130,6 +132,7 @@ public final class StateStore implements Storage, AutoCloseable {
 
   /** Replaces the tables by the snapshot's, and returns its image. Damage leaves them empty. */
   public ShardImage load(Path snapshot) {
+    callOffCompacting();
     inUse.writeLock().lock();
     try {
       closeAndEmpty();
@@ -198,6 +201,20 @@ public final class StateStore implements Storage, AutoCloseable {
   @Override
   public void deleteRange(Table table, byte[] from, byte[] until) {
     marked().deleteRange(table, from, until);
+    if (table == Table.BACKLOG) {
+      Rocks source = rocks;
+      compactions.add(() -> rocks == source && source.compact(table, from, until));
+    }
+  }
+
+  /**
+   * The work, for another thread, that frees the disk of backlogs dropped since the last call.
+   * RocksDB would get round to it only as others grow. The last snapshot still holds their files.
+   */
+  public Optional<Runnable> takeCompaction() {
+    List<Supplier<Boolean>> due = List.copyOf(compactions);
+    compactions.clear();
+    return due.isEmpty() ? Optional.empty() : Optional.of(() -> due.forEach(this::whileOpen));
   }
 
   @Override
@@ -207,6 +224,7 @@ public final class StateStore implements Storage, AutoCloseable {
 
   @Override
   public void close() {
+    callOffCompacting();
     inUse.writeLock().lock();
     try {
       if (!closed) {
@@ -216,6 +234,12 @@ public final class StateStore implements Storage, AutoCloseable {
       closed = true;
     } finally {
       inUse.writeLock().unlock();
+    }
+  }
+
+  private void callOffCompacting() {
+    if (!closed) {
+      rocks.callOffCompacting();
     }
   }
 

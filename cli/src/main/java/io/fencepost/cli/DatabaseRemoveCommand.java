@@ -1,0 +1,132 @@
+package io.fencepost.cli;
+
+import io.fencepost.harness.Words;
+import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.DatabaseCheckRequest;
+import io.fencepost.protocol.DatabaseCheckResponse;
+import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.NodeStanding;
+import io.fencepost.protocol.PlacementChange;
+import io.fencepost.targets.DatabaseSpec;
+import io.fencepost.targets.Findings;
+import io.grpc.StatusRuntimeException;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "remove",
+    description = {
+      "Takes a database off the list. Its parts leave every record; its own tables stay as they are.",
+      "Updates that name it are refused first, and it goes only once all earlier ones have been delivered."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {"0:No shard has it any more.", "1:It was refused, or some shard is still to drop it."},
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  fencepost database remove lab",
+      "  fencepost database remove lab --discard-backlog"
+    })
+final class DatabaseRemoveCommand implements Callable<Integer> {
+  @Mixin private Endpoints endpoints;
+  @Mixin private Question question;
+
+  @Parameters(paramLabel = "NAME")
+  private String name;
+
+  @Option(names = "--discard-backlog", description = "Consents to the loss of every update that it has not got. --yes alone does not.")
+  private boolean discardBacklog;
+
+  @Option(
+      names = "--wait-seconds",
+      paramLabel = "N",
+      defaultValue = "10",
+      description = "How long its last updates may take. Default: ${DEFAULT-VALUE}.")
+  private int waitSeconds;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (DatabaseList list = new DatabaseList(endpoints)) {
+      Charter charter = list.charter();
+      Database database = DatabaseList.named(name, charter);
+      DatabaseList.foresee(charter, PlacementChange.newBuilder().setRemoveDatabase(database));
+      ClusterStatus status = new StatusSource(endpoints).fetch();
+      if (!discardBacklog && !mayDrain(status)) {
+        throw refusal(status, "Nothing was changed.");
+      }
+      question.confirm(
+          "The parts of %s will leave every record, for good.%s"
+              .formatted(name, discardBacklog ? " " + backlogIn(status) + " Whatever is pending will be lost." : ""));
+      Database removed = discardBacklog ? database : closeAndDrain(list, database);
+      list.change(PlacementChange.newBuilder().setRemoveDatabase(removed));
+    }
+    System.err.println(name + " has been removed.");
+    return ExitCode.OK;
+  }
+
+  /**
+   * A queue that is seen empty may fill again, unless its shard already refuses updates. And
+   * placement removes only that very listing, so not one that was opened again meanwhile.
+   */
+  private Database closeAndDrain(DatabaseList list, Database database) throws InterruptedException {
+    Charter charter =
+        list.record(PlacementChange.newBuilder().setReplaceDatabase(database.toBuilder().setClosed(true)));
+    Database closed = DatabaseList.named(name, charter);
+    if (list.await(charter, Duration.ofSeconds(waitSeconds), this::isDrained)) {
+      return closed;
+    }
+    ClusterStatus status = new StatusSource(endpoints).fetch();
+    list.record(PlacementChange.newBuilder().setReplaceDatabase(closed.toBuilder().setClosed(database.getClosed())));
+    throw refusal(status, "It was not removed, and is listed as before.");
+  }
+
+  private boolean isDrained(ClusterStatus status) {
+    return queueIn(status).filter(queue -> queue.pending() == 0).isPresent();
+  }
+
+  /** If it cannot, its applications are spared the refusals. */
+  private boolean mayDrain(ClusterStatus status) {
+    return status.complete()
+        && (isDrained(status)
+            || queueIn(status).filter(it -> it.state().equals("up") && it.parked() == 0).isPresent());
+  }
+
+  private IllegalStateException refusal(ClusterStatus status, String outcome) {
+    return new IllegalStateException(
+        "%s %s Let its backlog drain, or give --discard-backlog to lose it.".formatted(backlogIn(status), outcome));
+  }
+
+  private String backlogIn(ClusterStatus status) {
+    return String.format(
+        Locale.ROOT,
+        "%s has a backlog of %,d%s.",
+        name,
+        queueIn(status).map(ClusterStatus.Database::pending).orElse(0L),
+        status.complete() ? "" : ", and whatever the shards without a leader hold");
+  }
+
+  private Optional<ClusterStatus.Database> queueIn(ClusterStatus status) {
+    return status.databases().stream().filter(it -> it.name().equals(name)).findAny();
+  }
+}

@@ -1,0 +1,93 @@
+package io.fencepost.cli;
+
+import io.fencepost.harness.Words;
+import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.DatabaseCheckRequest;
+import io.fencepost.protocol.DatabaseCheckResponse;
+import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.NodeStanding;
+import io.fencepost.protocol.PlacementChange;
+import io.fencepost.targets.DatabaseSpec;
+import io.fencepost.targets.Findings;
+import io.grpc.StatusRuntimeException;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "set",
+    description = {
+      "Changes a database's address or options, once every node has checked them.",
+      "Its queue, its parts and their tokens are kept. Grants that are held just then are void."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {"0:Every shard has the change.", "1:It was refused, or some shard is still to take it up."},
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  fencepost database set lab jdbc:postgresql://new-lab-db/lab",
+      "  fencepost database set lab --connections 8"
+    })
+final class DatabaseSetCommand implements Callable<Integer> {
+  @Mixin private Endpoints endpoints;
+  @Mixin private DatabaseOptions options;
+  @Mixin private DatabaseChecks checks;
+
+  @Parameters(index = "0", paramLabel = "NAME")
+  private String name;
+
+  @Parameters(index = "1", arity = "0..1", paramLabel = "ADDRESS", description = "Default: as it is.")
+  private @Nullable String address;
+
+  @Option(names = "--reopen", description = "Lets updates name it again, after a `remove` that was cut short.")
+  private boolean reopen;
+
+  @Option(names = "--force", description = "Changes it even if the check finds a problem.")
+  private boolean force;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (DatabaseList list = new DatabaseList(endpoints)) {
+      Charter charter = list.charter();
+      Database before = DatabaseList.named(name, charter);
+      Database after =
+          options.appliedTo(
+              before.toBuilder()
+                  .setAddress(address == null ? before.getAddress() : address)
+                  .setClosed(before.getClosed() && !reopen));
+      PlacementChange.Builder wish = PlacementChange.newBuilder().setReplaceDatabase(after);
+      DatabaseList.foresee(charter, wish);
+      boolean connectsAnew =
+          !after.getAddress().equals(before.getAddress()) || !after.getJdbc().equals(before.getJdbc());
+      if (connectsAnew && !checks.pass(charter, after, false) && !force) {
+        throw new IllegalStateException("Nothing was changed. Put the problems right, or give --force.");
+      }
+      list.change(wish);
+      System.err.println(name + (after.equals(before) ? " is already listed just so." : " has been changed."));
+      if (!DatabaseSpec.fences(after).equals(DatabaseSpec.fences(before))) {
+        System.err.printf("Its tokens must have moved with it. `fencepost database verify %s` tells.%n", name);
+      }
+    }
+    return ExitCode.OK;
+  }
+}

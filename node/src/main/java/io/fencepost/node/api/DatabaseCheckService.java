@@ -1,0 +1,82 @@
+package io.fencepost.node.api;
+
+import com.google.common.base.Throwables;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.protocol.DatabaseCheckGrpc;
+import io.fencepost.protocol.DatabaseCheckRequest;
+import io.fencepost.protocol.DatabaseCheckResponse;
+import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.targets.DatabaseSpec;
+import io.fencepost.targets.Findings;
+import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Tries a database out from this node, apart from any deliveries to it. */
+final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase {
+  private static final int MAX_CHECKS = 8;
+
+  /** For each of two steps, which together stay within the time of a call. */
+  private static final long PATIENCE_SECONDS = 12;
+
+  private final Semaphore room = new Semaphore(MAX_CHECKS);
+
+  @Override
+  public void check(DatabaseCheckRequest request, StreamObserver<DatabaseCheckResponse> observer) {
+    if (!room.tryAcquire()) {
+      throw Status.UNAVAILABLE.withDescription("It has many checks under way").asRuntimeException();
+    }
+    AdminService.reply(
+        observer,
+        CompletableFuture.supplyAsync(
+                () -> DatabaseCheckResponse.newBuilder().addAllFindings(findings(request)).build(),
+                ServiceRequestContext.current().blockingTaskExecutor())
+            .whenComplete((response, failure) -> room.release()));
+  }
+
+  private static List<Finding> findings(DatabaseCheckRequest request) {
+    List<Finding> findings = new ArrayList<>();
+    try (Target target = Targets.connect(DatabaseSpec.checked(request.getDatabase()))) {
+      findings.addAll(await(target.check()));
+      if (request.getMustBeEmpty()
+          && findings.stream().noneMatch(it -> it.getLevel() == Finding.Level.PROBLEM)) {
+        findings.add(contents(await(target.page("", 1, false))));
+      }
+    } catch (IllegalArgumentException wrong) {
+      findings.add(Findings.problem("description", String.valueOf(wrong.getMessage())));
+    } catch (CompletionException failed) {
+      Throwable cause = Throwables.getRootCause(failed);
+      findings.add(
+          Findings.problem(
+              "connection",
+              cause instanceof TimeoutException
+                  ? "The database did not answer within " + PATIENCE_SECONDS + " s."
+                  : "The database cannot be read: " + cause.getMessage()));
+    }
+    return findings;
+  }
+
+  /** This also finds a fence table that another database, or cluster, uses under another name. */
+  private static Finding contents(List<HeldRow> rows) {
+    return rows.isEmpty()
+        ? Findings.good("contents", "It holds no rows and no tokens yet.")
+        : Findings.problem(
+            "contents",
+            "It already holds rows or tokens, which updates would overwrite or be parked behind."
+                + " Add it with --import to adopt them, or give it empty tables. Make sure that no"
+                + " other database or cluster uses its fence table.");
+  }
+
+  private static <T> T await(CompletableFuture<T> call) {
+    return call.copy().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+  }
+}
