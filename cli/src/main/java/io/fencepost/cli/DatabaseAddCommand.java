@@ -1,34 +1,10 @@
 package io.fencepost.cli;
 
-import io.fencepost.harness.Words;
-import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
-import io.fencepost.protocol.DatabaseCheckRequest;
-import io.fencepost.protocol.DatabaseCheckResponse;
-import io.fencepost.protocol.Finding;
-import io.fencepost.protocol.JdbcOptions;
-import io.fencepost.protocol.Member;
-import io.fencepost.protocol.NodeStanding;
 import io.fencepost.protocol.PlacementChange;
-import io.fencepost.targets.DatabaseSpec;
-import io.fencepost.targets.Findings;
-import io.grpc.StatusRuntimeException;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.UncheckedExecutionException;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -42,7 +18,10 @@ import picocli.CommandLine.Parameters;
       "It returns when updates of any entity may name it. Grants that are held just then are void."
     },
     exitCodeListHeading = "%nExit codes:%n",
-    exitCodeList = {"0:Every shard has it.", "1:It was refused, or some shard is still to take it up."},
+    exitCodeList = {
+      "0:Every shard has it.",
+      "1:It was refused, or some shard is still to take it up."
+    },
     footerHeading = "%nExamples:%n",
     footer = {
       "  fencepost database add lab jdbc:postgresql://lab-db/lab \\",
@@ -58,10 +37,15 @@ final class DatabaseAddCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "NAME", description = "What updates call it.")
   private String name;
 
-  @Parameters(index = "1", paramLabel = "ADDRESS", description = "A JDBC URL without a password, or a stand-in store's host:port.")
+  @Parameters(
+      index = "1",
+      paramLabel = "ADDRESS",
+      description = "A JDBC URL without a password, or a stand-in store's host:port.")
   private String address;
 
-  @Option(names = "--import", description = "It holds rows already. Adopt them with `fencepost import` afterwards.")
+  @Option(
+      names = "--import",
+      description = "It holds rows already. Adopt them with `fencepost import` afterwards.")
   private boolean importing;
 
   @Option(names = "--force", description = "Adds it even if the check finds a problem.")
@@ -70,13 +54,15 @@ final class DatabaseAddCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Database database =
-        options.appliedTo(Database.newBuilder().setName(name).setAddress(address).setImporting(importing));
+        options.appliedTo(
+            Database.newBuilder().setName(name).setAddress(address).setImporting(importing));
     PlacementChange.Builder wish = PlacementChange.newBuilder().setAddDatabase(database);
     try (DatabaseList list = new DatabaseList(endpoints)) {
       Charter charter = list.charter();
       boolean isNew = !DatabaseList.foresee(charter, wish).equals(charter);
       if (isNew && !checks.pass(charter, database, !importing) && !force) {
-        throw new IllegalStateException("Nothing was changed. Put the problems right, or give --force.");
+        throw new IllegalStateException(
+            "Nothing was changed. Put the problems right, or give --force.");
       }
       list.change(wish);
       System.err.println(name + (isNew ? " has been added." : " is already listed just so."));

@@ -1,33 +1,11 @@
 package io.fencepost.cli;
 
-import io.fencepost.harness.Words;
-import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
-import io.fencepost.protocol.DatabaseCheckRequest;
-import io.fencepost.protocol.DatabaseCheckResponse;
-import io.fencepost.protocol.Finding;
-import io.fencepost.protocol.JdbcOptions;
-import io.fencepost.protocol.Member;
-import io.fencepost.protocol.NodeStanding;
 import io.fencepost.protocol.PlacementChange;
-import io.fencepost.targets.DatabaseSpec;
-import io.fencepost.targets.Findings;
-import io.grpc.StatusRuntimeException;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.UncheckedExecutionException;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -56,7 +34,11 @@ final class DatabaseCheckCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "NAME")
   private String name;
 
-  @Parameters(index = "1", arity = "0..1", paramLabel = "ADDRESS", description = "Default: the listed one.")
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "ADDRESS",
+      description = "Default: the listed one.")
   private @Nullable String address;
 
   @Option(names = "--import", description = "As for `add`: a new one may hold rows already.")
@@ -66,13 +48,15 @@ final class DatabaseCheckCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Charter charter = charter();
     boolean isNew =
-        address != null && charter.getDatabasesList().stream().noneMatch(it -> it.getName().equals(name));
+        address != null
+            && charter.getDatabasesList().stream().noneMatch(it -> it.getName().equals(name));
     Database.Builder proposed =
         isNew ? Database.newBuilder().setName(name) : DatabaseList.named(name, charter).toBuilder();
     Optional.ofNullable(address).ifPresent(proposed::setAddress);
     Database database = options.appliedTo(proposed);
     PlacementChange.Builder wish = PlacementChange.newBuilder();
-    DatabaseList.foresee(charter, isNew ? wish.setAddDatabase(database) : wish.setReplaceDatabase(database));
+    DatabaseList.foresee(
+        charter, isNew ? wish.setAddDatabase(database) : wish.setReplaceDatabase(database));
     if (!checks.pass(charter, database, isNew && !importing)) {
       throw new IllegalStateException("The check of " + name + " found a problem.");
     }

@@ -1,57 +1,45 @@
 package io.fencepost.cli;
 
-import io.fencepost.harness.Words;
-import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckRequest;
 import io.fencepost.protocol.DatabaseCheckResponse;
 import io.fencepost.protocol.Finding;
-import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeStanding;
-import io.fencepost.protocol.PlacementChange;
-import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.Findings;
 import io.grpc.Status;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.UncheckedExecutionException;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** Has every node try a database out, since each reads its own password and connects for itself. */
 final class DatabaseChecks {
-  @Option(names = "--skip-silent-nodes", description = "A node that does not answer is no problem. Check again once it is back.")
+  @Option(
+      names = "--skip-silent-nodes",
+      description = "A node that does not answer is no problem. Check again once it is back.")
   private boolean skipSilentNodes;
 
   /** Prints what was found, and says whether all is well. */
-  boolean pass(Charter charter, Database database, boolean mustBeEmpty) throws InterruptedException {
+  boolean pass(Charter charter, Database database, boolean mustBeEmpty)
+      throws InterruptedException {
     DatabaseCheckRequest request =
         DatabaseCheckRequest.newBuilder().setDatabase(database).setMustBeEmpty(mustBeEmpty).build();
-    List<Member> members = charter.getMembersList().stream().filter(it -> !isGone(it, charter)).toList();
+    List<Member> members =
+        charter.getMembersList().stream().filter(it -> !isGone(it, charter)).toList();
     Map<Finding, List<String>> nodesByFinding = new LinkedHashMap<>();
     try (NodeLinks links = new NodeLinks()) {
       List<Future<DatabaseCheckResponse>> calls = new ArrayList<>();
       members.forEach(member -> calls.add(links.databaseCheck(member.getAddress()).check(request)));
       for (int i = 0; i < members.size(); i++) {
         for (Finding finding : findingsOf(calls.get(i))) {
-          nodesByFinding.computeIfAbsent(finding, it -> new ArrayList<>()).add(members.get(i).getName());
+          nodesByFinding
+              .computeIfAbsent(finding, it -> new ArrayList<>())
+              .add(members.get(i).getName());
         }
       }
     }
@@ -76,13 +64,16 @@ final class DatabaseChecks {
               .formatted(NodeLinks.explain(Status.fromThrowable(failed).asRuntimeException()));
       return List.of(
           skipSilentNodes
-              ? Findings.warning("node", silence + " Run `fencepost database check` once it is back.")
+              ? Findings.warning(
+                  "node", silence + " Run `fencepost database check` once it is back.")
               : Findings.problem("node", silence + " Start it, or give --skip-silent-nodes."));
     }
   }
 
   private static boolean isGone(Member member, Charter charter) {
     return charter.getStandingsList().stream()
-        .anyMatch(it -> it.getName().equals(member.getName()) && it.getState() == NodeStanding.State.GONE);
+        .anyMatch(
+            it ->
+                it.getName().equals(member.getName()) && it.getState() == NodeStanding.State.GONE);
   }
 }

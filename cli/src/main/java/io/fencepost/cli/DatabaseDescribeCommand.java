@@ -1,34 +1,12 @@
 package io.fencepost.cli;
 
-import io.fencepost.harness.Words;
 import io.fencepost.node.status.ClusterStatus;
-import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
-import io.fencepost.protocol.DatabaseCheckRequest;
-import io.fencepost.protocol.DatabaseCheckResponse;
-import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.JdbcOptions;
-import io.fencepost.protocol.Member;
-import io.fencepost.protocol.NodeStanding;
-import io.fencepost.protocol.PlacementChange;
 import io.fencepost.targets.DatabaseSpec;
-import io.fencepost.targets.Findings;
-import io.grpc.StatusRuntimeException;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.UncheckedExecutionException;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -64,7 +42,7 @@ final class DatabaseDescribeCommand implements Callable<Integer> {
     }
     line("Name", "%s (id %d)".formatted(name, database.getId()));
     line("Address", database.getAddress());
-    line("Updates", standingOf(database));
+    line("Updates", DatabaseList.standingOf(database));
     new StatusSource(endpoints)
         .fetch().databases().stream()
             .filter(it -> it.name().equals(name))
@@ -89,13 +67,6 @@ final class DatabaseDescribeCommand implements Callable<Integer> {
             queue.oldestMs(),
             queue.parked()));
     Optional.ofNullable(queue.lastError()).ifPresent(error -> line("Error", error));
-  }
-
-  private static String standingOf(Database database) {
-    if (database.getClosed()) {
-      return "refused, since it is being removed";
-    }
-    return database.getImporting() ? "taken, while its rows are imported" : "taken";
   }
 
   private static String wayOf(JdbcOptions options) {

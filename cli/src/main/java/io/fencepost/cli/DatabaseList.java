@@ -35,6 +35,14 @@ final class DatabaseList implements AutoCloseable {
     return charter.getDatabases(QueueControls.indexOf(name, names));
   }
 
+  /** What becomes of updates that name it. */
+  static String standingOf(Database database) {
+    if (database.getClosed()) {
+      return "refused, since it is being removed";
+    }
+    return database.getImporting() ? "taken, while its rows are imported" : "taken";
+  }
+
   /** What placement would make of the wish. It throws the refusal, if that is what it would be. */
   static Charter foresee(Charter charter, PlacementChange.Builder wish) {
     try {

@@ -1,58 +1,44 @@
 package io.fencepost.cli;
 
-import io.fencepost.harness.Words;
-import io.fencepost.node.status.ClusterStatus;
-import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
-import io.fencepost.protocol.DatabaseCheckRequest;
-import io.fencepost.protocol.DatabaseCheckResponse;
-import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.JdbcOptions;
-import io.fencepost.protocol.Member;
-import io.fencepost.protocol.NodeStanding;
-import io.fencepost.protocol.PlacementChange;
 import io.fencepost.targets.DatabaseSpec;
-import io.fencepost.targets.Findings;
-import io.grpc.StatusRuntimeException;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.UncheckedExecutionException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** The options of a database with a JDBC URL. */
 final class DatabaseOptions {
-  @Option(names = "--options", paramLabel = "FILE", description = "All options as JSON: see docs/configuration.md. The flags below go before it.")
+  @Option(
+      names = "--options",
+      paramLabel = "FILE",
+      description = "All options as JSON: see docs/configuration.md. The flags below go before it.")
   private @Nullable Path file;
 
   @Option(names = "--user", paramLabel = "NAME", description = "Whom the nodes connect as.")
   private @Nullable String user;
 
-  @Option(names = "--password-file", paramLabel = "PATH", description = "A file on every node that holds the password.")
+  @Option(
+      names = "--password-file",
+      paramLabel = "PATH",
+      description = "A file on every node that holds the password.")
   private @Nullable String passwordFile;
 
-  @Option(names = "--password-env", paramLabel = "VARIABLE", description = "A variable in every node's environment that holds the password.")
+  @Option(
+      names = "--password-env",
+      paramLabel = "VARIABLE",
+      description = "A variable in every node's environment that holds the password.")
   private @Nullable String passwordEnv;
 
   @Option(names = "--connections", paramLabel = "N", description = "From each node.")
   private @Nullable Integer connections;
 
-  @Option(names = "--fence-table", paramLabel = "TABLE", description = "Where each entity's token is kept.")
+  @Option(
+      names = "--fence-table",
+      paramLabel = "TABLE",
+      description = "Where each entity's token is kept.")
   private @Nullable String fenceTable;
 
   /** A file replaces all the options that the database had, and a flag only its own. */
@@ -60,7 +46,8 @@ final class DatabaseOptions {
     if (passwordFile != null && passwordEnv != null) {
       throw new IllegalArgumentException("Give either --password-file or --password-env.");
     }
-    JdbcOptions.Builder options = (file == null ? database.getJdbc() : DatabaseSpec.options(file)).toBuilder();
+    JdbcOptions.Builder options =
+        (file == null ? database.getJdbc() : DatabaseSpec.options(file)).toBuilder();
     Optional.ofNullable(user).ifPresent(options::setUser);
     Optional.ofNullable(passwordFile).ifPresent(options::setPasswordFile);
     Optional.ofNullable(passwordEnv).ifPresent(options::setPasswordEnv);

@@ -1,34 +1,14 @@
 package io.fencepost.cli;
 
-import io.fencepost.harness.Words;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
-import io.fencepost.protocol.DatabaseCheckRequest;
-import io.fencepost.protocol.DatabaseCheckResponse;
-import io.fencepost.protocol.Finding;
-import io.fencepost.protocol.JdbcOptions;
-import io.fencepost.protocol.Member;
-import io.fencepost.protocol.NodeStanding;
 import io.fencepost.protocol.PlacementChange;
-import io.fencepost.targets.DatabaseSpec;
-import io.fencepost.targets.Findings;
-import io.grpc.StatusRuntimeException;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.UncheckedExecutionException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -42,7 +22,10 @@ import picocli.CommandLine.Parameters;
       "Updates that name it are refused first, and it goes only once all earlier ones have been delivered."
     },
     exitCodeListHeading = "%nExit codes:%n",
-    exitCodeList = {"0:No shard has it any more.", "1:It was refused, or some shard is still to drop it."},
+    exitCodeList = {
+      "0:No shard has it any more.",
+      "1:It was refused, or some shard is still to drop it."
+    },
     footerHeading = "%nExamples:%n",
     footer = {
       "  fencepost database remove lab",
@@ -55,7 +38,10 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME")
   private String name;
 
-  @Option(names = "--discard-backlog", description = "Consents to the loss of every update that it has not got. --yes alone does not.")
+  @Option(
+      names = "--discard-backlog",
+      description =
+          "Consents to the loss of every update that it has not got. --yes alone does not.")
   private boolean discardBacklog;
 
   @Option(
@@ -77,7 +63,11 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
       }
       question.confirm(
           "The parts of %s will leave every record, for good.%s"
-              .formatted(name, discardBacklog ? " " + backlogIn(status) + " Whatever is pending will be lost." : ""));
+              .formatted(
+                  name,
+                  discardBacklog
+                      ? " " + backlogIn(status) + " Whatever is pending will be lost."
+                      : ""));
       Database removed = discardBacklog ? database : closeAndDrain(list, database);
       list.change(PlacementChange.newBuilder().setRemoveDatabase(removed));
     }
@@ -91,13 +81,16 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
    */
   private Database closeAndDrain(DatabaseList list, Database database) throws InterruptedException {
     Charter charter =
-        list.record(PlacementChange.newBuilder().setReplaceDatabase(database.toBuilder().setClosed(true)));
+        list.record(
+            PlacementChange.newBuilder().setReplaceDatabase(database.toBuilder().setClosed(true)));
     Database closed = DatabaseList.named(name, charter);
     if (list.await(charter, Duration.ofSeconds(waitSeconds), this::isDrained)) {
       return closed;
     }
     ClusterStatus status = new StatusSource(endpoints).fetch();
-    list.record(PlacementChange.newBuilder().setReplaceDatabase(closed.toBuilder().setClosed(database.getClosed())));
+    list.record(
+        PlacementChange.newBuilder()
+            .setReplaceDatabase(closed.toBuilder().setClosed(database.getClosed())));
     throw refusal(status, "It was not removed, and is listed as before.");
   }
 
@@ -109,12 +102,15 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
   private boolean mayDrain(ClusterStatus status) {
     return status.complete()
         && (isDrained(status)
-            || queueIn(status).filter(it -> it.state().equals("up") && it.parked() == 0).isPresent());
+            || queueIn(status)
+                .filter(it -> it.state().equals("up") && it.parked() == 0)
+                .isPresent());
   }
 
   private IllegalStateException refusal(ClusterStatus status, String outcome) {
     return new IllegalStateException(
-        "%s %s Let its backlog drain, or give --discard-backlog to lose it.".formatted(backlogIn(status), outcome));
+        "%s %s Let its backlog drain, or give --discard-backlog to lose it."
+            .formatted(backlogIn(status), outcome));
   }
 
   private String backlogIn(ClusterStatus status) {

@@ -1,33 +1,11 @@
 package io.fencepost.cli;
 
-import io.fencepost.harness.Words;
-import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
-import io.fencepost.protocol.DatabaseCheckRequest;
-import io.fencepost.protocol.DatabaseCheckResponse;
-import io.fencepost.protocol.Finding;
-import io.fencepost.protocol.JdbcOptions;
-import io.fencepost.protocol.Member;
-import io.fencepost.protocol.NodeStanding;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.targets.DatabaseSpec;
-import io.fencepost.targets.Findings;
-import io.grpc.StatusRuntimeException;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.UncheckedExecutionException;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -42,7 +20,10 @@ import picocli.CommandLine.Parameters;
       "Its queue, its parts and their tokens are kept. Grants that are held just then are void."
     },
     exitCodeListHeading = "%nExit codes:%n",
-    exitCodeList = {"0:Every shard has the change.", "1:It was refused, or some shard is still to take it up."},
+    exitCodeList = {
+      "0:Every shard has the change.",
+      "1:It was refused, or some shard is still to take it up."
+    },
     footerHeading = "%nExamples:%n",
     footer = {
       "  fencepost database set lab jdbc:postgresql://new-lab-db/lab",
@@ -56,10 +37,16 @@ final class DatabaseSetCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "NAME")
   private String name;
 
-  @Parameters(index = "1", arity = "0..1", paramLabel = "ADDRESS", description = "Default: as it is.")
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "ADDRESS",
+      description = "Default: as it is.")
   private @Nullable String address;
 
-  @Option(names = "--reopen", description = "Lets updates name it again, after a `remove` that was cut short.")
+  @Option(
+      names = "--reopen",
+      description = "Lets updates name it again, after a `remove` that was cut short.")
   private boolean reopen;
 
   @Option(names = "--force", description = "Changes it even if the check finds a problem.")
@@ -78,14 +65,18 @@ final class DatabaseSetCommand implements Callable<Integer> {
       PlacementChange.Builder wish = PlacementChange.newBuilder().setReplaceDatabase(after);
       DatabaseList.foresee(charter, wish);
       boolean connectsAnew =
-          !after.getAddress().equals(before.getAddress()) || !after.getJdbc().equals(before.getJdbc());
+          !after.getAddress().equals(before.getAddress())
+              || !after.getJdbc().equals(before.getJdbc());
       if (connectsAnew && !checks.pass(charter, after, false) && !force) {
-        throw new IllegalStateException("Nothing was changed. Put the problems right, or give --force.");
+        throw new IllegalStateException(
+            "Nothing was changed. Put the problems right, or give --force.");
       }
       list.change(wish);
-      System.err.println(name + (after.equals(before) ? " is already listed just so." : " has been changed."));
+      System.err.println(
+          name + (after.equals(before) ? " is already listed just so." : " has been changed."));
       if (!DatabaseSpec.fences(after).equals(DatabaseSpec.fences(before))) {
-        System.err.printf("Its tokens must have moved with it. `fencepost database verify %s` tells.%n", name);
+        System.err.printf(
+            "Its tokens must have moved with it. `fencepost database verify %s` tells.%n", name);
       }
     }
     return ExitCode.OK;

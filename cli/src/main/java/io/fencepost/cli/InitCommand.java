@@ -3,8 +3,12 @@ package io.fencepost.cli;
 import io.fencepost.harness.Words;
 import io.fencepost.node.Charters;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Identity;
+import io.fencepost.targets.DatabaseSpec;
 import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,7 +32,8 @@ import picocli.CommandLine.Option;
     footerHeading = "%nExample:%n",
     footer = {
       "  fencepost init --nodes host-a:7400,host-b:7400,host-c:7400 \\",
-      "    --databases records=host-d:7500,pharmacy=host-e:7500"
+      "    --databases records=host-d:7500,pharmacy=jdbc:postgresql://host-e/pharmacy \\",
+      "    --options pharmacy=pharmacy.json"
     })
 final class InitCommand implements Callable<Integer> {
   private static final long POLL_MILLIS = 50;
@@ -44,10 +49,26 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--databases",
       required = true,
-      split = ",",
-      paramLabel = "NAME=HOST:PORT",
-      description = "Every database that updates may name.")
+      // A URL may list several hosts.
+      split = ",(?=[^,:/?]*(=|,|$))",
+      splitSynopsisLabel = ",",
+      paramLabel = "NAME=ADDRESS",
+      description =
+          "The first databases, each at a JDBC URL without a password, or at a stand-in store's host:port.")
   private List<String> databases;
+
+  @Option(
+      names = "--options",
+      paramLabel = "NAME=FILE",
+      description = "One database's options as JSON: see docs/configuration.md.")
+  private Map<String, Path> optionFiles = new LinkedHashMap<>();
+
+  @Option(
+      names = "--import",
+      split = ",",
+      paramLabel = "NAME",
+      description = "These hold rows already. Adopt them with `fencepost import` afterwards.")
+  private List<String> importing = new ArrayList<>();
 
   @Option(names = "--shards", paramLabel = "N", description = "Default: one for each node.")
   private @Nullable Integer shards;
@@ -63,12 +84,12 @@ final class InitCommand implements Callable<Integer> {
   private int waitSeconds;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     nodes.forEach(address -> Charters.checkAddress("The node", address));
-    Map<String, String> databaseAddresses = databaseAddresses();
+    List<Database> described = describedDatabases();
     try (NodeLinks links = new NodeLinks()) {
       List<Identity> identities = awaitAll(links, identity -> true, "does not answer. Start it");
-      Charter charter = draft(identities, databaseAddresses);
+      Charter charter = draft(identities, described);
       refuseOtherClusters(identities, charter);
       // In a founded cluster, a node without the charter has lost its disk and is no founder.
       boolean alreadyFounded = identities.stream().anyMatch(Identity::getFounded);
@@ -89,29 +110,31 @@ final class InitCommand implements Callable<Integer> {
           charter.getClusterId(),
           Words.count(present.getMembersCount(), "node"),
           Words.count(present.getShardsCount(), "shard"),
-          Words.count(charter.getDatabasesCount(), "database"));
+          Words.count(present.getDatabasesCount(), "database"));
     }
     return ExitCode.OK;
   }
 
-  private Map<String, String> databaseAddresses() {
-    Map<String, String> addresses = new LinkedHashMap<>();
-    for (String database : databases) {
-      String[] pair = database.split("=", 2);
-      if (pair.length < 2) {
-        throw new IllegalArgumentException(
-            "Write the database '%s' as NAME=HOST:PORT.".formatted(database));
+  private List<Database> describedDatabases() throws IOException {
+    List<Database> described = new ArrayList<>();
+    for (String spec : databases) {
+      Database.Builder database = DatabaseSpec.parse(spec).toBuilder();
+      Path options = optionFiles.get(database.getName());
+      if (options != null) {
+        database.setJdbc(DatabaseSpec.options(options));
       }
-      String name = Charters.checkName("The database name", pair[0]);
-      if (addresses.put(name, pair[1]) != null) {
-        throw new IllegalArgumentException("Two databases are called %s.".formatted(name));
-      }
+      database.setId(described.size() + 1).setImporting(importing.contains(database.getName()));
+      described.add(database.build());
     }
-    return addresses;
+    Charters.checkDatabases(described);
+    List<String> names = described.stream().map(Database::getName).toList();
+    optionFiles.keySet().forEach(name -> QueueControls.indexOf(name, names));
+    importing.forEach(name -> QueueControls.indexOf(name, names));
+    return described;
   }
 
   /** Takes over the id of a founding that was cut short, so that the charter comes out the same. */
-  private Charter draft(List<Identity> identities, Map<String, String> databaseAddresses) {
+  private Charter draft(List<Identity> identities, List<Database> described) {
     Optional<String> earlierId =
         identities.stream()
             .filter(Identity::hasCharter)
@@ -121,7 +144,7 @@ final class InitCommand implements Callable<Integer> {
         clusterId != null ? clusterId : earlierId.orElse(UUID.randomUUID().toString()),
         identities.stream().map(Identity::getMember).toList(),
         shards != null ? shards : nodes.size(),
-        databaseAddresses);
+        described);
   }
 
   private static void refuseOtherClusters(List<Identity> identities, Charter charter) {

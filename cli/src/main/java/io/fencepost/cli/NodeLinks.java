@@ -1,9 +1,9 @@
 package io.fencepost.cli;
 
-import io.fencepost.protocol.DatabaseCheckGrpc;
 import com.google.common.base.Throwables;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.DatabaseCheckGrpc;
 import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.Member;

@@ -1,5 +1,6 @@
 package io.fencepost.node.status;
 
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ReplicaReport;
@@ -60,6 +61,14 @@ final class Findings {
       warnings.add(
           "%s has restarted, and waits to hear from %s before it votes. If that cannot be started, see `fencepost nodes override-guard --help`."
               .formatted(node.name(), String.join(" and ", awaited)));
+    }
+  }
+
+  void checkListing(Database database) {
+    if (database.getClosed()) {
+      warnings.add(
+          "%1$s is being removed, so updates that name it are refused. If that was cut short, run `fencepost database remove %1$s` again, or `fencepost database set %1$s --reopen`."
+              .formatted(database.getName()));
     }
   }
 

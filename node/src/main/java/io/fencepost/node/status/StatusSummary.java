@@ -43,6 +43,7 @@ final class StatusSummary {
     Findings findings = new Findings(nodes, shards, group, databases);
     answers.forEach(node -> findings.checkPlacementReplica(node.getName(), node.getPlacement()));
     answers.forEach(findings::checkDisk);
+    charter.getDatabasesList().forEach(findings::checkListing);
     return new ClusterStatus(
         charter.getClusterId(),
         complete,

@@ -1,6 +1,5 @@
 package io.fencepost.node.storage;
 
-import java.util.ArrayList;
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.port.Storage;
 import io.fencepost.node.replication.DamagedDataException;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
