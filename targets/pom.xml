@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>fencepost-targets</artifactId>
-  <description>What a database must do, and the stand-in store that does it.</description>
+  <description>What a database must do, and how the stand-in store, PostgreSQL and MariaDB do it.</description>
 
   <dependencies>
     <dependency>
@@ -34,6 +34,24 @@
     <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java-util</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.zaxxer</groupId>
+      <artifactId>HikariCP</artifactId>
+      <version>7.0.2</version>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.mariadb.jdbc</groupId>
+      <artifactId>mariadb-java-client</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
       <groupId>io.fencepost</groupId>

@@ -1,6 +1,7 @@
 package io.fencepost.targets;
 
 import io.fencepost.protocol.Database;
+import io.fencepost.targets.jdbc.JdbcTarget;
 import io.fencepost.targets.store.DividedStore;
 
 /** Knows every kind of target, by its address. */
@@ -9,6 +10,9 @@ public final class Targets {
 
   /** Returns at once. The database need not be up yet. */
   public static Target connect(Database database) {
+    if (DatabaseSpec.isJdbc(database.getAddress())) {
+      return new JdbcTarget(database);
+    }
     return DividedStore.connect(database.getAddress());
   }
 }

@@ -44,6 +44,11 @@ public abstract class TargetConformance {
 
   protected abstract void stopDatabase() throws Exception;
 
+  /** After each test. A database that is slow to start may stay up. */
+  protected void releaseDatabase() throws Exception {
+    stopDatabase();
+  }
+
   protected abstract Target connect();
 
   /** The entity's JSON as the database's own users see it, or "" if it has none. */
@@ -58,7 +63,7 @@ public abstract class TargetConformance {
   @AfterEach
   void stop() throws Exception {
     target.close();
-    stopDatabase();
+    releaseDatabase();
   }
 
   @Test

@@ -1,22 +1,20 @@
 package io.fencepost.targets.store;
 
-import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.AnswerBatch;
 import io.fencepost.protocol.AppliedWrite;
-import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.RunningHash;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.WriteBatch;
+import io.fencepost.targets.FenceRule;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the writes that will share one sync. Later writes see the effect of earlier ones, so no
@@ -56,21 +54,12 @@ final class Group {
     if (row == null) {
       row = before.getOrDefault(write.getEntity(), Row.NEVER_WRITTEN);
     }
-    Answer.Builder answer = Answer.newBuilder().setToken(row.token());
-    String flaw = flawOf(write);
-    if (flaw != null) {
-      return answer.setVerdict(Verdict.REJECTED).setMessage(flaw).build();
+    Answer answer = FenceRule.judge(write, row.token());
+    if (answer.getVerdict() == Verdict.APPLIED) {
+      boolean keepsValue = write.getKind() == Write.Kind.TOKEN_ONLY;
+      apply(keepsValue ? write.toBuilder().setValue(row.value()).build() : write, row);
     }
-    boolean restores = write.getKind() == Write.Kind.RESTORE;
-    if (restores ? write.getToken() < row.token() : write.getToken() <= row.token()) {
-      return answer.setVerdict(Verdict.STALE).build();
-    }
-    if (!restores && write.getPrevious() != row.token()) {
-      return answer.setVerdict(Verdict.GAP).build();
-    }
-    boolean keepsValue = write.getKind() == Write.Kind.TOKEN_ONLY;
-    apply(keepsValue ? write.toBuilder().setValue(row.value()).build() : write, row);
-    return answer.setVerdict(Verdict.APPLIED).setToken(write.getToken()).build();
+    return answer;
   }
 
   private void apply(Write write, Row row) {
@@ -86,20 +75,5 @@ final class Group {
             .setValueHash(valueHash)
             .setAppliedAtMicros(nowMicros)
             .build());
-  }
-
-  private static @Nullable String flawOf(Write write) {
-    String entity = write.getEntity();
-    if (entity.isEmpty() || Utf8.encodedLength(entity) > Limits.MAX_KEY_BYTES) {
-      return "An entity's key must have 1 to " + Limits.MAX_KEY_BYTES + " bytes.";
-    }
-    long leastToken = write.getKind() == Write.Kind.RESTORE ? 0 : 1;
-    if (write.getToken() < leastToken || write.getToken() >= Limits.TOKEN_LIMIT) {
-      return "A token must be above 0 and below 2^53.";
-    }
-    if (write.getValue().size() > Limits.MAX_PART_BYTES) {
-      return "A value may have at most " + Limits.MAX_PART_BYTES + " bytes.";
-    }
-    return null;
   }
 }

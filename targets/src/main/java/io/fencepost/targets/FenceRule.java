@@ -1,0 +1,45 @@
+package io.fencepost.targets;
+
+import com.google.common.base.Utf8;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Answer.Verdict;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Write;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a write may be applied. Every kind of target judges by it. */
+public final class FenceRule {
+  private FenceRule() {}
+
+  /** The answer to a write, given the database's token for its entity. */
+  public static Answer judge(Write write, long held) {
+    Answer.Builder answer = Answer.newBuilder().setToken(held);
+    String flaw = flawOf(write);
+    if (flaw != null) {
+      return answer.setVerdict(Verdict.REJECTED).setMessage(flaw).build();
+    }
+    boolean restores = write.getKind() == Write.Kind.RESTORE;
+    if (restores ? write.getToken() < held : write.getToken() <= held) {
+      return answer.setVerdict(Verdict.STALE).build();
+    }
+    if (!restores && write.getPrevious() != held) {
+      return answer.setVerdict(Verdict.GAP).build();
+    }
+    return answer.setVerdict(Verdict.APPLIED).setToken(write.getToken()).build();
+  }
+
+  private static @Nullable String flawOf(Write write) {
+    String entity = write.getEntity();
+    if (entity.isEmpty() || Utf8.encodedLength(entity) > Limits.MAX_KEY_BYTES) {
+      return "An entity's key must have 1 to " + Limits.MAX_KEY_BYTES + " bytes.";
+    }
+    long leastToken = write.getKind() == Write.Kind.RESTORE ? 0 : 1;
+    if (write.getToken() < leastToken || write.getToken() >= Limits.TOKEN_LIMIT) {
+      return "A token must be above 0 and below 2^53.";
+    }
+    if (write.getValue().size() > Limits.MAX_PART_BYTES) {
+      return "A value may have at most " + Limits.MAX_PART_BYTES + " bytes.";
+    }
+    return null;
+  }
+}

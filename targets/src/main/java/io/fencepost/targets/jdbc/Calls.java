@@ -1,0 +1,138 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.protocol.Database;
+import java.sql.BatchUpdateException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Runs each call on one of the database's own threads, with a connection and a deadline. */
+final class Calls implements AutoCloseable {
+  static final int DEADLINE_SECONDS = 10;
+  private static final int DEFAULT_CONNECTIONS = 8;
+  private static final int MAX_WAITING = 1_024;
+
+  /** It is run again if its connection is lost, so it must be safe to repeat. */
+  interface Work<T> {
+    T run(Connection connection) throws SQLException;
+  }
+
+  private final Dialect dialect;
+  private final Connections connections;
+  private final ThreadPoolExecutor threads;
+
+  Calls(Dialect dialect, Database database) {
+    this.dialect = dialect;
+    int wanted = database.getJdbc().getConnections();
+    int size = wanted == 0 ? DEFAULT_CONNECTIONS : wanted;
+    connections = new Connections(dialect, database.getJdbc(), size);
+    threads =
+        new ThreadPoolExecutor(
+            size,
+            size,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(MAX_WAITING),
+            new ThreadFactoryBuilder()
+                .setNameFormat("jdbc-" + database.getName() + "-%d")
+                .setDaemon(true)
+                .build());
+    threads.allowCoreThreadTimeOut(true);
+  }
+
+  /** A failure has no cause attached, and a message that is safe to log. */
+  <T> CompletableFuture<T> submit(Work<T> work) {
+    CompletableFuture<T> call =
+        new CompletableFuture<T>().orTimeout(DEADLINE_SECONDS, TimeUnit.SECONDS);
+    try {
+      threads.execute(() -> run(work, call));
+    } catch (RejectedExecutionException full) {
+      call.completeExceptionally(new SQLException("Too many calls are waiting for the database."));
+    }
+    return call.exceptionallyCompose(
+        failure -> CompletableFuture.failedFuture(new SQLException(describe(failure))));
+  }
+
+  /** The first line alone, since the others may quote data. */
+  String describe(Throwable failure) {
+    if (failure instanceof TimeoutException) {
+      return "The database did not answer within " + DEADLINE_SECONDS + " s.";
+    }
+    if (!(failure instanceof SQLException)) {
+      return failure.getClass().getName()
+          + " at "
+          + Arrays.stream(failure.getStackTrace())
+              .findFirst()
+              .map(String::valueOf)
+              .orElse("an unknown place");
+    }
+    if (failure instanceof BatchUpdateException && failure.getCause() != null) {
+      return describe(failure.getCause());
+    }
+    String line = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+    return connections.withoutPassword(line.replaceFirst("^\\(conn=\\d+\\) ", ""));
+  }
+
+  /** Does not wait. The calls that are left fail. */
+  @Override
+  public void close() {
+    threads.shutdown();
+    inBackground(connections::close);
+  }
+
+  /** For rare work that a frozen server can hold up. */
+  static void inBackground(Runnable work) {
+    Thread thread = new Thread(work, "jdbc-closer");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private <T> void run(Work<T> work, CompletableFuture<T> call) {
+    for (boolean mayRetry = true; !call.isDone(); mayRetry = false) {
+      boolean wasConnected = false;
+      T result;
+      try (Connection connection = connections.borrow()) {
+        wasConnected = true;
+        abortIfLate(connection, call);
+        result = work.run(connection);
+      } catch (SQLException | RuntimeException failure) {
+        if (wasConnected && mayRetry && isLostConnection(failure)) {
+          connections.distrust();
+        } else {
+          call.completeExceptionally(failure);
+        }
+        continue;
+      }
+      call.complete(result);
+    }
+  }
+
+  private boolean isLostConnection(Exception failure) {
+    return failure instanceof SQLException sql && dialect.troubleOf(sql) == Trouble.LOST_CONNECTION;
+  }
+
+  /** A socket's time-out bounds only reads. Nothing else frees a thread that is stuck sending. */
+  private static void abortIfLate(Connection connection, CompletableFuture<?> call) {
+    call.whenComplete(
+        (result, failure) -> {
+          if (failure instanceof TimeoutException) {
+            inBackground(() -> abort(connection));
+          }
+        });
+  }
+
+  private static void abort(Connection connection) {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException alreadyClosed) {
+      // Then its thread is free.
+    }
+  }
+}

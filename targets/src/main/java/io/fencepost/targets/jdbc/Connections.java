@@ -1,0 +1,136 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.base.CharMatcher;
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import io.fencepost.protocol.JdbcOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One database's pool. It exists only while the database can be reached: a pool left to itself
+ * backs off for seconds, and keeps the password that it began with.
+ */
+final class Connections implements AutoCloseable {
+  private final Dialect dialect;
+  private final JdbcOptions options;
+  private final int size;
+  private @Nullable HikariDataSource pool;
+  private volatile String password = "";
+  private boolean closed;
+
+  Connections(Dialect dialect, JdbcOptions options, int size) {
+    this.dialect = dialect;
+    this.options = options;
+    this.size = size;
+  }
+
+  /** Closing it rolls back what was not committed. */
+  Connection borrow() throws SQLException {
+    HikariDataSource from = pool();
+    try {
+      return from.getConnection();
+    } catch (SQLException unreachable) {
+      discard(from);
+      throw unreachable.getCause() instanceof SQLException cause ? cause : unreachable;
+    }
+  }
+
+  /** When one connection is lost, the others probably are too. */
+  synchronized void distrust() {
+    if (pool != null) {
+      pool.getHikariPoolMXBean().softEvictConnections();
+    }
+  }
+
+  String withoutPassword(String message) {
+    String plain = message.replaceAll("(?i)(password=)[^&;\\s]*", "$1***");
+    String secret = password;
+    return secret.isEmpty() ? plain : plain.replace(secret, "***");
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (pool != null) {
+      pool.close();
+    }
+  }
+
+  private synchronized HikariDataSource pool() throws SQLException {
+    if (closed) {
+      throw new SQLException("The connections to this database were closed.");
+    }
+    if (pool == null) {
+      Properties properties = properties();
+      DriverManager.getConnection(dialect.url(), properties).close();
+      pool = new HikariDataSource(config(properties));
+    }
+    return pool;
+  }
+
+  private synchronized void discard(HikariDataSource failed) {
+    if (pool == failed) {
+      pool = null;
+      // Closing waits for a connection that is being made.
+      Calls.inBackground(failed::close);
+    }
+  }
+
+  private HikariConfig config(Properties properties) {
+    HikariConfig config = new HikariConfig();
+    config.setJdbcUrl(dialect.url());
+    config.setDataSourceProperties(properties);
+    config.setMaximumPoolSize(size);
+    config.setMinimumIdle(0);
+    config.setInitializationFailTimeout(-1);
+    config.setConnectionTimeout(Dialect.CONNECT_SECONDS * 1_000);
+    config.setValidationTimeout(1_000);
+    config.setAutoCommit(false);
+    // A lock must return the latest token, and must not cover the gaps between rows.
+    config.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
+    config.setConnectionInitSql(dialect.sessionSettings());
+    config.setIsolateInternalQueries(true);
+    return config;
+  }
+
+  private Properties properties() throws SQLException {
+    Properties properties = dialect.driverProperties();
+    if (!options.getUser().isEmpty()) {
+      properties.setProperty("user", options.getUser());
+    }
+    password = readPassword();
+    if (!password.isEmpty()) {
+      properties.setProperty("password", password);
+    }
+    return properties;
+  }
+
+  private String readPassword() throws SQLException {
+    if (options.hasPasswordEnv()) {
+      String value = System.getenv(options.getPasswordEnv());
+      if (value == null) {
+        throw new SQLException(
+            "The password's variable %s is not set. Set it for every node."
+                .formatted(options.getPasswordEnv()));
+      }
+      return value;
+    }
+    try {
+      return options.hasPasswordFile()
+          ? CharMatcher.anyOf("\r\n")
+              .trimTrailingFrom(Files.readString(Path.of(options.getPasswordFile())))
+          : "";
+    } catch (IOException unreadable) {
+      throw new SQLException(
+          "The password's file %s cannot be read. Put it on every node."
+              .formatted(options.getPasswordFile()));
+    }
+  }
+}

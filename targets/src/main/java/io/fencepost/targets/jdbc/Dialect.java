@@ -1,0 +1,44 @@
+package io.fencepost.targets.jdbc;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+
+/** All that differs between one kind of server and another. */
+interface Dialect {
+  /** How long a transaction may wait for its node before the server ends it. */
+  int IDLE_SECONDS = 2;
+
+  /** Longer than that, so that a successor outwaits a frozen node's locks. */
+  int LOCK_WAIT_SECONDS = 3;
+
+  int CONNECT_SECONDS = 2;
+
+  /** The URL as the driver wants it. */
+  String url();
+
+  Properties driverProperties();
+
+  /** Run on each new connection. */
+  String sessionSettings();
+
+  /** Takes a name that {@link Names} has passed. */
+  String quote(String name);
+
+  FenceTable fenceTable(String name, boolean keepsValues);
+
+  /** Runs the statements and commits, although other nodes may be doing the same. */
+  void createTables(Connection connection, List<String> definition) throws SQLException;
+
+  Trouble troubleOf(SQLException failure);
+
+  /** All that the server said of a rejection, which may quote data. */
+  String wordsOf(SQLException rejection);
+
+  /** Begins a transaction whose reads all see one moment of the primary. */
+  void beginSnapshot(Connection connection) throws SQLException;
+
+  /** Ends the transactions of frozen nodes, where the server's own time-outs might not. */
+  void endStalledTransactions(Connection connection) throws SQLException;
+}

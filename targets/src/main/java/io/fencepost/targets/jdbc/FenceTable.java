@@ -1,0 +1,75 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Write;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The table of each entity's token. In the default way of writing it keeps the value too. */
+interface FenceTable {
+  /** As quoted. */
+  String name();
+
+  /** Statements that make whatever is missing. */
+  List<String> definition();
+
+  /** The statements that a delivery needs the rights for. */
+  List<String> statements();
+
+  /** Locks the rows that exist, in one order for all couriers, and returns their tokens. */
+  Map<String, Long> lock(Connection connection, List<String> sortedEntities) throws SQLException;
+
+  /** Makes first rows, in order. Fails as a duplicate if a rival has made one meanwhile. */
+  void insert(Connection connection, List<Write> writes) throws SQLException;
+
+  /** Changes locked rows, round after round. No entity comes twice in a round. */
+  void update(Connection connection, List<List<Write>> rounds) throws SQLException;
+
+  /** Makes the commit of a transaction that advanced no token wait until what it saw is durable. */
+  void syncAtCommit(Connection connection) throws SQLException;
+
+  /** The rows that exist, in any order. */
+  List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
+      throws SQLException;
+
+  List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
+      throws SQLException;
+
+  /** Null for a deletion. "", which is no JSON, tells an update to keep the value it finds. */
+  static @Nullable String valueOf(Write write, boolean isFirstRow) {
+    if (write.getKind() == Write.Kind.TOKEN_ONLY) {
+      return isFirstRow ? null : "";
+    }
+    return write.getValue().isEmpty() ? null : write.getValue().toStringUtf8();
+  }
+
+  /** The row's second column is the token, and its third the value. */
+  static HeldRow heldRow(String entity, ResultSet row, boolean withValue) throws SQLException {
+    HeldRow.Builder held = HeldRow.newBuilder().setEntity(entity).setToken(row.getLong(2));
+    if (withValue) {
+      held.setValue(ByteString.copyFromUtf8(Objects.toString(row.getString(3), "")));
+    }
+    return held.build();
+  }
+
+  /** One row for each entity, in order, whether or not it was ever written. */
+  default List<HeldRow> readEach(Connection connection, List<String> entities, boolean withValues)
+      throws SQLException {
+    Map<String, HeldRow> found = new HashMap<>();
+    read(connection, entities, withValues).forEach(row -> found.put(row.getEntity(), row));
+    HeldRow.Builder absent = HeldRow.newBuilder();
+    if (withValues) {
+      absent.setValue(ByteString.EMPTY);
+    }
+    return entities.stream()
+        .map(entity -> found.computeIfAbsent(entity, key -> absent.setEntity(key).build()))
+        .toList();
+  }
+}

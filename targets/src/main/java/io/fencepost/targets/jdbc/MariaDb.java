@@ -1,0 +1,128 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.base.Ascii;
+import java.sql.BatchUpdateException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+
+/** MariaDB and MySQL, both through MariaDB's driver. */
+record MariaDb(String url) implements Dialect {
+  private static final int AMBIGUOUS_COLUMN = 1052;
+  private static final int DUPLICATE_ENTRY = 1062;
+  private static final int NO_SUCH_TABLE = 1146;
+  private static final int LOCK_WAIT_TIMEOUT = 1205;
+
+  /** Bad data, a broken constraint, a view's check, and what a trigger usually signals. */
+  private static final Set<String> REJECTING_CLASSES = Set.of("22", "23", "44", "45");
+
+  /** Errors about the data that have some other class. */
+  private static final Set<Integer> REJECTING_CODES =
+      Set.of(
+          1118, // The row is too large.
+          1265, // Data would be cut.
+          1267, // The column's character set lacks a character of the key, as do 1270 and 1271.
+          1270, 1271, 1364, // A column has no default.
+          1366, // A wrong value, in MySQL.
+          1526, // No partition takes the value.
+          1643, 1644, // A SIGNAL.
+          3819); // A check, in MySQL.
+
+  static {
+    // The driver would log each error, with whatever data it quotes.
+    System.setProperty("mariadb.logging.disable", "true");
+  }
+
+  @Override
+  public Properties driverProperties() {
+    Properties properties = new Properties();
+    properties.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS * 1_000));
+    properties.setProperty("socketTimeout", Integer.toString(Calls.DEADLINE_SECONDS * 1_000));
+    properties.setProperty("useServerPrepStmts", "true");
+    // Some releases of the server hand a trigger the wrong values in a bulk statement.
+    properties.setProperty("useBulkStmts", "false");
+    properties.setProperty("useBulkStmtsForInserts", "false");
+    properties.setProperty("allowLocalInfile", "false");
+    return properties;
+  }
+
+  /** Only MariaDB reads the comment. MySQL cannot tell an idle transaction from an idle session. */
+  @Override
+  public String sessionSettings() {
+    return """
+        SET sql_mode = CONCAT(@@sql_mode, ',STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION'),
+        innodb_lock_wait_timeout = %2$s, lock_wait_timeout = %2$s,
+        net_read_timeout = %1$s, net_write_timeout = %1$s, wait_timeout = %3$s
+        /*M! , wait_timeout = DEFAULT, idle_transaction_timeout = %1$s,
+        max_statement_time = %3$s */"""
+        .formatted(IDLE_SECONDS, LOCK_WAIT_SECONDS, Calls.DEADLINE_SECONDS);
+  }
+
+  @Override
+  public String quote(String name) {
+    return '`' + name + '`';
+  }
+
+  @Override
+  public FenceTable fenceTable(String name, boolean keepsValues) {
+    return new MariaDbFence(
+        Names.table(this, name), Names.table(this, name + "_sync"), keepsValues);
+  }
+
+  @Override
+  public void createTables(Connection connection, List<String> definition) throws SQLException {
+    for (String statement : definition) {
+      Sql.run(connection, statement);
+    }
+  }
+
+  @Override
+  public Trouble troubleOf(SQLException failure) {
+    SQLException first = firstOf(failure);
+    String stateClass = Ascii.truncate(Objects.toString(first.getSQLState(), ""), 2, "");
+    int code = first.getErrorCode();
+    if (stateClass.equals("08")) {
+      return Trouble.LOST_CONNECTION;
+    }
+    if (stateClass.equals("40")) {
+      return Trouble.CONFLICT;
+    }
+    return switch (code) {
+      case DUPLICATE_ENTRY -> Trouble.DUPLICATE;
+      case LOCK_WAIT_TIMEOUT -> Trouble.LOCK_TIMEOUT;
+      case NO_SUCH_TABLE -> Trouble.MISSING_TABLE;
+      case AMBIGUOUS_COLUMN -> Trouble.OUTAGE;
+      default ->
+          REJECTING_CLASSES.contains(stateClass) || REJECTING_CODES.contains(code)
+              ? Trouble.REJECTION
+              : Trouble.OUTAGE;
+    };
+  }
+
+  @Override
+  public String wordsOf(SQLException rejection) {
+    return String.valueOf(firstOf(rejection).getMessage()).replaceFirst("^\\(conn=\\d+\\) ", "");
+  }
+
+  @Override
+  public void beginSnapshot(Connection connection) throws SQLException {
+    if (!Set.of("0", "OFF").contains(Sql.text(connection, "SELECT @@read_only"))) {
+      throw new SQLException("The server is read-only, and may be a replica. Name the primary.");
+    }
+    Sql.run(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+  }
+
+  /** The session's time-outs cover every wait for a node. */
+  @Override
+  public void endStalledTransactions(Connection connection) {}
+
+  private static SQLException firstOf(SQLException failure) {
+    return failure instanceof BatchUpdateException
+            && failure.getCause() instanceof SQLException cause
+        ? firstOf(cause)
+        : failure;
+  }
+}

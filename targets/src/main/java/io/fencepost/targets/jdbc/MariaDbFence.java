@@ -1,0 +1,169 @@
+package io.fencepost.targets.jdbc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Write;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Each statement lists its rows. */
+final class MariaDbFence implements FenceTable {
+  private final String name;
+  private final String syncTable;
+  private final boolean keepsValues;
+
+  MariaDbFence(String name, String syncTable, boolean keepsValues) {
+    this.name = name;
+    this.syncTable = syncTable;
+    this.keepsValues = keepsValues;
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  /**
+   * Keys are bytes, since even a binary collation ignores trailing spaces. Values are text, since
+   * MariaDB's JSON refuses deep nesting and MySQL's reorders fields.
+   */
+  @Override
+  public List<String> definition() {
+    String value = keepsValues ? ", value LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin" : "";
+    return List.of(
+        """
+        CREATE TABLE IF NOT EXISTS %s (slot INT PRIMARY KEY, syncs BIGINT NOT NULL)
+        ENGINE = InnoDB"""
+            .formatted(syncTable),
+        """
+        CREATE TABLE IF NOT EXISTS %s (entity VARBINARY(%s) PRIMARY KEY, token BIGINT NOT NULL%s)
+        ENGINE = InnoDB"""
+            .formatted(name, Limits.MAX_KEY_BYTES, value));
+  }
+
+  @Override
+  public List<String> statements() {
+    return List.of(selectIn(1, keepsValues), upsert(1), sync());
+  }
+
+  @Override
+  public Map<String, Long> lock(Connection connection, List<String> sortedEntities)
+      throws SQLException {
+    Map<String, Long> tokens = new HashMap<>();
+    for (List<String> piece : Sql.pieces(sortedEntities)) {
+      Sql.query(
+          connection,
+          selectIn(piece.size(), false) + " FOR UPDATE",
+          Lists.transform(piece, MariaDbFence::keyOf),
+          row -> tokens.put(entityOf(row), row.getLong(2)));
+    }
+    return tokens;
+  }
+
+  @Override
+  public void insert(Connection connection, List<Write> writes) throws SQLException {
+    for (List<Write> piece : Sql.pieces(writes)) {
+      Sql.update(connection, insert(piece.size()), parameters(piece, true));
+    }
+  }
+
+  /** One statement may change a row many times, and does so in the order listed. */
+  @Override
+  public void update(Connection connection, List<List<Write>> rounds) throws SQLException {
+    for (List<Write> piece : Sql.pieces(rounds.stream().flatMap(List::stream).toList())) {
+      Sql.update(connection, upsert(piece.size()), parameters(piece, false));
+    }
+  }
+
+  /**
+   * InnoDB frees a transaction's locks before its commit is synced, so a token seen under a lock
+   * may yet be lost. A commit that has changed something waits for all the log before it.
+   */
+  @Override
+  public void syncAtCommit(Connection connection) throws SQLException {
+    Sql.update(connection, sync(), List.of());
+  }
+
+  @Override
+  public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
+      throws SQLException {
+    List<HeldRow> rows = new ArrayList<>();
+    for (List<String> piece : Sql.pieces(entities)) {
+      List<byte[]> keys = Lists.transform(piece, MariaDbFence::keyOf);
+      rows.addAll(rows(connection, selectIn(piece.size(), withValues), keys, withValues));
+    }
+    return rows;
+  }
+
+  @Override
+  public List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
+      throws SQLException {
+    String sql =
+        "%s WHERE entity > ? AND (token > 0%s) ORDER BY entity LIMIT ?"
+            .formatted(select(withValues), keepsValues ? " OR value IS NOT NULL" : "");
+    return rows(connection, sql, List.of(keyOf(after), mostRows), withValues);
+  }
+
+  /** A scan, which the planner likes for a small table, would wait for other batches' rows. */
+  private String select(boolean withValues) {
+    return "SELECT entity, token%s FROM %s FORCE INDEX (PRIMARY)"
+        .formatted(withValues ? ", value" : "", name);
+  }
+
+  private String selectIn(int rows, boolean withValues) {
+    return select(withValues) + " WHERE entity IN (" + Sql.repeat("?", rows) + ")";
+  }
+
+  private String insert(int rows) {
+    return keepsValues
+        ? "INSERT INTO " + name + " (entity, token, value) VALUES " + Sql.repeat("(?,?,?)", rows)
+        : "INSERT INTO " + name + " (entity, token) VALUES " + Sql.repeat("(?,?)", rows);
+  }
+
+  private String upsert(int rows) {
+    return insert(rows)
+        + " ON DUPLICATE KEY UPDATE token = VALUES(token)"
+        + (keepsValues ? ", value = IF(LENGTH(VALUES(value)) = 0, value, VALUES(value))" : "");
+  }
+
+  private String sync() {
+    return "INSERT INTO %s VALUES (MOD(CONNECTION_ID(), 1024), 1)".formatted(syncTable)
+        + " ON DUPLICATE KEY UPDATE syncs = syncs + 1";
+  }
+
+  private List<@Nullable Object> parameters(List<Write> writes, boolean areFirstRows) {
+    List<@Nullable Object> parameters = new ArrayList<>();
+    for (Write write : writes) {
+      parameters.add(keyOf(write.getEntity()));
+      parameters.add(write.getToken());
+      if (keepsValues) {
+        parameters.add(FenceTable.valueOf(write, areFirstRows));
+      }
+    }
+    return parameters;
+  }
+
+  private static List<HeldRow> rows(
+      Connection connection, String sql, List<?> parameters, boolean withValues)
+      throws SQLException {
+    return Sql.query(
+        connection, sql, parameters, row -> FenceTable.heldRow(entityOf(row), row, withValues));
+  }
+
+  private static byte[] keyOf(String entity) {
+    return entity.getBytes(UTF_8);
+  }
+
+  private static String entityOf(ResultSet row) throws SQLException {
+    return new String(row.getBytes(1), UTF_8);
+  }
+}

@@ -1,0 +1,123 @@
+package io.fencepost.targets.jdbc;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/** PostgreSQL 12 and later. */
+record Postgres(String url) implements Dialect {
+  /**
+   * The classes of error that are about the server, the session or the schema. The others are about
+   * the data, or were made up by a trigger.
+   */
+  private static final Set<String> OUTAGE_CLASSES =
+      Set.of(
+          "03", "0A", "0B", "0F", "0L", "0P", "0Z", "24", "25", "26", "28", "2B", "2D", "34", "38",
+          "39", "3B", "3D", "3F", "40", "42", "53", "55", "57", "58", "72", "F0", "HV", "XX");
+
+  @Override
+  public Properties driverProperties() {
+    Properties properties = new Properties();
+    properties.setProperty("ApplicationName", "fencepost");
+    properties.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS));
+    properties.setProperty("socketTimeout", Integer.toString(Calls.DEADLINE_SECONDS));
+    properties.setProperty("targetServerType", "primary");
+    // Otherwise a failure's message quotes the values that were bound.
+    properties.setProperty("logServerErrorDetail", "false");
+    // A plan kept from when a table was small would scan it when it is large.
+    properties.setProperty("prepareThreshold", "0");
+    return properties;
+  }
+
+  /** A stricter synchronous_commit than "off" is the administrator's choice, and stays. */
+  @Override
+  public String sessionSettings() {
+    return """
+        SET idle_in_transaction_session_timeout = '%ss'; SET lock_timeout = '%ss';
+        SET statement_timeout = '%ss'; SET jit = off; SET random_page_cost = 1.1;
+        SELECT set_config('synchronous_commit', 'on', false)
+        WHERE current_setting('synchronous_commit') = 'off'"""
+        .formatted(IDLE_SECONDS, LOCK_WAIT_SECONDS, Calls.DEADLINE_SECONDS);
+  }
+
+  @Override
+  public String quote(String name) {
+    return '"' + name + '"';
+  }
+
+  @Override
+  public FenceTable fenceTable(String name, boolean keepsValues) {
+    return new PostgresFence(Names.table(this, name), keepsValues);
+  }
+
+  /** IF NOT EXISTS does not see a rival's uncommitted table, so creators take turns. */
+  @Override
+  public void createTables(Connection connection, List<String> definition) throws SQLException {
+    Sql.run(connection, "SELECT pg_advisory_xact_lock(hashtext('fencepost tables'))");
+    for (String statement : definition) {
+      Sql.run(connection, statement);
+    }
+    connection.commit();
+  }
+
+  @Override
+  public Trouble troubleOf(SQLException failure) {
+    ServerErrorMessage said = serverMessageOf(failure);
+    String state = Objects.toString(said == null ? failure.getSQLState() : said.getSQLState(), "");
+    if (state.startsWith("08") || state.startsWith("57P") || state.equals("25P03")) {
+      return Trouble.LOST_CONNECTION;
+    }
+    return switch (state) {
+      case "23505" -> Trouble.DUPLICATE;
+      case "40001", "40P01" -> Trouble.CONFLICT;
+      case "55P03" -> Trouble.LOCK_TIMEOUT;
+      case "42P01" -> Trouble.MISSING_TABLE;
+      default ->
+          said == null || OUTAGE_CLASSES.contains(state.substring(0, 2))
+              ? Trouble.OUTAGE
+              : Trouble.REJECTION;
+    };
+  }
+
+  @Override
+  public String wordsOf(SQLException rejection) {
+    ServerErrorMessage said = requireNonNull(serverMessageOf(rejection));
+    return said.getMessage() + (said.getDetail() == null ? "" : ". " + said.getDetail());
+  }
+
+  @Override
+  public void beginSnapshot(Connection connection) throws SQLException {
+    Sql.run(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+  }
+
+  /** No time-out runs while the server waits for the rest of a half-sent batch. */
+  @Override
+  public void endStalledTransactions(Connection connection) throws SQLException {
+    Sql.run(
+        connection,
+        """
+        SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE usename = session_user AND datname = current_database()
+          AND application_name = 'fencepost' AND wait_event_type = 'Client'
+          AND backend_xid IS NOT NULL AND state_change < clock_timestamp() - interval '%s s'"""
+            .formatted(IDLE_SECONDS));
+  }
+
+  private static @Nullable ServerErrorMessage serverMessageOf(SQLException failure) {
+    for (Throwable cause : Throwables.getCausalChain(failure)) {
+      if (cause instanceof PSQLException own && own.getServerErrorMessage() != null) {
+        return own.getServerErrorMessage();
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,147 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.collect.Lists;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Write;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Each statement takes its rows as arrays. */
+final class PostgresFence implements FenceTable {
+  private final String name;
+  private final boolean keepsValues;
+  private final String lock;
+  private final String insert;
+  private final String update;
+
+  PostgresFence(String name, boolean keepsValues) {
+    this.name = name;
+    this.keepsValues = keepsValues;
+    lock = select(false) + " WHERE entity = ANY(?::text[]) ORDER BY entity FOR NO KEY UPDATE";
+    insert =
+        (keepsValues
+                ? """
+                INSERT INTO %s (entity, token, value) SELECT entity, token, value::json
+                FROM unnest(?::text[], ?::bigint[], ?::text[]) AS w(entity, token, value)"""
+                : "INSERT INTO %s (entity, token) SELECT * FROM unnest(?::text[], ?::bigint[])")
+            .formatted(name);
+    update =
+        (keepsValues
+                ? """
+                UPDATE %s AS f SET token = w.token,
+                  value = (CASE w.value WHEN '' THEN f.value::text ELSE w.value END)::json
+                FROM unnest(?::text[], ?::bigint[], ?::text[]) AS w(entity, token, value)
+                WHERE f.entity = w.entity"""
+                : """
+                UPDATE %s AS f SET token = w.token
+                FROM unnest(?::text[], ?::bigint[]) AS w(entity, token)
+                WHERE f.entity = w.entity""")
+            .formatted(name);
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  /** Not jsonb, which reorders fields and refuses an escaped NUL. Spare room spares the index. */
+  @Override
+  public List<String> definition() {
+    return List.of(
+        """
+        CREATE TABLE IF NOT EXISTS %s (entity text COLLATE "C" PRIMARY KEY, token bigint NOT NULL%s)
+        WITH (fillfactor = 80)"""
+            .formatted(name, keepsValues ? ", value json" : ""));
+  }
+
+  @Override
+  public List<String> statements() {
+    return List.of(lock, insert, update);
+  }
+
+  @Override
+  public Map<String, Long> lock(Connection connection, List<String> sortedEntities)
+      throws SQLException {
+    Map<String, Long> tokens = new HashMap<>();
+    Sql.query(
+        connection,
+        lock,
+        Collections.singletonList(keys(sortedEntities)),
+        row -> tokens.put(entityOf(row.getString(1)), row.getLong(2)));
+    return tokens;
+  }
+
+  @Override
+  public void insert(Connection connection, List<Write> writes) throws SQLException {
+    if (!writes.isEmpty()) {
+      Sql.update(connection, insert, arrays(writes, true));
+    }
+  }
+
+  @Override
+  public void update(Connection connection, List<List<Write>> rounds) throws SQLException {
+    Sql.updateEach(connection, update, Lists.transform(rounds, round -> arrays(round, false)));
+  }
+
+  /** PostgreSQL shows a commit to others only once it is durable. */
+  @Override
+  public void syncAtCommit(Connection connection) {}
+
+  @Override
+  public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
+      throws SQLException {
+    String sql = select(withValues) + " WHERE entity = ANY(?::text[])";
+    return rows(connection, sql, Collections.singletonList(keys(entities)), withValues);
+  }
+
+  @Override
+  public List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
+      throws SQLException {
+    String sql =
+        "%s WHERE entity > ? AND (token > 0%s) ORDER BY entity LIMIT ?"
+            .formatted(select(withValues), keepsValues ? " OR value IS NOT NULL" : "");
+    return rows(connection, sql, List.of(keyOf(after), mostRows), withValues);
+  }
+
+  private String select(boolean withValues) {
+    return "SELECT entity, token" + (withValues ? ", value" : "") + " FROM " + name;
+  }
+
+  private static List<HeldRow> rows(
+      Connection connection, String sql, List<?> parameters, boolean withValues)
+      throws SQLException {
+    return Sql.query(
+        connection,
+        sql,
+        parameters,
+        row -> FenceTable.heldRow(entityOf(row.getString(1)), row, withValues));
+  }
+
+  private List<Object> arrays(List<Write> writes, boolean areFirstRows) {
+    String[] keys = keys(Lists.transform(writes, Write::getEntity));
+    long[] tokens = writes.stream().mapToLong(Write::getToken).toArray();
+    if (!keepsValues) {
+      return List.of(keys, tokens);
+    }
+    Stream<String> values = writes.stream().map(write -> FenceTable.valueOf(write, areFirstRows));
+    return List.of(keys, tokens, values.toArray(String[]::new));
+  }
+
+  private static String[] keys(List<String> entities) {
+    return entities.stream().map(PostgresFence::keyOf).toArray(String[]::new);
+  }
+
+  /** Text cannot hold character 0. It is kept as 1 3, and character 1 as 1 2. */
+  private static String keyOf(String entity) {
+    return entity.replace("\1", "\1\2").replace("\0", "\1\3");
+  }
+
+  private static String entityOf(String key) {
+    return key.replace("\1\3", "\0").replace("\1\2", "\1");
+  }
+}

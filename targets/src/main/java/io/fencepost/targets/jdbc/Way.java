@@ -1,0 +1,31 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Write;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Where a database keeps its values. Its methods run within a transaction that others end. */
+interface Way {
+  FenceTable fence();
+
+  /** Statements that make Fencepost's own tables, if they are missing. */
+  default List<String> definition() {
+    return fence().definition();
+  }
+
+  /** Changes the data for writes that have passed the fence, each entity's in order. */
+  void write(Connection connection, List<Write> writes) throws SQLException;
+
+  List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
+      throws SQLException;
+
+  List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
+      throws SQLException;
+
+  default boolean matches(ByteString part, ByteString held) {
+    return part.equals(held);
+  }
+}

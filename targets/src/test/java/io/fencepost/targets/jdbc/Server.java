@@ -1,0 +1,105 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.fencepost.protocol.Database;
+import io.fencepost.targets.DatabaseSpec;
+import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
+import io.fencepost.testbed.DatabaseServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One real server of each kind, which all the tests of this package share. */
+enum Server {
+  POSTGRES("DROP SCHEMA public CASCADE", "CREATE SCHEMA public"),
+  MARIADB("DROP DATABASE hospital", "CREATE DATABASE hospital CHARACTER SET utf8mb4");
+
+  private final String[] emptying;
+  private @Nullable DatabaseServer process;
+
+  Server(String... emptying) {
+    this.emptying = emptying;
+  }
+
+  synchronized DatabaseServer process() {
+    if (process == null) {
+      try {
+        Path folder = Files.createTempDirectory("fencepost-jdbc");
+        DatabaseServer started = DatabaseServer.start(DatabaseServer.Kind.valueOf(name()), folder);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(started, folder)));
+        process = started;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return process;
+  }
+
+  void start() {
+    process().thaw();
+    if (!process().isRunning()) {
+      process().restart();
+    }
+  }
+
+  void empty() {
+    start();
+    execute(emptying);
+  }
+
+  void execute(String... statements) {
+    process().execute(statements);
+  }
+
+  void executeAsAdmin(String... statements) throws SQLException {
+    try (Connection connection = process().connectAsAdmin()) {
+      for (String statement : statements) {
+        Sql.run(connection, statement);
+      }
+    }
+  }
+
+  /** The first column of each row, with "" for null. */
+  List<String> query(String sql, Object... parameters) {
+    try (Connection connection = process().connect()) {
+      return Sql.query(
+          connection, sql, List.of(parameters), row -> Objects.toString(row.getString(1), ""));
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  Target connect(String options) {
+    return connect(process().url(), options);
+  }
+
+  static Target connect(String url, String options) {
+    return Targets.connect(
+        Database.newBuilder()
+            .setName("test")
+            .setAddress(url)
+            .setJdbc(DatabaseSpec.options(options))
+            .build());
+  }
+
+  <T> T either(T postgres, T mariaDb) {
+    return this == POSTGRES ? postgres : mariaDb;
+  }
+
+  private static void remove(DatabaseServer server, Path folder) {
+    server.close();
+    try {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
