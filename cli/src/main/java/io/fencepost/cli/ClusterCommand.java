@@ -2,9 +2,11 @@ package io.fencepost.cli;
 
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.ClusterSpec;
+import io.fencepost.harness.cluster.GivenDatabase;
 import io.fencepost.harness.cluster.LocalCluster;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,13 @@ final class ClusterCommand {
         "Starts every node and stand-in store as a process of its own, and returns once they serve.",
         "If the folder already holds a cluster, starts that one again on its data."
       },
-      footer = {"", "Example:", "  fencepost cluster up --dir /tmp/fencepost"})
+      footer = {
+        "",
+        "Examples:",
+        "  fencepost cluster up --dir /tmp/fencepost",
+        "  fencepost cluster up --dir /tmp/real \\",
+        "    --databases 'lab,pharmacy=jdbc:postgresql://db/pharmacy?user=u&password=p'"
+      })
   static final class Up implements Runnable {
     private static final int DEFAULT_PORT = 7400;
 
@@ -56,8 +64,11 @@ final class ClusterCommand {
     @Option(
         names = "--databases",
         split = ",",
-        paramLabel = "NAME",
-        description = "Default: records,pharmacy,billing,scheduling,lab.")
+        paramLabel = "NAME[=URL]",
+        description = {
+          "A name gets a stand-in store, and a JDBC URL names a real database. Its password moves to a file that only you can read.",
+          "Default: records,pharmacy,billing,scheduling,lab."
+        })
     @Nullable List<String> databases;
 
     @Option(
@@ -79,6 +90,9 @@ final class ClusterCommand {
       for (ClusterProcess database : cluster.databases()) {
         out.printf("%-14s %-24s pid %d%n", database.name(), database.address(), database.pid());
       }
+      for (GivenDatabase database : cluster.givenDatabases()) {
+        out.printf("%-14s %s%n", database.name(), database.url());
+      }
       out.printf("%nThe cluster is up. It all shares one machine, so it is not for production.%n");
       out.printf("  Console:   %s/%n", cluster.nodes().get(0).url());
       out.printf("  Connect:   export FENCEPOST_ENDPOINTS=%s%n", cluster.endpoints());
@@ -99,13 +113,21 @@ final class ClusterCommand {
 
     private LocalCluster startAgain() {
       LocalCluster cluster = LocalCluster.open(folder.path);
-      List<String> names = cluster.databases().stream().map(ClusterProcess::name).toList();
+      Set<String> made = new HashSet<>();
+      cluster.databases().forEach(store -> made.add(store.name()));
+      cluster.givenDatabases().forEach(given -> made.add(given.toString()));
       requireSame("--nodes", nodes == null || nodes == cluster.nodes().size());
-      requireSame(
-          "--databases", databases == null || Set.copyOf(databases).equals(Set.copyOf(names)));
+      requireSame("--databases", databases == null || made.equals(databasesAskedFor()));
       requireSame("--port", port == null || port == 0 || cluster.basePort() == port);
       cluster.up();
       return cluster;
+    }
+
+    private Set<String> databasesAskedFor() {
+      ClusterSpec spec = spec();
+      Set<String> asked = new HashSet<>(spec.databases());
+      spec.givenDatabases().forEach(given -> asked.add(given.toString()));
+      return asked;
     }
 
     private void requireSame(String option, boolean same) {

@@ -41,6 +41,11 @@ final class TortureCommand implements Callable<Integer> {
   boolean growth;
 
   @Option(
+      names = "--real-databases",
+      description = "Delivers to PostgreSQL and MariaDB, and also hits them in mid-transaction.")
+  boolean realDatabases;
+
+  @Option(
       names = "--dir",
       paramLabel = "D",
       description = "Where to make the run's folder, which stays only if the run fails.")
@@ -62,7 +67,8 @@ final class TortureCommand implements Callable<Integer> {
         Files.createTempDirectory(Files.createDirectories(parent), "torture-" + seed + "-");
     boolean clean = false;
     try {
-      Outcome outcome = new Torture(seed, seconds, rate, port, growth).run(folder, out::println);
+      Outcome outcome =
+          new Torture(seed, seconds, rate, port, growth, realDatabases).run(folder, out::println);
       out.println(outcome);
       clean = outcome.isClean();
     } finally {
@@ -71,8 +77,12 @@ final class TortureCommand implements Callable<Integer> {
       } else {
         out.println("The data and logs are in " + folder + ". To do the same faults again:");
         out.printf(
-            "  fencepost torture --seed %d --seconds %d --rate %d%s%n",
-            seed, seconds, rate, growth ? " --growth" : "");
+            "  fencepost torture --seed %d --seconds %d --rate %d%s%s%n",
+            seed,
+            seconds,
+            rate,
+            growth ? " --growth" : "",
+            realDatabases ? " --real-databases" : "");
       }
     }
     return clean ? ExitCode.OK : ExitCode.SOFTWARE;

@@ -3,6 +3,7 @@ package io.fencepost.cli;
 import static io.fencepost.cli.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,14 +13,20 @@ import io.fencepost.client.Options;
 import io.fencepost.harness.cluster.ClusterException;
 import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterCommandTest {
   @TempDir Path folder;
@@ -80,11 +87,48 @@ class ClusterCommandTest {
   }
 
   @Test
-  void aJdbcDatabaseIsRefusedByNameWithoutRepeatingItsPassword() throws Exception {
-    CommandRun up = cluster("up", "--databases=lab=jdbc:postgresql://db/lab?password=secret");
+  void aRealDatabaseNeedsOnlyItsUrlWhosePasswordGoesToAPrivateFileAlone(@TempDir Path servers)
+      throws Exception {
+    try (DatabaseServer server = DatabaseServer.start(DatabaseServer.Kind.POSTGRES, servers);
+        Connection admin = server.connectAsAdmin()) {
+      admin.createStatement().execute("CREATE USER clerk PASSWORD 'open&sesame' IN ROLE fencepost");
+      String databases = "--databases=lab=" + server.url("clerk") + "&password=open%26sesame";
+
+      CommandRun up = cluster("up", "--port=0", "--nodes=1", databases).assertSucceeded();
+      LocalCluster cluster = LocalCluster.open(folder);
+      Options patient = Options.DEFAULTS.withTimeout(PATIENCE);
+      try (Fencepost client = Fencepost.builder(cluster.endpoints()).options(patient).connect()) {
+        client.update("patient/1", record -> Change.put("lab", "1"));
+      }
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(() -> admin.createStatement().executeQuery("SELECT FROM fencepost_parts").next());
+
+      assertThat(up.out() + up.err() + cluster.status()).doesNotContain("sesame");
+      cluster("up", databases).assertSucceeded();
+      cluster("down").assertSucceeded();
+    }
+    Process search = new ProcessBuilder("grep", "-rl", "sesame", folder.toString()).start();
+    Path secret = folder.resolve("config/lab.secret");
+    assertThat(search.inputReader().lines()).containsExactly(secret.toString());
+    assertThat(Files.getPosixFilePermissions(secret))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "jdbc:postgresql://db/lab?password=secret",
+        "lab=jdbc:postgresql://me:secret@db/lab",
+        "lab=postgresql://db/lab?password=secret"
+      })
+  void aWrongUrlIsRefusedWithoutRepeatingItsPassword(String database) throws Exception {
+    CommandRun up = cluster("up", "--databases=" + database);
 
     assertThat(up.exitCode()).isNotZero();
-    assertThat(up.err()).hasLineCount(1).contains("'lab'", "jdbc").doesNotContain("secret");
+    assertThat(up.err()).hasLineCount(1).doesNotContain("secret");
+    assertThat(folder).isEmptyDirectory();
   }
 
   @Test

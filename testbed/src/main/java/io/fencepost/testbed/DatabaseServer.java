@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,36 +29,51 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DatabaseServer implements AutoCloseable {
   public enum Kind {
-    POSTGRES,
-    MARIADB
+    POSTGRES("postgresql"),
+    MARIADB("mariadb");
+
+    private final String scheme;
+
+    Kind(String scheme) {
+      this.scheme = scheme;
+    }
+
+    /** Reaches the database of such a server at {@code host:port}, as its owner. */
+    public String url(String address) {
+      return url(address, OWNER);
+    }
+
+    private String url(String address, String user) {
+      return "jdbc:%s://%s/hospital?user=%s".formatted(scheme, address, user);
+    }
   }
 
+  private static final String OWNER = "fencepost";
   private static final int SMALL_MEMORY_MEGABYTES = 32;
   private static final Duration LONGEST_START = Duration.ofMinutes(3);
   private static final Duration POLL = Duration.ofMillis(20);
 
-  // Below the ports of local clusters and of outgoing connections, which could take a dead
-  // server's.
+  // Local clusters and outgoing connections, which could take a dead server's port, stay above.
   private static final int FREE_PORTS_FROM = 6_100;
   private static final int FREE_PORTS_UNTIL = 10_000;
 
   private final Kind kind;
   private final Engine engine;
   private final ServerFolder folder;
-  private final int port;
+  private final InetSocketAddress address;
   private final int memoryMegabytes;
   private final String adminPassword = UUID.randomUUID().toString();
 
-  private Map<String, String> environment = Map.of();
   private @Nullable ServerProcess process;
   private @Nullable Freeze freeze;
 
-  private DatabaseServer(Kind kind, ServerFolder folder, int port, int memoryMegabytes)
+  private DatabaseServer(
+      Kind kind, ServerFolder folder, InetSocketAddress address, int memoryMegabytes)
       throws IOException {
     this.kind = kind;
     this.engine = kind == Kind.POSTGRES ? new Postgres() : new MariaDb();
     this.folder = folder;
-    this.port = port;
+    this.address = address;
     this.memoryMegabytes = memoryMegabytes;
   }
 
@@ -65,16 +81,18 @@ public final class DatabaseServer implements AutoCloseable {
   public static DatabaseServer start(Kind kind, Path folder) {
     Path own = folder.toAbsolutePath().resolve(kind.name() + "-" + UUID.randomUUID());
     var files = new ServerFolder(own.resolve("data"), own.resolve("server.log"));
-    DatabaseServer server = install(kind, files, freePort(), SMALL_MEMORY_MEGABYTES);
+    DatabaseServer server =
+        install(
+            kind, files, new InetSocketAddress("127.0.0.1", freePort()), SMALL_MEMORY_MEGABYTES);
     server.restart();
     return server;
   }
 
-  /** Makes a server's files, but leaves it to {@link #restart} to start it. */
+  /** Makes a server's files, but leaves it to {@link #launch} to start it. */
   public static DatabaseServer install(
-      Kind kind, ServerFolder folder, int port, int memoryMegabytes) {
+      Kind kind, ServerFolder folder, InetSocketAddress address, int memoryMegabytes) {
     try {
-      var server = new DatabaseServer(kind, folder, port, memoryMegabytes);
+      var server = new DatabaseServer(kind, folder, address, memoryMegabytes);
       folder.create();
       server.engine.install(folder, server.adminPassword);
       return server;
@@ -88,18 +106,17 @@ public final class DatabaseServer implements AutoCloseable {
   }
 
   public int port() {
-    return port;
+    return address.getPort();
   }
 
   /** Reaches the database as its owner. */
   public String url() {
-    return url("fencepost");
+    return url(OWNER);
   }
 
   /** For a user that the administrator has made, whose password the caller adds. */
   public String url(String user) {
-    String scheme = kind == Kind.POSTGRES ? "postgresql" : "mariadb";
-    return "jdbc:%s://127.0.0.1:%d/hospital?user=%s".formatted(scheme, port, user);
+    return kind.url("127.0.0.1:" + port(), user);
   }
 
   public Connection connect() throws SQLException {
@@ -123,32 +140,34 @@ public final class DatabaseServer implements AutoCloseable {
     }
   }
 
-  /** Adds to the server's environment from its next start on. */
-  public synchronized void setEnvironment(Map<String, String> environment) {
-    this.environment = environment;
-  }
-
   public synchronized boolean isRunning() {
     return process != null && process.process().isAlive();
   }
 
-  /** The server's main process, as of its last start. */
-  public synchronized ProcessHandle process() {
-    return requireNonNull(process, "the server has not been started").process();
-  }
-
   /** Kills the server if it runs, starts it on the same files and port, and waits for it. */
   public synchronized void restart() {
+    launch(Map.of());
+    unchecked(this::awaitConnection);
+  }
+
+  /** The same with further environment variables, but returns its main process at once. */
+  public synchronized ProcessHandle launch(Map<String, String> environment) {
     kill();
     List<String> command = new ArrayList<>(List.of("env"));
     environment.forEach((name, value) -> command.add(name + "=" + value));
-    command.addAll(engine.command(folder, port, memoryMegabytes));
-    unchecked(
-        () -> {
-          folder.claim();
-          process = folder.launch(command, engine.stopSignal());
-          awaitConnection();
-        });
+    command.addAll(engine.command(folder, address, memoryMegabytes));
+    unchecked(() -> process = folder.launch(command, engine.stopSignal()));
+    return requireNonNull(process).process();
+  }
+
+  /** False while it is down or recovering. */
+  public boolean answers() {
+    try {
+      connectAsAdmin().close();
+      return true;
+    } catch (SQLException notYet) {
+      return false;
+    }
   }
 
   /** SIGKILL for the server and all its children at once. Returns when they have ended. */
@@ -169,7 +188,7 @@ public final class DatabaseServer implements AutoCloseable {
   /** SIGSTOP for the server and all its children. Connections stay open, and nothing answers. */
   public synchronized void freeze() {
     if (freeze == null && isRunning()) {
-      unchecked(() -> freeze = new Freeze(process()));
+      unchecked(() -> freeze = new Freeze(requireNonNull(process).process()));
     }
   }
 
@@ -211,22 +230,17 @@ public final class DatabaseServer implements AutoCloseable {
 
   private void awaitConnection() throws IOException {
     long deadline = System.nanoTime() + LONGEST_START.toNanos();
-    while (true) {
-      try {
-        connectAsAdmin().close();
-        return;
-      } catch (SQLException notYet) {
-        if (!isRunning() || System.nanoTime() - deadline > 0) {
-          kill();
-          throw new IOException(
-              "%s did not start on port %d:\n%s".formatted(kind, port, folder.endOfLog()), notYet);
-        }
-        LockSupport.parkNanos(POLL.toNanos());
+    while (!answers()) {
+      if (!isRunning() || System.nanoTime() - deadline > 0) {
+        kill();
+        throw new IOException(
+            "%s did not start at %s:\n%s".formatted(kind, address, folder.endOfLog()));
       }
+      LockSupport.parkNanos(POLL.toNanos());
     }
   }
 
-  /** Asks no more than that, since in a container nobody may ever collect an ended orphan. */
+  /** An ended orphan seems alive until it is collected, which in a container may be never. */
   private static boolean holdsFiles(ProcessHandle process) {
     return process.isAlive() && Files.exists(Path.of("/proc/" + process.pid() + "/cwd"));
   }

@@ -1,6 +1,7 @@
 package io.fencepost.testbed;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
 
 /** What differs between the kinds of server. */
@@ -8,7 +9,7 @@ interface Engine {
   /** Fills an empty folder with the database, its owner, and an administrator. */
   void install(ServerFolder folder, String adminPassword) throws IOException;
 
-  List<String> command(ServerFolder folder, int port, int memoryMegabytes);
+  List<String> command(ServerFolder folder, InetSocketAddress address, int memoryMegabytes);
 
   /** Ends the server and its children at once. */
   String stopSignal();

@@ -1,6 +1,7 @@
 package io.fencepost.testbed;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,11 +14,11 @@ final class MariaDb implements Engine {
   private static final String ACCOUNTS =
       """
       FLUSH PRIVILEGES;
-      CREATE USER admin@'127.%%' IDENTIFIED BY '%s';
-      GRANT ALL ON *.* TO admin@'127.%%' WITH GRANT OPTION;
+      CREATE USER admin IDENTIFIED BY '%s';
+      GRANT ALL ON *.* TO admin WITH GRANT OPTION;
       CREATE DATABASE hospital CHARACTER SET utf8mb4;
-      CREATE USER fencepost@'127.%%';
-      GRANT ALL ON `hospital%%`.* TO fencepost@'127.%%';
+      CREATE USER fencepost;
+      GRANT ALL ON `hospital%%`.* TO fencepost;
       """;
 
   private final Path server = find("mariadbd");
@@ -43,15 +44,15 @@ final class MariaDb implements Engine {
 
   /** Files are written and then synced, in calls that a test's preloaded library can see. */
   @Override
-  public List<String> command(ServerFolder folder, int port, int memoryMegabytes) {
+  public List<String> command(ServerFolder folder, InetSocketAddress address, int memoryMegabytes) {
     return List.of(
         server.toString(),
         "--no-defaults",
         "--datadir=" + folder.data(),
         "--tmpdir=" + folder.data(),
         "--socket=mariadb.sock",
-        "--bind-address=127.0.0.1",
-        "--port=" + port,
+        "--bind-address=" + address.getHostString(),
+        "--port=" + address.getPort(),
         "--skip-name-resolve",
         "--max-connections=500",
         "--character-set-server=utf8mb4",

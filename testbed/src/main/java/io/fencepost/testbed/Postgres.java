@@ -3,6 +3,7 @@ package io.fencepost.testbed;
 import static java.nio.file.StandardOpenOption.APPEND;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,7 +19,6 @@ public final class Postgres implements Engine {
       """
       fsync = on
       synchronous_commit = on
-      listen_addresses = '127.0.0.1'
       unix_socket_directories = ''
       dynamic_shared_memory_type = mmap
       max_connections = 500
@@ -29,8 +29,8 @@ public final class Postgres implements Engine {
   /** A superuser can run programs on the server, so only the database's owner needs no password. */
   private static final String ACCESS =
       """
-      host all fencepost 127.0.0.0/8 trust
-      host all all 127.0.0.0/8 scram-sha-256
+      host all fencepost all trust
+      host all all all scram-sha-256
       """;
 
   private static final String ACCOUNTS =
@@ -83,11 +83,12 @@ public final class Postgres implements Engine {
   }
 
   @Override
-  public List<String> command(ServerFolder folder, int port, int memoryMegabytes) {
+  public List<String> command(ServerFolder folder, InetSocketAddress address, int memoryMegabytes) {
     return List.of(
         program("postgres"),
         "-D" + folder.data(),
-        "--port=" + port,
+        "--listen_addresses=" + address.getHostString(),
+        "--port=" + address.getPort(),
         "--shared_buffers=" + memoryMegabytes + "MB");
   }
 

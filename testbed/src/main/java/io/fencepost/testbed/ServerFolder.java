@@ -24,14 +24,9 @@ public record ServerFolder(Path data, Path log) {
           "--inh-caps=+dac_override",
           "--ambient-caps=+dac_override");
 
-  /** Makes the data folder, which must be missing or empty. */
+  /** Makes the data folder, for the server's account alone. */
   public void create() throws IOException {
     Files.createDirectories(data);
-    claim();
-  }
-
-  /** Gives the data folder to the server's account, and to it alone. */
-  void claim() throws IOException {
     Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
     if (IS_ROOT) {
       Files.setAttribute(data, "unix:uid", NOBODY);

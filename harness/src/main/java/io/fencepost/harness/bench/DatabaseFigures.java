@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Sums up one database's lag, from the times at which it applied each write. */
 final class DatabaseFigures {
@@ -54,7 +55,22 @@ final class DatabaseFigures {
         lags.fresh.millisAt(99),
         peakPending,
         catchUpSeconds,
+        catchUps.stream()
+            .flatMap(catchUp -> writesPerSecond(catchUp).stream())
+            .min(Long::compare)
+            .orElse(null),
         windows(lags));
+  }
+
+  /** From its first write after its return, since until then it may be recovering. */
+  private Optional<Long> writesPerSecond(CatchUp catchUp) {
+    for (long at = catchUp.fromMicros(); at < catchUp.untilMicros(); at += Backlog.STEP_MICROS) {
+      if (backlog.appliedBetween(at, at + Backlog.STEP_MICROS) > 0) {
+        long writes = backlog.appliedBetween(at, catchUp.untilMicros());
+        return Optional.of(writes * 1_000_000 / (catchUp.untilMicros() - at));
+      }
+    }
+    return Optional.empty();
   }
 
   private long caughtUpAfter(long returnedMicros) {

@@ -63,6 +63,10 @@ public record GivenNodes(
           "the workload adds %s. Name as many with --spare-nodes"
               .formatted(Words.count(additions, "node")));
     }
+    if (isFounded && !workload.realDatabases().isEmpty()) {
+      throw new IllegalArgumentException(
+          "bench starts a database with a \"kind\" itself, so use --nodes in place of --endpoints");
+    }
     checkStoreCounts(workload);
     if (machines > 1) {
       narrator.accept("Waiting for %d more machines to join".formatted(machines - 1));
@@ -99,6 +103,10 @@ public record GivenNodes(
             throw new IllegalArgumentException(
                 "--stores takes a database of the workload and 1 or more, not %s=%d"
                     .formatted(name, count));
+          }
+          if (count > 1 && workload.realDatabases().containsKey(name)) {
+            throw new IllegalArgumentException(
+                "%s is a real database, so it must be one store".formatted(name));
           }
           if (count > 1 && workload.faults().stream().anyMatch(it -> name.equals(it.database()))) {
             throw new IllegalArgumentException(

@@ -20,12 +20,14 @@ public record LocalNodes(ClusterSpec.Builder spec) implements Subject {
             .formatted(
                 Words.count(spec.build().nodes(), "node"),
                 Words.count(workload.databases().size(), "database")));
-    LocalCluster cluster = crew.own().start(spec, workload.faults());
+    LocalCluster cluster = crew.own().start(spec, workload);
     return new Deployment(
         cluster.endpoints(),
         cluster.charter(),
         cluster.databases().stream()
-            .map(store -> new Crew.Store(store.name(), store.address(), new FarClock()))
+            .map(
+                store ->
+                    new Crew.Store(store.name(), cluster.addressOf(store.name()), new FarClock()))
             .toList(),
         () -> cluster.nodes().stream().flatMap(node -> NodeUsage.of(node).stream()).toList(),
         List.of(),

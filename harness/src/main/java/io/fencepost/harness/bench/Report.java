@@ -66,6 +66,7 @@ public record Report(
       @Nullable Double freshP99Ms,
       long peakPending,
       @Nullable Double catchUpS,
+      @Nullable Long catchUpPerSecond,
       List<DatabaseWindow> windows) {}
 
   public record DatabaseWindow(

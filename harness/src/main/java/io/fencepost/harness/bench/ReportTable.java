@@ -92,6 +92,7 @@ public final class ReportTable {
             "p99",
             "peak pending",
             "catch-up s",
+            "catch-up/s",
             "fresh p50",
             "fresh p99"));
     report
@@ -105,6 +106,7 @@ public final class ReportTable {
                         database.lagP99Ms(),
                         database.peakPending(),
                         database.catchUpS(),
+                        database.catchUpPerSecond(),
                         database.freshP50Ms(),
                         database.freshP99Ms())));
     return table(rows);

@@ -1,11 +1,11 @@
 package io.fencepost.harness.bench;
 
 import io.fencepost.harness.check.Evidence;
+import io.fencepost.harness.check.Ledger;
 import io.fencepost.harness.crew.Crew;
 import io.fencepost.harness.crew.Question;
 import io.fencepost.harness.crew.Round;
 import io.fencepost.harness.rate.RateTrial;
-import io.fencepost.targets.store.StoreClient;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -62,18 +62,18 @@ final class StepFigures {
 
   private final Crew crew;
   private final List<Crew.Store> stores;
-  private final long[] earlierWrites;
+  private final long[] positions;
 
   /** To be made before the step. */
   StepFigures(Crew crew, List<Crew.Store> stores) {
     this.crew = crew;
     this.stores = stores;
-    this.earlierWrites = stores.parallelStream().mapToLong(StepFigures::applied).toArray();
+    this.positions = stores.parallelStream().mapToLong(StepFigures::position).toArray();
   }
 
   /** The queues must have drained. */
   RateTrial.Outcome of(Round round) {
-    crew.divideLastRound(round.workload(), stores, earlierWrites);
+    crew.divideLastRound(round.workload(), stores, positions);
     int databases = round.workload().databases().size();
     Waits waits = new Waits();
     List<Waits> lags = Stream.generate(Waits::new).limit(databases).toList();
@@ -97,9 +97,9 @@ final class StepFigures {
     return Objects.requireNonNullElse(waits.millisAt(percent), 0.0);
   }
 
-  private static long applied(Crew.Store store) {
-    try (StoreClient client = new StoreClient(store.address())) {
-      return client.stats().getApplied();
+  private static long position(Crew.Store store) {
+    try (Ledger ledger = Ledger.at(store.address())) {
+      return ledger.position();
     }
   }
 }

@@ -40,6 +40,11 @@ public final class Backlog {
     return before(acknowledged, earlierMicros) - before(acknowledgedAndApplied, laterMicros);
   }
 
+  /** Writes applied between the starts of the steps that hold the two times. */
+  public long appliedBetween(long earlierMicros, long laterMicros) {
+    return before(applied, laterMicros) - before(applied, earlierMicros);
+  }
+
   /** At most this many were on their way at any moment between the two times. */
   long pendingAtMost(long earlierMicros, long laterMicros) {
     return before(sent, laterMicros + STEP_MICROS) - before(applied, earlierMicros);

@@ -94,7 +94,7 @@ final class DeliveryCheck {
   private void checkHeld(List<Held> held) {
     for (Held actual : held) {
       Held sum = expected.remove(actual.database());
-      if (!actual.equals(sum)) {
+      if (sum == null || !actual.agreesWith(sum)) {
         reportDisagreement(actual, sum == null ? Held.nothing(actual.database()) : sum);
       }
     }

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * A store that nothing writes to. It gives the same rows each time, so a read goes on where its
  * connection broke, and visits each row once.
  */
-final class QuietStore implements AutoCloseable {
+final class QuietStore implements Ledger {
   private static final int MAX_ATTEMPTS = 30;
   private static final Duration PAUSE = Duration.ofMillis(500);
 
@@ -27,7 +27,18 @@ final class QuietStore implements AutoCloseable {
     this.store = new StoreClient(address);
   }
 
-  void history(long skippedWrites, Consumer<AppliedWrite> visitor) {
+  @Override
+  public long position() {
+    return store.stats().getApplied();
+  }
+
+  @Override
+  public boolean keepsSums() {
+    return true;
+  }
+
+  @Override
+  public void history(long skippedWrites, Consumer<AppliedWrite> visitor) {
     AtomicLong visited = new AtomicLong(skippedWrites);
     persist(
         () ->
@@ -37,7 +48,8 @@ final class QuietStore implements AutoCloseable {
                 visitor.andThen(write -> visited.incrementAndGet())));
   }
 
-  void scan(Consumer<StoredEntity> visitor) {
+  @Override
+  public void scan(Consumer<StoredEntity> visitor) {
     AtomicLong visited = new AtomicLong();
     persist(
         () -> {

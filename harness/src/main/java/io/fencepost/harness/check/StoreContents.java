@@ -84,12 +84,19 @@ public final class StoreContents {
 
   /** What one database holds for one entity. */
   record Held(int database, long token, long valueHash, long count, long runningHash) {
+    /** The count of a database that keeps neither that nor a running hash. */
+    private static final long NO_SUMS = -1;
+
     private static final int COUNT = 24;
     private static final int RUNNING_HASH = 32;
     private static final int BYTES = 40;
 
     static Held nothing(int database) {
       return new Held(database, 0, 0, 0, 0);
+    }
+
+    boolean agreesWith(Held sum) {
+      return count == NO_SUMS ? token == sum.token && valueHash == sum.valueHash : equals(sum);
     }
 
     Held after(Applied write) {
@@ -101,9 +108,9 @@ public final class StoreContents {
   /**
    * A store that has all of a database, or some of its entities.
    *
-   * @param skippedWrites how much of its history is not wanted
+   * @param afterPosition where the wanted part of its history begins
    */
-  public record Source(int database, String address, ClockMap toNear, long skippedWrites) {}
+  public record Source(int database, String address, ClockMap toNear, long afterPosition) {}
 
   StoreContents(Draws draws) {
     this(draws, Rows.inMemory(Applied.BYTES), Rows.inMemory(Held.BYTES));
@@ -118,7 +125,8 @@ public final class StoreContents {
   /**
    * Reads stores that keep a history and that nothing is writing to.
    *
-   * @param addresses {@code host:port} of each, in the order of the workload's databases
+   * @param addresses of each, as {@link Ledger#at} takes it, in the order of the workload's
+   *     databases
    */
   public static StoreContents read(Draws draws, List<String> addresses) {
     return new StoreContents(draws)
@@ -227,12 +235,18 @@ public final class StoreContents {
 
   private void read(Source source, boolean withHeld) {
     int database = source.database();
-    try (QuietStore store = new QuietStore(source.address())) {
+    try (Ledger store = Ledger.at(source.address())) {
       store.history(
-          source.skippedWrites(),
+          source.afterPosition(),
           write -> add(database, write, source.toNear().applyAsLong(write.getAppliedAtMicros())));
       if (withHeld) {
-        store.scan(stored -> add(database, stored));
+        store.scan(
+            stored ->
+                add(
+                    database,
+                    store.keepsSums()
+                        ? stored
+                        : stored.toBuilder().setCount(Held.NO_SUMS).build()));
       }
     }
   }

@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * cluster.json       the processes, for scripts and for later commands
  * NAME/              a node's or a store's data
  * config/NAME.args   its command line, as an argument file for java
- * config/NAME.json   a node's config file
+ * config/NAME.json   a node's config file, or a given database's options
+ * config/NAME.secret a given database's password, which is nowhere else
+ * config/given.txt   the real databases that were given, as NAME=URL
  * logs/NAME.log      what it printed, over all its starts
  * </pre>
  */
@@ -54,6 +56,24 @@ record ClusterFolder(Path root) {
 
   Path arguments(String name) {
     return root.resolve("config").resolve(name + ".args");
+  }
+
+  Path password(String name) {
+    return root.resolve("config").resolve(name + ".secret");
+  }
+
+  Path givenDatabases() {
+    return root.resolve("config").resolve("given.txt");
+  }
+
+  List<GivenDatabase> readGivenDatabases() {
+    try {
+      return Files.notExists(givenDatabases())
+          ? List.of()
+          : Files.readAllLines(givenDatabases()).stream().map(GivenDatabase::parse).toList();
+    } catch (IOException e) {
+      throw new ClusterException("cannot read " + givenDatabases(), e);
+    }
   }
 
   Path log(String name) {

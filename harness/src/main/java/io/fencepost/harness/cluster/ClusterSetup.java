@@ -3,6 +3,7 @@ package io.fencepost.harness.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes the files of a new cluster: everything that a later start needs to know. */
 final class ClusterSetup {
@@ -71,8 +73,13 @@ final class ClusterSetup {
         writeNode(node);
       }
       for (ClusterProcess store : stores) {
-        writeStore(store);
+        if (!spec.realServers().containsKey(store.name())) {
+          writeStore(store);
+        }
       }
+      Files.write(
+          folder.givenDatabases(),
+          spec.givenDatabases().stream().map(GivenDatabase::toString).toList());
       if (!nodes.isEmpty()) {
         writeInit();
       }
@@ -134,13 +141,22 @@ final class ClusterSetup {
             .map(ClusterProcess::address)
             .collect(Collectors.joining(",", "--nodes=", "")));
     command.add(
-        stores.stream()
-            .map(store -> store.name() + "=" + store.address())
+        Stream.concat(
+                stores.stream().map(store -> store.name() + "=" + addressOf(store)),
+                spec.givenDatabases().stream().map(GivenDatabase::toString))
             .collect(Collectors.joining(",", "--databases=", "")));
+    for (GivenDatabase given : spec.givenDatabases()) {
+      command.addAll(given.savePassword(folder));
+    }
     if (spec.shards() > 0) {
       command.add("--shards=" + spec.shards());
     }
     writeArguments(INIT, INIT_OPTIONS, command);
+  }
+
+  private String addressOf(ClusterProcess store) {
+    DatabaseServer.Kind kind = spec.realServers().get(store.name());
+    return kind == null ? store.address() : kind.url(store.address());
   }
 
   private void writeArguments(String name, List<String> options, List<String> command)

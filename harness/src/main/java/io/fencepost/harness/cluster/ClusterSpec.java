@@ -1,5 +1,6 @@
 package io.fencepost.harness.cluster;
 
+import io.fencepost.testbed.DatabaseServer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +14,9 @@ import java.util.regex.Pattern;
  * What a local cluster is made of.
  *
  * @param shards 0 leaves the number to {@code fencepost init}
+ * @param databases those that the cluster starts
+ * @param realServers which of those are not stand-in stores
+ * @param givenDatabases those that run already
  * @param basePort 0 picks a free block of ports
  * @param nodeOptions further options for each node's JVM
  * @param settings the {@code settings} of each node's config file
@@ -24,6 +28,9 @@ public record ClusterSpec(
     int nodes,
     int shards,
     List<String> databases,
+    Map<String, DatabaseServer.Kind> realServers,
+    int serverMemoryMegabytes,
+    List<GivenDatabase> givenDatabases,
     int basePort,
     History history,
     int nodeHeapMegabytes,
@@ -53,13 +60,18 @@ public record ClusterSpec(
   public ClusterSpec {
     require(nodes >= 0 && nodes <= PortBlock.MOST_NODES, NODE_RANGE);
     require(shards >= 0, "the number of shards cannot be negative");
+    List<String> names = new ArrayList<>(databases);
+    givenDatabases.forEach(given -> names.add(given.name()));
     require(
-        !databases.isEmpty() && databases.size() <= PortBlock.MOST_DATABASES,
+        !names.isEmpty() && names.size() <= PortBlock.MOST_DATABASES,
         "a local cluster has 1 to " + PortBlock.MOST_DATABASES + " databases");
     require(
         basePort >= 0 && basePort <= PortBlock.HIGHEST_BASE,
         "the first port must be from 1 to " + PortBlock.HIGHEST_BASE + ", or 0 for any");
-    checkNames(databases);
+    require(!detached || realServers.isEmpty(), "a real server ends with the JVM that started it");
+    checkNames(names);
+    realServers = Map.copyOf(realServers);
+    givenDatabases = List.copyOf(givenDatabases);
     databases = List.copyOf(databases);
     nodeOptions = List.copyOf(nodeOptions);
     settings = Map.copyOf(settings);
@@ -70,16 +82,11 @@ public record ClusterSpec(
     return new Builder();
   }
 
-  private static void checkNames(List<String> databases) {
+  private static void checkNames(List<String> names) {
     Set<String> seen = new HashSet<>();
-    for (String database : databases) {
-      // A JDBC address may hold a password, so only the name is repeated.
-      String name = database.split("=", 2)[0];
+    for (String name : names) {
       require(
-          !database.contains("=jdbc:"),
-          "database '" + name + "': jdbc databases are not supported yet; give only a name");
-      require(
-          DATABASE_NAME.matcher(database).matches(),
+          DATABASE_NAME.matcher(name).matches(),
           "database '" + name + "': use only letters, digits, '-' and '_' in a name");
       require(
           !RESERVED_NAME.matcher(name).matches(),
@@ -98,6 +105,9 @@ public record ClusterSpec(
     private int nodes = 3;
     private int shards;
     private List<String> databases = DEFAULT_DATABASES;
+    private final Map<String, DatabaseServer.Kind> realServers = new LinkedHashMap<>();
+    private int serverMemoryMegabytes = 64;
+    private List<GivenDatabase> givenDatabases = List.of();
     private int basePort;
     private History history = History.FULL;
     private int nodeHeapMegabytes = 2048;
@@ -127,13 +137,27 @@ public record ClusterSpec(
       return this;
     }
 
+    /** Each is a name, or {@code name=jdbc:...} for a real database that runs already. */
     public Builder databases(List<String> databases) {
-      this.databases = databases;
+      this.databases = databases.stream().filter(it -> !isGiven(it)).toList();
+      givenDatabases =
+          databases.stream().filter(Builder::isGiven).map(GivenDatabase::parse).toList();
       return this;
     }
 
     public Builder databases(String... databases) {
       return databases(List.of(databases));
+    }
+
+    /** Has a private server of that kind take the place of the named database's store. */
+    public Builder realServer(String name, DatabaseServer.Kind kind) {
+      realServers.put(name, kind);
+      return this;
+    }
+
+    public Builder serverMemoryMegabytes(int megabytesEach) {
+      serverMemoryMegabytes = megabytesEach;
+      return this;
     }
 
     public Builder basePort(int basePort) {
@@ -176,6 +200,9 @@ public record ClusterSpec(
           nodes,
           shards,
           databases,
+          realServers,
+          serverMemoryMegabytes,
+          givenDatabases,
           basePort,
           history,
           nodeHeapMegabytes,
@@ -184,6 +211,11 @@ public record ClusterSpec(
           environment,
           detached,
           storeHost);
+    }
+
+    /** Whatever might be a URL, since only a name may be quoted in an error. */
+    private static boolean isGiven(String database) {
+      return database.contains("=") || database.contains(":");
     }
   }
 }

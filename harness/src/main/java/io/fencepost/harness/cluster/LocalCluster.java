@@ -5,6 +5,7 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ShardLayout;
+import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ public final class LocalCluster implements AutoCloseable {
   private final boolean detached;
   private final @Nullable PortBlock ports;
   private final Map<String, Process> children = new ConcurrentHashMap<>();
+  private final RealServers servers = new RealServers();
   private final Set<String> paused = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
@@ -65,6 +67,7 @@ public final class LocalCluster implements AutoCloseable {
     try {
       new ClusterSetup(folder, spec, ports).write();
       LocalCluster cluster = new LocalCluster(folder, spec.environment(), spec.detached(), ports);
+      cluster.servers.install(spec, folder.read());
       cluster.up();
       return cluster;
     } catch (RuntimeException e) {
@@ -92,6 +95,7 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static void killAllBeforeExit() {
     Processes.killOwned();
+    RealServers.killAllBeforeExit();
   }
 
   public Path directory() {
@@ -111,12 +115,26 @@ public final class LocalCluster implements AutoCloseable {
     return select(process -> !process.isNode());
   }
 
+  public List<GivenDatabase> givenDatabases() {
+    return folder.readGivenDatabases();
+  }
+
+  /** Every other process is a JVM, and has its argument file. */
+  public boolean isRealServer(String name) {
+    return Files.notExists(folder.arguments(name));
+  }
+
+  /** As the nodes have it: a stand-in store's {@code host:port}, or a real server's URL. */
+  public String addressOf(String database) {
+    return servers.named(database).map(DatabaseServer::url).orElse(process(database).address());
+  }
+
   public ClusterProcess process(String name) {
     return ClusterFolder.find(folder.read(), name);
   }
 
   public int basePort() {
-    return PortBlock.baseOf(databases().get(0).address());
+    return PortBlock.baseOf(nodes().get(0));
   }
 
   /** What a node says of its replicas, the placement group's too. Empty if it does not answer. */
@@ -180,7 +198,12 @@ public final class LocalCluster implements AutoCloseable {
             throw new ClusterException(name + " is already running, as pid " + process.pid());
           }
           Probes.requireFreePorts(process);
-          long pid = startChild(name, environment.apply(name), detached).pid();
+          Map<String, String> variables = environment.apply(name);
+          long pid =
+              servers
+                  .named(name)
+                  .map(server -> server.launch(variables).pid())
+                  .orElseGet(() -> startChild(name, variables, detached).pid());
           paused.remove(name);
           return process.startedAs(pid, Processes.startTicks(pid).orElse(0));
         });
@@ -193,7 +216,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** SIGKILL for all of these at the same moment. Returns once they are gone. */
   public void kill(List<ClusterProcess> processes) {
-    Processes.signal(processes, "KILL");
+    Processes.signal(servers.othersAmong(processes), "KILL");
+    servers.kill(processes);
     if (!awaitExit(processes)) {
       throw new ClusterException("a process outlived SIGKILL; look for a disk that hangs");
     }
@@ -207,11 +231,17 @@ public final class LocalCluster implements AutoCloseable {
   /** SIGSTOP: the process freezes with its connections open. */
   public void pause(String name) {
     paused.add(name);
-    Processes.signal(List.of(process(name)), "STOP");
+    servers
+        .named(name)
+        .ifPresentOrElse(
+            DatabaseServer::freeze, () -> Processes.signal(List.of(process(name)), "STOP"));
   }
 
   public void resume(String name) {
-    Processes.signal(List.of(process(name)), "CONT");
+    servers
+        .named(name)
+        .ifPresentOrElse(
+            DatabaseServer::thaw, () -> Processes.signal(List.of(process(name)), "CONT"));
     paused.remove(name);
   }
 
@@ -303,6 +333,7 @@ public final class LocalCluster implements AutoCloseable {
       closed = true;
     }
     kill(folder.read());
+    servers.forget();
     if (ports != null) {
       ports.close();
     }
@@ -336,7 +367,15 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void awaitUp(ClusterProcess process, List<ClusterProcess> mustLive) {
-    await(process.name(), "start", mustLive, () -> Probes.isUp(process));
+    await(
+        process.name(),
+        "start",
+        mustLive,
+        () ->
+            servers
+                .named(process.name())
+                .map(DatabaseServer::answers)
+                .orElseGet(() -> Probes.isUp(process)));
   }
 
   private void await(
@@ -362,6 +401,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void stop(List<ClusterProcess> processes) {
+    servers.kill(processes);
     Processes.signal(processes, "TERM");
     Processes.signal(processes, "CONT");
     if (!awaitExit(processes)) {

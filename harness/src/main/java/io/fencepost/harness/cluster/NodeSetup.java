@@ -15,12 +15,16 @@ final class NodeSetup {
     return "node-" + (index + 1);
   }
 
+  static int indexOf(String name) {
+    return Roster.POSSIBLE_NAMES.indexOf(name);
+  }
+
   /** Puts the new node into {@code processes}. An empty zone is none. */
   static ClusterProcess add(ClusterFolder folder, List<ClusterProcess> processes, String zone)
       throws IOException {
     List<ClusterProcess> others = processes.stream().filter(ClusterProcess::isNode).toList();
     int index = unusedIndex(folder);
-    int base = PortBlock.baseOf(processes.get(others.size()).address());
+    int base = PortBlock.baseOf(others.get(0));
     ClusterProcess node =
         folder.newProcess(
             nameOf(index),

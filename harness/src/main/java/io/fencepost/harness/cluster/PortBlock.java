@@ -71,8 +71,8 @@ public final class PortBlock implements AutoCloseable {
     return base;
   }
 
-  static int baseOf(String firstStoreAddress) {
-    return socketAddress(firstStoreAddress).getPort() - STORES_OFFSET;
+  static int baseOf(ClusterProcess node) {
+    return socketAddress(node.address()).getPort() - 2 * NodeSetup.indexOf(node.name());
   }
 
   static String nodeAddress(int base, int index) {

@@ -30,8 +30,8 @@ public final class Crew implements AutoCloseable {
   private static final int JOIN_MILLIS = 300_000;
 
   /**
-   * A stand-in store with all or part of a database, and the clock by which it says when it applied
-   * a write.
+   * A real database, or a stand-in store with all or part of one, and the clock by which it says
+   * when it applied a write.
    */
   public record Store(String database, String address, FarClock clock) {}
 
@@ -100,7 +100,7 @@ public final class Crew implements AutoCloseable {
                       .toList();
               List<Fault> faults =
                   workload.faults().stream().filter(it -> names.contains(it.database())).toList();
-              return machine.host(names, faults, node);
+              return machine.host(names, workload.withFaults(faults), node);
             })
         .forEach(addresses::putAll);
     List<Store> stores = new ArrayList<>();
@@ -147,9 +147,11 @@ public final class Crew implements AutoCloseable {
     divide(workload, stores, /* isWhole= */ true, new long[stores.size()]);
   }
 
-  /** The same for the last round alone, before which each store had applied so many writes. */
-  public void divideLastRound(Workload workload, List<Store> stores, long[] earlierWrites) {
-    divide(workload, stores, /* isWhole= */ false, earlierWrites);
+  /**
+   * The same for the last round alone, before which each store's history ended at these positions.
+   */
+  public void divideLastRound(Workload workload, List<Store> stores, long[] positions) {
+    divide(workload, stores, /* isWhole= */ false, positions);
   }
 
   /** One answer for each share of what was last divided. */
@@ -178,7 +180,7 @@ public final class Crew implements AutoCloseable {
   }
 
   /** Each store is read once, by the machine that hosts it if there is one. */
-  private void divide(Workload workload, List<Store> stores, boolean isWhole, long[] skipped) {
+  private void divide(Workload workload, List<Store> stores, boolean isWhole, long[] positions) {
     List<LoadMachine> all = machines(any -> true);
     ListMultimap<LoadMachine, Source> sources = ArrayListMultimap.create();
     for (int i = 0; i < stores.size(); i++) {
@@ -186,7 +188,7 @@ public final class Crew implements AutoCloseable {
       int database = workload.databaseNames().indexOf(store.database());
       sources.put(
           hostsByStoreAddress.getOrDefault(store.address(), all.get(i % all.size())),
-          new Source(database, store.address(), store.clock().toNear(), skipped[i]));
+          new Source(database, store.address(), store.clock().toNear(), positions[i]));
     }
     Function<LoadMachine, Summons> summons =
         machine ->

@@ -1,6 +1,5 @@
 package io.fencepost.harness.crew;
 
-import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
@@ -35,9 +34,9 @@ final class JoinedMachine implements LoadMachine, AutoCloseable {
   }
 
   @Override
-  public Map<String, String> host(List<String> databases, List<Fault> faults, String node)
+  public Map<String, String> host(List<String> databases, Workload workload, String node)
       throws IOException {
-    work.send(new Message.Host(databases, faults, node));
+    work.send(new Message.Host(databases, workload, node));
     return work.receive(Message.Hosted.class).addresses();
   }
 

@@ -64,7 +64,7 @@ public final class Joiner {
   private void answer(Message message, Link link) throws IOException, InterruptedException {
     if (message instanceof Message.Host host) {
       narrator.accept("Starting " + String.join(", ", host.databases()));
-      link.send(new Message.Hosted(machine.host(host.databases(), host.faults(), host.node())));
+      link.send(new Message.Hosted(machine.host(host.databases(), host.workload(), host.node())));
     } else if (message instanceof Message.Connect connect) {
       narrator.accept("Connecting to " + connect.endpoints());
       machine.connect(connect.workload(), connect.endpoints(), connect.share());

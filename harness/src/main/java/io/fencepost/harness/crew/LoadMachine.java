@@ -1,6 +1,5 @@
 package io.fencepost.harness.crew;
 
-import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
@@ -16,8 +15,11 @@ interface LoadMachine {
 
   FarClock clock();
 
-  /** Starts stores where {@code node} can reach them, and gives the address of each name. */
-  Map<String, String> host(List<String> databases, List<Fault> faults, String node)
+  /**
+   * Starts stores where {@code node} can reach them, and gives the address of each name. The
+   * workload has just their faults.
+   */
+  Map<String, String> host(List<String> databases, Workload workload, String node)
       throws IOException;
 
   void connect(Workload workload, String endpoints, Share share) throws IOException;

@@ -2,7 +2,6 @@ package io.fencepost.harness.crew;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
 import java.util.List;
@@ -33,7 +32,7 @@ sealed interface Message {
   /** Opens each of a joiner's two connections. The one for its clock carries nothing else. */
   record Hello(String joiner, Offer offer, boolean forClock) implements Message {}
 
-  record Host(List<String> databases, List<Fault> faults, String node) implements Message {}
+  record Host(List<String> databases, Workload workload, String node) implements Message {}
 
   record Hosted(Map<String, String> addresses) implements Message {}
 

@@ -4,6 +4,8 @@ import static io.fencepost.harness.check.HistoryClock.nowMicros;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
+import com.sun.management.OperatingSystemMXBean;
+import io.fencepost.harness.check.AuditTable;
 import io.fencepost.harness.check.Evidence;
 import io.fencepost.harness.check.History;
 import io.fencepost.harness.check.HistoryClock;
@@ -11,7 +13,6 @@ import io.fencepost.harness.check.StoreContents;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.LocalCluster;
-import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.fault.FaultInjector;
 import io.fencepost.harness.fault.InjectedFault;
 import io.fencepost.harness.traffic.Tally;
@@ -19,7 +20,9 @@ import io.fencepost.harness.traffic.Traffic;
 import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
+import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -38,6 +41,9 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
    * @param port the first of its ports, or 0 for free ones
    */
   public record Setup(Offer offer, @Nullable String host, int port) {}
+
+  private static final int LEAST_SERVER_MEGABYTES = 64;
+  private static final int ENTITIES_IN_A_MEGABYTE = 500;
 
   private final Path folder;
   private final Setup setup;
@@ -65,26 +71,35 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
   }
 
   /** The faults are done in the first round. */
-  public LocalCluster start(ClusterSpec.Builder spec, List<Fault> faults) {
-    FaultInjector rigging = new FaultInjector(folder, faults);
+  public LocalCluster start(ClusterSpec.Builder spec, Workload workload) {
+    FaultInjector rigging = new FaultInjector(folder, workload.faults());
     injector = rigging;
     spec.basePort(setup.port()).history(ClusterSpec.History.BRIEF);
+    workload.realDatabases().forEach(spec::realServer);
+    spec.serverMemoryMegabytes(serverMemoryMegabytes(workload));
     LocalCluster started =
         LocalCluster.start(folder, spec.environment(rigging::environment).build());
     cluster = started;
+    for (ClusterProcess database : started.databases()) {
+      if (started.isRealServer(database.name())) {
+        AuditTable.install(started.addressOf(database.name()));
+      }
+    }
     return started;
   }
 
   @Override
-  public Map<String, String> host(List<String> databases, List<Fault> faults, String node)
+  public Map<String, String> host(List<String> databases, Workload workload, String node)
       throws IOException {
     String host = hostFacing(node);
     ClusterSpec.Builder spec =
         ClusterSpec.builder().storesAlone(listenHost(node)).databases(databases);
     Map<String, String> addresses = new HashMap<>();
-    for (ClusterProcess store : start(spec, faults).databases()) {
+    for (ClusterProcess store : start(spec, workload).databases()) {
       int port = HostAndPort.fromString(store.address()).getPort();
-      addresses.put(store.name(), HostAndPort.fromParts(host, port).toString());
+      String address = HostAndPort.fromParts(host, port).toString();
+      DatabaseServer.Kind kind = workload.realDatabases().get(store.name());
+      addresses.put(store.name(), kind == null ? address : kind.url(address));
     }
     return addresses;
   }
@@ -178,6 +193,16 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
   /** Nothing here asks who is calling, so a run on one machine stays off the network. */
   static String listenHost(String node) {
     return node.startsWith("127.") || node.startsWith("localhost:") ? "127.0.0.1" : "0.0.0.0";
+  }
+
+  /** Enough for a row of every entity, while all real servers together take an eighth at most. */
+  private static int serverMemoryMegabytes(Workload workload) {
+    long machineMegabytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long share = machineMegabytes / 8 / Math.max(1, workload.realDatabases().size());
+    return (int)
+        Math.max(
+            LEAST_SERVER_MEGABYTES, Math.min(share, workload.entities() / ENTITIES_IN_A_MEGABYTE));
   }
 
   private Evidence collect(Summons summons) {

@@ -107,7 +107,7 @@ public final class RiggedCluster implements AutoCloseable {
       Path undo = Files.createDirectories(scratch(name).resolve("undo"));
       ControlFile control = new ControlFile(scratch(name).resolve("control"));
       control.set(Dial.CLOCK_SPEED_PERCENT, clockSpeedPercent.applyAsInt(name));
-      VolatileDisk disk = new VolatileDisk(process.data(), undo);
+      VolatileDisk disk = new VolatileDisk(process.data(), undo, layout.isRealServer(name));
       if (wanted.contains(Rigging.DISK)) {
         disk.settle();
         control.watchDisk(process.data(), undo);

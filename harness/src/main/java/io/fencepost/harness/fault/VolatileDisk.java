@@ -23,8 +23,14 @@ import java.util.stream.Stream;
 final class VolatileDisk {
   private final Path data;
   private final Path undo;
+  private final boolean keepsEntries;
 
-  VolatileDisk(Path data, Path undo) {
+  /**
+   * @param keepsEntries for PostgreSQL and MariaDB, which count on a file's sync to save its name
+   *     too, as ext4 and XFS do
+   */
+  VolatileDisk(Path data, Path undo, boolean keepsEntries) {
+    this.keepsEntries = keepsEntries;
     this.data = data;
     this.undo = undo;
   }
@@ -55,7 +61,7 @@ final class VolatileDisk {
   /** See {@link UndoJournal#undo} for the share, which holds for new entries too. */
   void losePower(double keptShare, Random random) throws IOException {
     for (Path entry : unsyncedEntries()) {
-      if (random.nextDouble() >= keptShare) {
+      if (!keepsEntries && random.nextDouble() >= keptShare) {
         Folders.delete(entry);
       }
     }

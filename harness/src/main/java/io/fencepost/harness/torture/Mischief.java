@@ -40,7 +40,13 @@ enum Mischief {
   OLD_DISK(Victim.DISK, 0),
   /** Two of the placement group's voters. */
   KILL_PLACEMENT(Victim.NODE, 0),
-  PAUSE_PLACEMENT(Victim.NODE, 0);
+  PAUSE_PLACEMENT(Victim.NODE, 0),
+  // Only a plan with real databases has these. Each waits until a delivery is in mid-transaction.
+  KILL_IN_TRANSACTION(Victim.DATABASE, 0),
+  POWER_LOSS_IN_TRANSACTION(Victim.DATABASE, 0),
+  PAUSE_IN_TRANSACTION(Victim.DATABASE, 0),
+  /** A node is cut off while its transactions stay open, so that its successor's meet them. */
+  RIVAL_COURIERS(Victim.DATABASE, 0);
 
   enum Victim {
     NODE,
@@ -78,6 +84,7 @@ enum Mischief {
   boolean hitsAPair() {
     return this == CUT_PAIR
         || this == CUT_PAIR_ONE_WAY
+        || this == RIVAL_COURIERS
         || this == KILL_PLACEMENT
         || this == PAUSE_PLACEMENT;
   }

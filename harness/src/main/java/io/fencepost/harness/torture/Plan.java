@@ -29,6 +29,12 @@ record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent, List<Refor
   private static final List<Mischief> GROWING_PAINS =
       List.of(
           Mischief.OLD_DISK, Mischief.OLD_DISK, Mischief.KILL_PLACEMENT, Mischief.PAUSE_PLACEMENT);
+  private static final List<Mischief> IN_TRANSACTION =
+      List.of(
+          Mischief.KILL_IN_TRANSACTION,
+          Mischief.POWER_LOSS_IN_TRANSACTION,
+          Mischief.PAUSE_IN_TRANSACTION,
+          Mischief.RIVAL_COURIERS);
   private static final List<Reform.Kind> REFORMS_BY_WEIGHT =
       Arrays.stream(Reform.Kind.values())
           .flatMap(kind -> Collections.nCopies(kind.weight, kind).stream())
@@ -69,6 +75,26 @@ record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent, List<Refor
     }
     all.sort(Comparator.comparingDouble(Step::atSeconds));
     return new Plan(List.copyOf(all), Map.copyOf(speeds), List.copyOf(drawn));
+  }
+
+  /** The same faults, and some that meet these real databases in mid-transaction. */
+  Plan withRealDatabases(long seed, double seconds, List<String> databases) {
+    Random random = new Random(new SplittableRandom(seed).split().nextLong());
+    List<Step> all = new ArrayList<>(steps);
+    for (double at = between(0, 2, random); at < seconds; at += between(3, 9, random)) {
+      Mischief mischief = pick(IN_TRANSACTION, random);
+      double forSeconds = between(mischief == Mischief.RIVAL_COURIERS ? 3 : 0, 6, random);
+      all.add(
+          new Step(
+              at,
+              forSeconds,
+              mischief,
+              pick(databases, random),
+              pick(NODES, random),
+              random.nextLong()));
+    }
+    all.sort(Comparator.comparingDouble(Step::atSeconds));
+    return new Plan(List.copyOf(all), clockSpeedPercent, reforms);
   }
 
   /** One fault in three follows hard on the last, while the cluster is still reacting to that. */

@@ -69,6 +69,8 @@ final class Tormentor {
       case POWER_LOSS, POWER_LOSS_AT_DATABASE -> losePower(List.of(name), random);
       case POWER_LOSS_EVERYWHERE -> losePower(random.nextBoolean() ? cast.nodes() : all(), random);
       case PAUSE, PAUSE_DATABASE -> rigged.machine(name).pause();
+      case KILL_IN_TRANSACTION, POWER_LOSS_IN_TRANSACTION, PAUSE_IN_TRANSACTION, RIVAL_COURIERS ->
+          strikeInTransaction(step, random);
       case KILL_PLACEMENT -> rigged.killTogether(List.of(name, step.peer()));
       case PAUSE_PLACEMENT ->
           Undo.all(List.of(rigged.machine(name).pause(), rigged.machine(step.peer()).pause()));
@@ -85,6 +87,25 @@ final class Tormentor {
       case KILL_CLIENT -> tally.client(name).kill();
       default -> throw new IllegalArgumentException(step + " destroys data");
     };
+  }
+
+  private Undo strikeInTransaction(Step step, Random random)
+      throws IOException, InterruptedException {
+    String name = step.victim();
+    try (Trap trap = new Trap(rigged.cluster().addressOf(name))) {
+      findings.note(
+          name + (trap.catchDelivery() ? " is in mid-transaction" : " has no delivery to catch"));
+      return switch (step.mischief()) {
+        case KILL_IN_TRANSACTION -> rigged.machine(name).kill();
+        case POWER_LOSS_IN_TRANSACTION -> losePower(List.of(name), random);
+        case PAUSE_IN_TRANSACTION -> rigged.machine(name).pause();
+        default -> {
+          Undo heal = rigged.isolate(step.peer(), /* oneWay= */ false);
+          timeline.reach(step.atSeconds() + step.forSeconds());
+          yield heal;
+        }
+      };
+    }
   }
 
   /** Half the time all that was not synced is lost, and otherwise some blocks of it. */

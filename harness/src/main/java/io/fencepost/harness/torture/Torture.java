@@ -2,6 +2,7 @@ package io.fencepost.harness.torture;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fencepost.harness.check.AuditTable;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.LocalCluster;
@@ -26,8 +27,10 @@ import java.util.function.Consumer;
  * @param rate operations a second
  * @param basePort 0 picks free ports
  * @param growth whether nodes are added, drained and replaced, and shards split, all the while
+ * @param realDatabases whether the workload's databases are PostgreSQL and MariaDB
  */
-public record Torture(long seed, int seconds, int rate, int basePort, boolean growth) {
+public record Torture(
+    long seed, int seconds, int rate, int basePort, boolean growth, boolean realDatabases) {
   /** The rate of workload.json as it is written. */
   public static final int DEFAULT_RATE = 1_000;
 
@@ -37,7 +40,9 @@ public record Torture(long seed, int seconds, int rate, int basePort, boolean gr
     List<String> databases = new ArrayList<>(workload.databaseNames());
     databases.add(Tally.DATABASE);
     Plan faults = Plan.draw(seed, seconds, databases);
-    Plan plan = growth ? faults.withGrowth(seed, seconds) : faults;
+    Plan grown = growth ? faults.withGrowth(seed, seconds) : faults;
+    Plan plan =
+        realDatabases ? grown.withRealDatabases(seed, seconds, workload.databaseNames()) : grown;
     out.accept(
         "Seed " + seed + ". Clock speeds in percent: " + new TreeMap<>(faults.clockSpeedPercent()));
     plan.steps().forEach(step -> out.accept("  " + step));
@@ -46,8 +51,12 @@ public record Torture(long seed, int seconds, int rate, int basePort, boolean gr
                 folder,
                 Torture::riggingOf,
                 name -> plan.clockSpeedPercent().getOrDefault(name, 100));
-        LocalCluster cluster = LocalCluster.start(folder, spec(databases, rigged))) {
+        LocalCluster cluster = LocalCluster.start(folder, spec(workload, databases, rigged))) {
       rigged.attach(cluster);
+      workload
+          .realDatabases()
+          .keySet()
+          .forEach(name -> AuditTable.install(cluster.addressOf(name)));
       return new Trial(workload, plan, rigged, new Findings(out)).run();
     }
   }
@@ -56,14 +65,21 @@ public record Torture(long seed, int seconds, int rate, int basePort, boolean gr
     try (InputStream file = Torture.class.getResourceAsStream("workload.json")) {
       ObjectNode json = (ObjectNode) new ObjectMapper().readTree(file);
       json.put("seed", seed).put("duration", seconds);
+      if (realDatabases) {
+        for (int i = 0; i < json.get("databases").size(); i++) {
+          json.withObject("/databases/" + i)
+              .put("kind", (seed + i) % 2 == 0 ? "postgres" : "mariadb");
+        }
+      }
       return Workload.parse(json.toString()).scaled((double) rate / DEFAULT_RATE);
     }
   }
 
   /** Small thresholds, so that what is rare in production happens every few seconds. */
-  private ClusterSpec spec(List<String> databases, RiggedCluster rigged) {
-    return ClusterSpec.builder()
-        .nodes(Plan.NODES.size())
+  private ClusterSpec spec(Workload workload, List<String> databases, RiggedCluster rigged) {
+    ClusterSpec.Builder spec = ClusterSpec.builder();
+    workload.realDatabases().forEach(spec::realServer);
+    return spec.nodes(Plan.NODES.size())
         .databases(databases)
         .basePort(basePort)
         .history(ClusterSpec.History.BRIEF)

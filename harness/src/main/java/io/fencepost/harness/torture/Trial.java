@@ -104,8 +104,7 @@ final class Trial {
   private long checkHistory(Outage torment, StatusWatch status) {
     boolean drained = status.awaitDrained();
     findings.note(drained ? "drained" : "not drained: " + cluster.tryStatus().orElse(null));
-    List<String> stores =
-        workload.databaseNames().stream().map(name -> cluster.process(name).address()).toList();
+    List<String> stores = workload.databaseNames().stream().map(cluster::addressOf).toList();
     Circumstances circumstances =
         new Circumstances(
             torment.beganMicros(),

@@ -1,10 +1,14 @@
 package io.fencepost.harness.workload;
 
 import io.fencepost.harness.fault.Fault;
+import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Who sends what, when, and what breaks meanwhile: see {@code workloads/FORMAT.md}. */
 public record Workload(
@@ -20,8 +24,8 @@ public record Workload(
     List<TrafficStream> traffic,
     List<Fault> faults) {
 
-  /** One database, after an entry's {@code count} has been spelled out. */
-  public record Database(String name, double weight) {}
+  /** One database, after an entry's {@code count} has been spelled out. A stand-in has no kind. */
+  public record Database(String name, double weight, DatabaseServer.@Nullable Kind kind) {}
 
   /** Throws {@link IllegalArgumentException}, naming the key, if the file is not a workload. */
   public static Workload read(Path file) throws IOException {
@@ -34,6 +38,17 @@ public record Workload(
 
   public List<String> databaseNames() {
     return databases.stream().map(Database::name).toList();
+  }
+
+  /** The databases that are not stand-ins. */
+  public Map<String, DatabaseServer.Kind> realDatabases() {
+    Map<String, DatabaseServer.Kind> kinds = new HashMap<>();
+    for (Database database : databases) {
+      if (database.kind() != null) {
+        kinds.put(database.name(), database.kind());
+      }
+    }
+    return kinds;
   }
 
   /** Multiplies rates, entities and clients, but keeps every rank that a stream names. */

@@ -9,6 +9,7 @@ import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.workload.TrafficStream.Op;
 import io.fencepost.harness.workload.Workload.Database;
 import io.fencepost.protocol.Limits;
+import io.fencepost.testbed.DatabaseServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -106,14 +107,7 @@ final class WorkloadParser {
   }
 
   private void addDatabases(Fields entry) {
-    if (entry.has("kind")) {
-      String kind = entry.text("kind");
-      boolean known = kind.equals("postgres") || kind.equals("mariadb");
-      throw entry.error(
-          "kind",
-          "\"%s\" %s; leave it out to use a stand-in"
-              .formatted(kind, known ? "is not supported yet" : "is not postgres or mariadb"));
-    }
+    DatabaseServer.Kind kind = entry.has("kind") ? kindOf(entry) : null;
     int count = entry.whole("count", 1, MAX_DATABASES - databases.size(), 1);
     double weight = entry.number("weight", 1e-9, 1e9, 1);
     for (int number = 1; number <= count; number++) {
@@ -121,8 +115,20 @@ final class WorkloadParser {
       if (hasDatabase(name)) {
         throw entry.error("name", "gives a second database named " + name);
       }
-      databases.add(new Database(name, weight));
+      databases.add(new Database(name, weight, kind));
     }
+  }
+
+  private static DatabaseServer.Kind kindOf(Fields entry) {
+    String kind = entry.text("kind");
+    return switch (kind) {
+      case "postgres" -> DatabaseServer.Kind.POSTGRES;
+      case "mariadb" -> DatabaseServer.Kind.MARIADB;
+      default ->
+          throw entry.error(
+              "kind",
+              "\"%s\" is not postgres or mariadb; leave it out to use a stand-in".formatted(kind));
+    };
   }
 
   private boolean hasDatabase(String name) {

@@ -29,7 +29,7 @@ class ShimTest {
   @BeforeEach
   void rig() throws IOException {
     data = folder.resolve("data");
-    disk = new VolatileDisk(data, folder.resolve("undo"));
+    disk = new VolatileDisk(data, folder.resolve("undo"), /* keepsEntries= */ false);
     disk.settle();
     control = new ControlFile(folder.resolve("control"));
     control.watchDisk(data, folder.resolve("undo"));

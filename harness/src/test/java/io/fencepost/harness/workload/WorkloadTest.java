@@ -69,7 +69,7 @@ class WorkloadTest {
           "hot": 200     | "hot": 200, "skip": 200         | traffic[0].keys.skip must be
           [10, 20]       | [10, 1048577]                   | traffic[0].bytes[1] must be
           [1, 2]         | [4, 5]                          | traffic[0].touches asks for more
-          "weight": 3    | "weight": 3, "kind": "postgres" | "postgres" is not supported yet
+          "weight": 3    | "weight": 3, "kind": "oracle"   | "oracle" is not postgres or mariadb
           "kill"         | "add_node"                      | "add_node" takes no "target"
           "kill"         | "explode"                       | explode
           database:lab-2 | database:lab                    | faults[0] names lab,

@@ -1,5 +1,5 @@
 // Watches every change to the data folder, so that it can be refused, delayed or taken back.
-// Writes through mmap or stdio are not seen; only RocksDB's diagnostic LOG is written that way.
+// Writes through mmap or stdio are not seen; only logs and caches are written that way.
 #include "shim.h"
 
 #include <errno.h>
@@ -9,6 +9,7 @@
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -16,8 +17,20 @@
 enum { STRIPES = 4093, AT_CURSOR = -1 };
 static const off_t TO_THE_END = INT64_MAX / 2;
 
-static pthread_mutex_t changing[STRIPES];
-static pthread_mutex_t syncing[STRIPES];
+static pthread_mutex_t *changing;
+static pthread_mutex_t *syncing;
+
+// PostgreSQL's forked processes write the same files, so they share these locks.
+__attribute__((constructor(101))) static void make_locks(void) {
+  changing = mmap(NULL, 2 * STRIPES * sizeof *changing, PROT_READ | PROT_WRITE,
+                  MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (changing == MAP_FAILED) give_up("map the locks");
+  syncing = changing + STRIPES;
+  pthread_mutexattr_t shared;
+  pthread_mutexattr_init(&shared);
+  pthread_mutexattr_setpshared(&shared, PTHREAD_PROCESS_SHARED);
+  for (int i = 0; i < 2 * STRIPES; i++) pthread_mutex_init(&changing[i], &shared);
+}
 
 static void crash_if_due(const char *path) {
   if (LOAD(crash_countdown) > 0 && fnmatch(control->crash_pattern, path, 0) == 0 &&
@@ -91,6 +104,11 @@ ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset) {
   CHANGE(fd, offset, length, true, REAL(pwrite)(fd, bytes, length, offset));
 }
 ALSO_64(pwrite);
+
+ssize_t pwritev(int fd, const struct iovec *pieces, int count, off_t offset) {
+  CHANGE(fd, offset, total_length(pieces, count), true, REAL(pwritev)(fd, pieces, count, offset));
+}
+ALSO_64(pwritev);
 
 ssize_t sendfile(int fd, int from, off_t *from_offset, size_t length) {
   CHANGE(fd, AT_CURSOR, length, true, REAL(sendfile)(fd, from, from_offset, length));

@@ -1,0 +1,148 @@
+package io.fencepost.harness.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.fencepost.harness.cluster.Polling;
+import io.fencepost.protocol.AppliedWrite;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.RunningHash;
+import io.fencepost.protocol.StoredEntity;
+import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * A real database's history: a table to which a trigger adds every change to {@code
+ * fencepost_parts}, in the change's own transaction. It is read in plain SQL, so that the verdict
+ * owes nothing to the code that it judges.
+ */
+public final class AuditTable implements Ledger {
+  private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(3);
+  private static final int ROWS_FETCHED_AT_ONCE = 1_000;
+
+  private interface RowVisitor {
+    void visit(ResultSet row) throws SQLException;
+  }
+
+  private final String url;
+
+  AuditTable(String url) {
+    this.url = url;
+  }
+
+  /** To be called before the first update. */
+  public static void install(String url) {
+    // The target makes its own table, on first use.
+    try (Target target = Targets.connect(Database.newBuilder().setAddress(url).build())) {
+      target.read(List.of("none"), /* withValues= */ false).join();
+    }
+    String script = isPostgres(url) ? "audit-postgres.sql" : "audit-mariadb.sql";
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      String text = Resources.toString(Resources.getResource(AuditTable.class, script), UTF_8);
+      for (String sql : Splitter.on("\n\n").split(text)) {
+        statement.execute(sql);
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException("Cannot audit " + url + ": " + e.getMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static boolean isPostgres(String url) {
+    return url.startsWith("jdbc:postgresql:");
+  }
+
+  @Override
+  public long position() {
+    AtomicLong last = new AtomicLong();
+    query("SELECT max(place) FROM fencepost_audit", row -> last.set(row.getLong(1)));
+    return last.get();
+  }
+
+  @Override
+  public void history(long afterPosition, Consumer<AppliedWrite> visitor) {
+    query(
+        "SELECT entity, token, value, previous, applied_micros FROM fencepost_audit"
+            + (" WHERE place > " + afterPosition + " ORDER BY place"),
+        row ->
+            visitor.accept(
+                AppliedWrite.newBuilder()
+                    .setEntityBytes(bytes(row, 1))
+                    .setToken(row.getLong(2))
+                    .setValueHash(RunningHash.ofValue(bytes(row, 3)))
+                    .setPrevious(row.getLong(4))
+                    .setAppliedAtMicros(row.getLong(5))
+                    .build()));
+  }
+
+  @Override
+  public void scan(Consumer<StoredEntity> visitor) {
+    query(
+        "SELECT entity, token, value FROM fencepost_parts",
+        row ->
+            visitor.accept(
+                StoredEntity.newBuilder()
+                    .setEntityBytes(bytes(row, 1))
+                    .setToken(row.getLong(2))
+                    .setValue(bytes(row, 3))
+                    .build()));
+  }
+
+  @Override
+  public boolean keepsSums() {
+    return false;
+  }
+
+  @Override
+  public void close() {}
+
+  private void query(String sql, RowVisitor visitor) {
+    try (Connection connection = connectOnceRecovered();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false); // Otherwise PostgreSQL's driver fetches every row first.
+      statement.setFetchSize(ROWS_FETCHED_AT_ONCE);
+      ResultSet rows = statement.executeQuery(sql);
+      while (rows.next()) {
+        visitor.visit(rows);
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException(
+          "Cannot read %s, so there is no verdict: %s".formatted(url, e.getMessage()), e);
+    }
+  }
+
+  private Connection connectOnceRecovered() throws SQLException {
+    Optional<Connection> connection = Polling.first(RECOVERY_LIMIT, this::tryConnect);
+    return connection.isPresent() ? connection.get() : DriverManager.getConnection(url);
+  }
+
+  private Optional<Connection> tryConnect() {
+    try {
+      return Optional.of(DriverManager.getConnection(url));
+    } catch (SQLException notYet) {
+      return Optional.empty();
+    }
+  }
+
+  private static ByteString bytes(ResultSet row, int column) throws SQLException {
+    byte[] bytes = row.getBytes(column);
+    return bytes == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(bytes);
+  }
+}
