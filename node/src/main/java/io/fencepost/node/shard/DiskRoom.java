@@ -18,7 +18,7 @@ public final class DiskRoom {
   private static final Logger LOG = LoggerFactory.getLogger(DiskRoom.class);
   private static final double RESERVED_SHARE = 0.05;
   private static final long LEAST_RESERVE_BYTES = 256L << 20;
-  private static final long MOST_RESERVE_BYTES = 4L << 30;
+  private static final long MOST_RESERVE_BYTES = 2L << 30;
 
   /** Files come and go all the time, and writes are not to stop and start with each. */
   private static final double RESERVES_TO_RESUME = 1.25;

@@ -23,6 +23,9 @@ final class Room {
   /** A shard that is a speck on a large disk cannot help it. */
   private static final int MOST_USED_PER_OWN_BYTE = 30;
 
+  /** But every shard tightens well before its node comes down to its reserve and refuses writes. */
+  private static final long ALWAYS_COUNTED_BYTES = 32L << 30;
+
   private static final double HELD_SHARE_OF_FREE = 0.04;
   private static final long LEAST_HELD_BYTES = 8L * Segment.FULL_BYTES;
 
@@ -48,7 +51,9 @@ final class Room {
 
   void measure(long ownBytes) {
     Disk now = disk.get();
-    long usedBytes = Math.min(now.usedBytes(), ownBytes * MOST_USED_PER_OWN_BYTE);
+    long usedBytes =
+        Math.min(
+            now.usedBytes(), Math.max(ALWAYS_COUNTED_BYTES, ownBytes * MOST_USED_PER_OWN_BYTE));
     freeShare = now.freeBytes() / (now.freeBytes() + usedBytes + 1.0);
     mostHeldBytes = Math.max(LEAST_HELD_BYTES, (long) (now.freeBytes() * HELD_SHARE_OF_FREE));
   }

@@ -25,6 +25,11 @@ class RoomTest {
   }
 
   @Test
+  void evenASmallShardTightensBeforeItsNodeRefusesWrites() {
+    assertThat(room(4, 3_996, 0).isTight()).isTrue();
+  }
+
+  @Test
   void filesThatASnapshotHoldsFirstAskForAnotherAndThenStopTheCleaner() {
     Room room = room(10, 90, 10);
     room.snapshotTaken();
