@@ -1,5 +1,9 @@
 package io.fencepost.cli;
 
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -28,6 +32,24 @@ public record CommandRun(int exitCode, String out, String err) {
       process.destroyForcibly();
       Files.delete(out);
       Files.delete(err);
+    }
+  }
+
+  /** The same in the test's own process, which saves a second or two each time. */
+  public static CommandRun here(Object... arguments) {
+    PrintStream realOut = System.out;
+    PrintStream realErr = System.err;
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ByteArrayOutputStream err = new ByteArrayOutputStream();
+    try {
+      System.setOut(new PrintStream(out, true, UTF_8));
+      System.setErr(new PrintStream(err, true, UTF_8));
+      int exitCode =
+          Main.commandLine().execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
+      return new CommandRun(exitCode, out.toString(UTF_8), err.toString(UTF_8));
+    } finally {
+      System.setOut(realOut);
+      System.setErr(realErr);
     }
   }
 

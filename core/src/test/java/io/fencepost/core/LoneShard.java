@@ -1,5 +1,8 @@
 package io.fencepost.core;
 
+import java.util.stream.Stream;
+import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.LeaderReport;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fencepost.core.port.Databases;
@@ -32,7 +35,8 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private final List<Runnable> unsynced = new ArrayList<>();
   private final Map<Long, Response> responses = new HashMap<>();
   private final MemoryTables tables = new MemoryTables();
-  private final Shard shard;
+  private final Supplier<Shard> newShard;
+  private Shard shard;
   private long nowNanos;
   private long wallErrorMillis;
   private long lastId;
@@ -47,7 +51,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     ObjectMapper mapper = new ObjectMapper();
     ObjectNode settings = mapper.valueToTree(Settings.DEFAULTS);
     changes.forEach(settings::put);
-    shard =
+    newShard = () ->
         new Shard(
             HashRange.newBuilder().setUntil(1L << 32).build(),
             List.of(
@@ -64,6 +68,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
                 this,
                 (split, child) -> {},
                 () -> 1L << 30));
+    shard = newShard.get();
     shard.beganLeading(1, 0);
     settle();
   }
@@ -143,6 +148,29 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     freeze(time);
     shard.beganLeading(2, 0);
     settle();
+  }
+
+  /** Its node has heard of that list. */
+  void relist(long version, Database.Builder... databases) {
+    shard.adoptDatabases(version, Stream.of(databases).map(Database.Builder::build).toList());
+    settle();
+  }
+
+  /** From a snapshot, on a node that has heard of no list but the first. */
+  void restartWithFoundingList() {
+    ShardImage image = shard.image().get();
+    shard = newShard.get();
+    shard.restore(image);
+    shard.beganLeading(3, 0);
+    settle();
+  }
+
+  LeaderReport report() {
+    return shard.report().orElseThrow();
+  }
+
+  int backlogRows() {
+    return tables.rows(Storage.Table.BACKLOG).size();
   }
 
   QueueReport pharmacyQueue() {

@@ -1,5 +1,6 @@
 package io.fencepost.harness.sim;
 
+import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,11 @@ public final class Simulation {
    * @param trace takes the story, line by line
    */
   public static Tally run(long seed, boolean growing, @Nullable Consumer<String> trace) {
+    return run(seed, growing, trace, (cluster, scenario) -> {});
+  }
+
+  /** The same, with further events, which {@code more} schedules before the storm begins. */
+  static Tally run(long seed, boolean growing, @Nullable Consumer<String> trace, BiConsumer<Cluster, Scenario> more) {
     World world = new World(seed, trace);
     Scenario scenario = Scenario.draw(world);
     world.tell(scenario::toString);
@@ -38,6 +44,7 @@ public final class Simulation {
         IntStream.rangeClosed(1, scenario.clients())
             .mapToObj(number -> new Client(number, cluster, scenario))
             .toList();
+    more.accept(cluster, scenario);
     world.runFor(scenario.stormMicros());
     growth.ifPresent(Growth::end);
     storms.forEach(Storm::end);

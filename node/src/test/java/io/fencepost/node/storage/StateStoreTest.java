@@ -1,6 +1,9 @@
 package io.fencepost.node.storage;
 
+import java.util.Random;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +30,35 @@ class StateStoreTest {
       HashRange.newBuilder().setFrom(MIDDLE).setUntil(KeyHash.SPACE).build();
 
   @TempDir Path root;
+
+  @Test
+  void aDroppedBacklogGivesItsDiskBackAndLeavesTheOthers() throws IOException {
+    try (StateStore store = new StateStore(root.resolve("store"))) {
+      byte[] value = new byte[10_000];
+      store.beginEntry(1);
+      store.put(Table.BACKLOG, new byte[] {2}, key(0));
+      for (int row = 0; row < 1_000; row++) {
+        store.put(Table.BACKLOG, ByteBuffer.allocate(5).put((byte) 1).putInt(row).array(), value);
+      }
+      snapshot(store, LOWER);
+      assertThat(tableBytesIn("store")).isGreaterThan(10_000_000);
+
+      store.beginEntry(2);
+      store.deleteRange(Table.BACKLOG, new byte[] {1}, new byte[] {2});
+      store.takeCompaction().orElseThrow().run();
+
+      await().until(() -> tableBytesIn("store") < 100_000);
+      assertThat(store.get(Table.BACKLOG, new byte[] {2})).isEqualTo(key(0));
+      assertThat(store.takeCompaction()).isEmpty();
+    }
+  }
+
+  private long tableBytesIn(String folder) throws IOException {
+    return MoreFiles.listFiles(root.resolve(folder)).stream()
+        .filter(file -> file.toString().endsWith(".sst"))
+        .mapToLong(file -> file.toFile().length())
+        .sum();
+  }
 
   @Test
   void aChildHasItsOwnRecordsAndTheOtherTablesAsTheyWereAtTheSplit() throws IOException {

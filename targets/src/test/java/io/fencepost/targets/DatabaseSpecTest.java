@@ -1,0 +1,91 @@
+package io.fencepost.targets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.JdbcOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DatabaseSpecTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lab=jdbc:postgresql://db/lab?user=me&password=hunter2",
+        "lab=jdbc:postgresql://db/lab?sslpassword=hunter2",
+        "lab=jdbc:mariadb://db/lab?PASSWORD=hunter2",
+        "lab=jdbc:mysql://me:hunter2@db/lab",
+        "lab=jdbc:mysql://address=(host=db)(password=hunter2)/lab",
+        "lab=jdbc:oracle:thin:me/hunter2@db",
+        "lab=postgres://me:hunter2@db/lab",
+        "postgres://me:hunter2@db/lab?a=b",
+        "jdbc:postgresql://db/lab?password=hunter2"
+      })
+  void aPasswordInAnAddressIsRefusedAndNotQuoted(String spec) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> DatabaseSpec.checked(DatabaseSpec.parse(spec)))
+        .withMessageNotContaining("hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"password\": \"hunter2\"}",
+        "{\"password_file\": \"hunter2\"}",
+        "{\"password_env\": \"hunter2!\"}",
+        "{\"password_file\": \"/a\", \"password_env\": \"B\"}",
+        "{\"conections\": 2}",
+        "{\"connections\": 1000}",
+        "{\"columns\": {\"table\": \"patients\"}}",
+        "{\"statements\": {}}",
+        "[]"
+      })
+  void optionsThatCouldNotWorkAreRefused(String json) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> DatabaseSpec.checked(described("jdbc:postgresql://db/lab", json)))
+        .withMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void optionsAreReadAsTheyArePrinted() {
+    JdbcOptions options =
+        DatabaseSpec.options(
+            """
+            {"user": "me", "password_env": "LAB", "columns":
+              {"table": "patients", "key_column": "id", "fields": {"ward": "/stay/ward"}}}
+            """);
+
+    assertThat(options.getColumns().getFieldsMap()).containsEntry("ward", "/stay/ward");
+    assertThat(DatabaseSpec.options(DatabaseSpec.toJson(options))).isEqualTo(options);
+  }
+
+  @Test
+  void aFenceTableIsKnownUnderItsUsualSpellings() {
+    List<String> fences = fences("jdbc:postgresql://DB/lab", "{}");
+
+    assertThat(fences("jdbc:postgresql://db:5432,standby/lab?user=x", "{\"fence_table\": \"public.fencepost_parts\"}"))
+        .containsAll(fences);
+    assertThat(fences("jdbc:postgresql://db/lab?currentSchema=other", "{}")).doesNotContainAnyElementsOf(fences);
+    assertThat(fences("jdbc:mysql://db/one", "{\"fence_table\": \"two.fencepost_parts\"}"))
+        .isEqualTo(fences("jdbc:mariadb://db:3306/two", "{}"));
+  }
+
+  @Test
+  void aPasswordCanBeTakenOutOfAUrl() {
+    JdbcAddress url = JdbcAddress.parse("jdbc:postgresql://db/lab?password=a%26b&user=me");
+
+    assertThat(url.password()).contains("a&b");
+    assertThat(url.withoutPassword()).isEqualTo("jdbc:postgresql://db/lab?user=me");
+  }
+
+  private static List<String> fences(String url, String options) {
+    return DatabaseSpec.fences(described(url, options));
+  }
+
+  private static Database described(String url, String options) {
+    return DatabaseSpec.parse("lab=" + url).toBuilder().setJdbc(DatabaseSpec.options(options)).build();
+  }
+}
