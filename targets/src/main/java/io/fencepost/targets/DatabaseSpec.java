@@ -85,6 +85,8 @@ public final class DatabaseSpec {
               + " the option password_file or password_env, which each node reads for itself.",
           name);
       checkOptions(database.getJdbc());
+      // It connects to nothing yet. Were it to throw once listed, it would stop every node.
+      Targets.connect(database).close();
     } else {
       checkArgument(
           DividedStore.storesOf(database.getAddress()).stream().allMatch(DatabaseSpec::isStore),

@@ -41,6 +41,7 @@ class DatabaseSpecTest {
         "{\"connections\": 1000}",
         "{\"columns\": {\"table\": \"patients\"}}",
         "{\"statements\": {}}",
+        "{\"fence_table\": \"a.b.c.d; drop\"}",
         "[]"
       })
   void optionsThatCouldNotWorkAreRefused(String json) {
