@@ -1,16 +1,16 @@
 package io.fencepost.cli;
 
-import java.io.ByteArrayOutputStream;
-import java.io.PrintStream;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -45,7 +45,8 @@ public record CommandRun(int exitCode, String out, String err) {
       System.setOut(new PrintStream(out, true, UTF_8));
       System.setErr(new PrintStream(err, true, UTF_8));
       int exitCode =
-          Main.commandLine().execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
+          Main.commandLine()
+              .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
       return new CommandRun(exitCode, out.toString(UTF_8), err.toString(UTF_8));
     } finally {
       System.setOut(realOut);

@@ -1,10 +1,5 @@
 package io.fencepost.cli;
 
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import static io.fencepost.cli.TestCluster.eventually;
 import static io.fencepost.cli.TestCluster.patients;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,8 +15,13 @@ import io.fencepost.targets.store.StoreClient;
 import io.fencepost.targets.store.StoreServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,7 +59,9 @@ class DatabaseListTest {
         command("shards", "split", "0", "--yes").assertSucceeded();
 
         nodes.start(down);
-        eventually().until(() -> CLUSTER.status().shards().stream().anyMatch(it -> down.equals(it.leader())));
+        eventually()
+            .until(
+                () -> CLUSTER.status().shards().stream().anyMatch(it -> down.equals(it.leader())));
         writers.awaitMore(200);
         nodes.kill(nodes.nodes());
         nodes.nodes().forEach(node -> nodes.launch(node.name()));
@@ -158,8 +160,14 @@ class DatabaseListTest {
 
   /** Returns the entity's last version, which counts also an update whose answer was lost. */
   private long writeUntilRefused(String key) {
-    eventually().pollInterval(Duration.ofMillis(1)).until(() -> increment("busy", key).status() == 400);
-    return eventually().until(() -> http.get(key), read -> read.status() == 200).json().path("version").asLong();
+    eventually()
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> increment("busy", key).status() == 400);
+    return eventually()
+        .until(() -> http.get(key), read -> read.status() == 200)
+        .json()
+        .path("version")
+        .asLong();
   }
 
   @Test
@@ -171,15 +179,19 @@ class DatabaseListTest {
     assertRefused(database("add", "nowhere", "127.0.0.1:1"), "PROBLEM +connection");
     assertRefused(database("check", "records", "127.0.0.1:1"), "PROBLEM +connection");
     assertRefused(database("set", "records", "--user", "me"), "takes no options");
-    assertThat(database("check", "records").assertSucceeded().out()).containsPattern("GOOD .* all ");
-    assertThat(database("list").assertSucceeded().out()).contains(records).doesNotContain("twin", "nowhere");
+    assertThat(database("check", "records").assertSucceeded().out())
+        .containsPattern("GOOD .* all ");
+    assertThat(database("list").assertSucceeded().out())
+        .contains(records)
+        .doesNotContain("twin", "nowhere");
   }
 
   private HttpNode.Answer increment(String database, String key) {
     return http.send(
         "PATCH",
         "/v1/entities/" + key,
-        "{\"parts\": {\"%s\": [{\"op\": \"increment\", \"path\": \"/n\", \"value\": 1}]}}".formatted(database));
+        "{\"parts\": {\"%s\": [{\"op\": \"increment\", \"path\": \"/n\", \"value\": 1}]}}"
+            .formatted(database));
   }
 
   private List<String> names() {
@@ -200,7 +212,8 @@ class DatabaseListTest {
   }
 
   private CommandRun database(String... arguments) {
-    return command(Stream.concat(Stream.of("database"), Stream.of(arguments)).toArray(String[]::new));
+    return command(
+        Stream.concat(Stream.of("database"), Stream.of(arguments)).toArray(String[]::new));
   }
 
   private CommandRun command(String... arguments) {

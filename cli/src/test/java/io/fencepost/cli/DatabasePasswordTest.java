@@ -28,9 +28,11 @@ class DatabasePasswordTest {
   /** What the right password and the wrong ones begin with. */
   private static final String SECRET = "hunter2";
 
-  private static final String SESSIONS = "select count(*) from pg_stat_activity where usename = 'lab'";
+  private static final String SESSIONS =
+      "select count(*) from pg_stat_activity where usename = 'lab'";
 
-  @RegisterExtension final TestCluster cluster = new TestCluster(spec -> spec.shards(1).databases("records"));
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster(spec -> spec.shards(1).databases("records"));
 
   @TempDir Path folder;
 
@@ -49,7 +51,8 @@ class DatabasePasswordTest {
       Path password = Files.writeString(folder.resolve("password"), SECRET + "-wrong\n");
       String flag = "--password-file=" + password;
 
-      assertThat(database("add", "lab", url + "&password=" + SECRET, "--force").err()).contains("holds a password");
+      assertThat(database("add", "lab", url + "&password=" + SECRET, "--force").err())
+          .contains("holds a password");
       assertThat(database("add", "lab", url, flag).out()).containsPattern("PROBLEM .*password");
       database("add", "lab", url, flag, "--force").assertSucceeded();
       http.commit("sample", http.lock("sample"), "{\"lab\": {\"sodium\": 140}}").ok();
@@ -65,7 +68,10 @@ class DatabasePasswordTest {
       assertThat(count(admin, SESSIONS)).isPositive();
       String alias = url.replace("127.0.0.1", "127.0.0.01");
       assertThat(database("add", "twin", alias, flag).out()).contains("already holds rows");
-      nodes.nodes().forEach(node -> shown.add(new HttpNode(node).send("GET", "/metrics", "").response().body()));
+      nodes
+          .nodes()
+          .forEach(
+              node -> shown.add(new HttpNode(node).send("GET", "/metrics", "").response().body()));
 
       database("remove", "lab", "--yes").assertSucceeded();
       eventually().until(() -> count(admin, SESSIONS) == 0);
@@ -74,7 +80,9 @@ class DatabasePasswordTest {
       assertThat(shown).noneMatch(text -> text.contains(SECRET));
       assertThat(filesWith(SECRET, nodes.directory())).isEmpty();
       for (ClusterProcess node : nodes.nodes()) {
-        assertThat(filesWith(password.toString(), node.data())).as("where the options went").isNotEmpty();
+        assertThat(filesWith(password.toString(), node.data()))
+            .as("where the options went")
+            .isNotEmpty();
       }
     }
   }

@@ -33,7 +33,8 @@ class DatabaseListTest {
     shard.relist(1, records, pharmacy, database(3, "lab"));
 
     assertRefused(shard.ask(commit(token, part("records", "1"))), Code.FENCED);
-    assertThat(shard.ask(patch("a", increment("lab"))).getSaved().getVersion()).isGreaterThan(token);
+    assertThat(shard.ask(patch("a", increment("lab"))).getSaved().getVersion())
+        .isGreaterThan(token);
     assertThat(parts()).containsExactly(part("lab", "{\"n\":1}"));
   }
 
@@ -83,7 +84,9 @@ class DatabaseListTest {
     shard.restartWithFoundingList();
 
     assertThat(shard.pharmacyQueue().getPending()).isZero();
-    assertThat(shard.ask(earlier).getSaved().getPartsList()).extracting(Part::getDatabase).containsExactly("records");
+    assertThat(shard.ask(earlier).getSaved().getPartsList())
+        .extracting(Part::getDatabase)
+        .containsExactly("records");
     shard.ask(patch("b", increment("pharmacy")));
     assertThat(parts()).contains(part("pharmacy", "{\"n\":1}"));
   }
@@ -107,7 +110,9 @@ class DatabaseListTest {
     shard.relist(1, records, pharmacy);
 
     assertThat(shard.report().getReign()).isEqualTo(reign);
-    assertThat(shard.report().getQueuesList()).extracting(QueueReport::getDatabase).containsExactly("records", "lab");
+    assertThat(shard.report().getQueuesList())
+        .extracting(QueueReport::getDatabase)
+        .containsExactly("records", "lab");
   }
 
   /** Returns the patch that made it. */
@@ -121,7 +126,8 @@ class DatabaseListTest {
   }
 
   private List<Part> parts() {
-    Request.Builder read = Request.newBuilder().setEntity(PATIENT).setRead(Read.getDefaultInstance());
+    Request.Builder read =
+        Request.newBuilder().setEntity(PATIENT).setRead(Read.getDefaultInstance());
     return shard.ask(read).getRecord().getPartsList();
   }
 

@@ -1,8 +1,5 @@
 package io.fencepost.core;
 
-import java.util.stream.Stream;
-import io.fencepost.protocol.ShardImage;
-import io.fencepost.protocol.LeaderReport;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fencepost.core.port.Databases;
@@ -15,10 +12,12 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Cancel;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A leader whose log commits at once, on a hand-driven clock. Only "records" is reachable. */
 final class LoneShard implements Log, Databases, Workers, Caller {
@@ -51,23 +51,24 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     ObjectMapper mapper = new ObjectMapper();
     ObjectNode settings = mapper.valueToTree(Settings.DEFAULTS);
     changes.forEach(settings::put);
-    newShard = () ->
-        new Shard(
-            HashRange.newBuilder().setUntil(1L << 32).build(),
-            List.of(
-                Database.newBuilder().setId(1).setName("records").build(),
-                Database.newBuilder().setId(2).setName("pharmacy").build()),
-            mapper.convertValue(settings.put("roundMicros", 0), Settings.class),
-            new Ports(
-                () -> nowNanos,
-                () -> nowNanos / 1_000_000 + wallErrorMillis,
-                this,
-                tables,
-                this,
-                this,
-                this,
-                (split, child) -> {},
-                () -> 1L << 30));
+    newShard =
+        () ->
+            new Shard(
+                HashRange.newBuilder().setUntil(1L << 32).build(),
+                List.of(
+                    Database.newBuilder().setId(1).setName("records").build(),
+                    Database.newBuilder().setId(2).setName("pharmacy").build()),
+                mapper.convertValue(settings.put("roundMicros", 0), Settings.class),
+                new Ports(
+                    () -> nowNanos,
+                    () -> nowNanos / 1_000_000 + wallErrorMillis,
+                    this,
+                    tables,
+                    this,
+                    this,
+                    this,
+                    (split, child) -> {},
+                    () -> 1L << 30));
     shard = newShard.get();
     shard.beganLeading(1, 0);
     settle();

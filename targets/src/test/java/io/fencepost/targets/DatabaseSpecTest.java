@@ -67,9 +67,13 @@ class DatabaseSpecTest {
   void aFenceTableIsKnownUnderItsUsualSpellings() {
     List<String> fences = fences("jdbc:postgresql://DB/lab", "{}");
 
-    assertThat(fences("jdbc:postgresql://db:5432,standby/lab?user=x", "{\"fence_table\": \"public.fencepost_parts\"}"))
+    assertThat(
+            fences(
+                "jdbc:postgresql://db:5432,standby/lab?user=x",
+                "{\"fence_table\": \"public.fencepost_parts\"}"))
         .containsAll(fences);
-    assertThat(fences("jdbc:postgresql://db/lab?currentSchema=other", "{}")).doesNotContainAnyElementsOf(fences);
+    assertThat(fences("jdbc:postgresql://db/lab?currentSchema=other", "{}"))
+        .doesNotContainAnyElementsOf(fences);
     assertThat(fences("jdbc:mysql://db/one", "{\"fence_table\": \"two.fencepost_parts\"}"))
         .isEqualTo(fences("jdbc:mariadb://db:3306/two", "{}"));
   }
@@ -87,6 +91,8 @@ class DatabaseSpecTest {
   }
 
   private static Database described(String url, String options) {
-    return DatabaseSpec.parse("lab=" + url).toBuilder().setJdbc(DatabaseSpec.options(options)).build();
+    return DatabaseSpec.parse("lab=" + url).toBuilder()
+        .setJdbc(DatabaseSpec.options(options))
+        .build();
   }
 }

@@ -1,9 +1,9 @@
 package io.fencepost.harness.sim;
 
-import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,11 @@ public final class Simulation {
   }
 
   /** The same, with further events, which {@code more} schedules before the storm begins. */
-  static Tally run(long seed, boolean growing, @Nullable Consumer<String> trace, BiConsumer<Cluster, Scenario> more) {
+  static Tally run(
+      long seed,
+      boolean growing,
+      @Nullable Consumer<String> trace,
+      BiConsumer<Cluster, Scenario> more) {
     World world = new World(seed, trace);
     Scenario scenario = Scenario.draw(world);
     world.tell(scenario::toString);

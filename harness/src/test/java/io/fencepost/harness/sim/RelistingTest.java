@@ -27,7 +27,10 @@ class RelistingTest {
       assertThatCode(
               () ->
                   Simulation.run(
-                      seed, true, null, (cluster, scenario) -> new Relisting(cluster, scenario).later()))
+                      seed,
+                      true,
+                      null,
+                      (cluster, scenario) -> new Relisting(cluster, scenario).later()))
           .as("seed %d", seed)
           .doesNotThrowAnyException();
     }
@@ -66,7 +69,8 @@ class RelistingTest {
       List<Database> list = new ArrayList<>();
       lists.get(0).forEach(it -> list.add(it.toBuilder().setAddress("host:" + version).build()));
       if (world.chance(0.5)) {
-        DatabaseModel idle = new DatabaseModel(world, cluster.databases.size() + 1, "idle" + version);
+        DatabaseModel idle =
+            new DatabaseModel(world, cluster.databases.size() + 1, "idle" + version);
         cluster.databases.add(idle);
         list.add(0, idle.listing());
       }

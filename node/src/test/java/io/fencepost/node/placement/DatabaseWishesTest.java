@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 
 class DatabaseWishesTest {
   private Charter charter =
-      Charter.newBuilder().addDatabases(DatabaseSpec.parse("records=db:1").toBuilder().setId(1)).build();
+      Charter.newBuilder()
+          .addDatabases(DatabaseSpec.parse("records=db:1").toBuilder().setId(1))
+          .build();
 
   @Test
   void eachWishIsSafeToRepeatAndNoIdIsUsedAgain() {

@@ -1,11 +1,9 @@
 package io.fencepost.node.storage;
 
-import java.util.Random;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.port.Storage.Table;
@@ -14,6 +12,7 @@ import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.ShardImage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
