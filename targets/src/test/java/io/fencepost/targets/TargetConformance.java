@@ -13,8 +13,11 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
+import io.fencepost.protocol.Finding.Level;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Write;
+import io.fencepost.protocol.Write.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +57,10 @@ public abstract class TargetConformance {
 
   /** The entity's JSON as the database's own users see it, or "" if it has none. */
   protected abstract String valueOf(String entity);
+
+  protected boolean givesValuesBack() {
+    return true;
+  }
 
   @BeforeEach
   void start() throws Exception {
@@ -130,6 +138,100 @@ public abstract class TargetConformance {
   }
 
   @Test
+  void keysAndValuesThatLookLikeSqlOrNeedEscapingAreJustData() {
+    List<String> keys =
+        List.of("'; DROP TABLE x; --", "\\", "{\"a\",b}", "NULL", "?", "\1\3", "😀");
+    String value = "{\"z\":\"');--\\\\ \\u0000 😀\",\"a\":[1.50,12345678901234567890123]}";
+    for (int token = 1; token <= 2; token++) {
+      for (String key : keys) {
+        assertThat(offer(write(key, token, token - 1, value))).containsOnly(answer(APPLIED, token));
+        assertThat(valueOf(key)).isEqualTo(value);
+      }
+    }
+    assertThat(pageAll(3)).extracting(HeldRow::getEntity).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void anUpdateThatWasGivenUpAdvancesTheTokenAndLeavesTheValue() {
+    assertThat(
+            offer(
+                write("a", 1, 0),
+                of(Kind.TOKEN_ONLY, write("a", 2, 1)),
+                of(Kind.TOKEN_ONLY, write("a", 4, 3)),
+                of(Kind.TOKEN_ONLY, write("new", 3, 0))))
+        .containsExactly(
+            answer(APPLIED, 1), answer(APPLIED, 2), answer(GAP, 2), answer(APPLIED, 3));
+    assertThat(valueOf("a")).isEqualTo("1");
+    assertThat(valueOf("new")).isEmpty();
+    assertThat(offer(write("a", 5, 2), write("new", 5, 3))).containsOnly(answer(APPLIED, 5));
+  }
+
+  @Test
+  void aRestoreSkipsGapsAndRepairsAValueButNeverGoesBack() {
+    offer(write("a", 5, 0), write("gone", 1, 0));
+    assertThat(
+            offer(
+                of(Kind.RESTORE, write("a", 9, 0)),
+                of(Kind.RESTORE, write("a", 9, 0, "99")),
+                of(Kind.RESTORE, write("a", 8, 0)),
+                of(Kind.RESTORE, write("gone", 4, 0, "")),
+                of(Kind.RESTORE, write("adopted", 0, 0, "7"))))
+        .containsExactly(
+            answer(APPLIED, 9),
+            answer(APPLIED, 9),
+            answer(STALE, 9),
+            answer(APPLIED, 4),
+            answer(APPLIED, 0));
+    assertThat(Stream.of("a", "gone", "adopted").map(this::valueOf)).containsExactly("99", "", "7");
+    assertThat(offer(write("adopted", 3, 0))).containsExactly(answer(APPLIED, 3));
+  }
+
+  @Test
+  void readsOneRowForEachEntityInTheOrderAsked() {
+    assertThat(target.read(List.of("a"), false).join())
+        .extracting(HeldRow::getToken)
+        .containsExactly(0L);
+    offer(write("a", 5, 0), write("gone", 6, 0), write("gone", 7, 6, ""));
+    List<String> entities = List.of("gone", "never", "a", "A", "a");
+    List<HeldRow> rows = target.read(entities, true).join();
+    assertThat(rows).extracting(HeldRow::getEntity).isEqualTo(entities);
+    assertThat(rows).extracting(HeldRow::getToken).containsExactly(7L, 0L, 5L, 0L, 5L);
+    assertThat(rows).extracting(HeldRow::hasValue).containsOnly(givesValuesBack());
+    assertThat(target.read(entities, false).join()).noneMatch(HeldRow::hasValue);
+    if (givesValuesBack()) {
+      ByteString five = ByteString.copyFromUtf8("5");
+      assertThat(rows)
+          .map(row -> target.matches(five, row.getValue()))
+          .containsExactly(false, false, true, false, true);
+      assertThat(target.matches(ByteString.EMPTY, rows.get(0).getValue())).isTrue();
+    }
+  }
+
+  @Test
+  void pagesListEachEntityOnceAndTheDeletedOnesToo() {
+    assertThat(pageAll(7)).isEmpty();
+    List<String> entities = IntStream.range(0, 40).mapToObj(i -> "e" + i).toList();
+    offer(entities.stream().map(entity -> write(entity, 1, 0)).toArray(Write[]::new));
+    offer(write("e3", 2, 1, ""), write("e4", 2, 1, ""), write("e4", 3, 2), write("gap", 2, 1));
+    assertThat(pageAll(7))
+        .isEqualTo(target.read(pageAll(5).stream().map(HeldRow::getEntity).toList(), true).join());
+    assertThat(pageAll(7))
+        .extracting(HeldRow::getEntity)
+        .containsExactlyInAnyOrderElementsOf(entities);
+  }
+
+  @Test
+  void aCheckFindsNoProblemAndChangesNothing() {
+    assertThat(target.check().join())
+        .isNotEmpty()
+        .allMatch(found -> found.getLevel() == Level.GOOD);
+    assertThat(pageAll(7)).isEmpty();
+    offer(write("a", 5, 0));
+    assertThat(target.check().join()).allMatch(found -> found.getLevel() == Level.GOOD);
+    assertThat(pageAll(7)).hasSize(1);
+  }
+
+  @Test
   void aRejectedWriteHarmsNoOtherInItsBatch() {
     List<Answer> answers = offer(write("a", 0, 0), write("", 1, 0), write("a", 1, 0));
     assertThat(answers).extracting(Answer::getVerdict).containsExactly(REJECTED, REJECTED, APPLIED);
@@ -185,6 +287,7 @@ public abstract class TargetConformance {
     offer(write("a", 5, 0), write("deleted", 6, 0, ""));
     stopDatabase();
     assertThatThrownBy(() -> offer(write("a", 7, 5))).isInstanceOf(CompletionException.class);
+    assertThat(target.check().join()).anyMatch(found -> found.getLevel() == Level.PROBLEM);
     startDatabase();
     await().atMost(Duration.ofSeconds(60)).ignoreExceptions().until(() -> offer().isEmpty());
     assertThat(valueOf("a")).isEqualTo("5");
@@ -214,6 +317,21 @@ public abstract class TargetConformance {
     }
   }
 
+  private List<HeldRow> pageAll(int mostRows) {
+    List<HeldRow> all = new ArrayList<>();
+    List<HeldRow> page = target.page("", mostRows, true).join();
+    while (!page.isEmpty()) {
+      assertThat(page).hasSizeLessThanOrEqualTo(mostRows);
+      all.addAll(page);
+      page = target.page(page.get(page.size() - 1).getEntity(), mostRows, true).join();
+    }
+    return all;
+  }
+
+  public static Write of(Kind kind, Write write) {
+    return write.toBuilder().setKind(kind).build();
+  }
+
   private List<Answer> offer(Write... writes) {
     return target.apply(List.of(writes)).join();
   }
@@ -232,7 +350,7 @@ public abstract class TargetConformance {
         .build();
   }
 
-  private static Answer answer(Verdict verdict, long token) {
+  public static Answer answer(Verdict verdict, long token) {
     return Answer.newBuilder().setVerdict(verdict).setToken(token).build();
   }
 }

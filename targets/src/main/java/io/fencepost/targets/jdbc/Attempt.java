@@ -47,7 +47,7 @@ final class Attempt {
       }
     }
     advance(connection, passed);
-    way.write(connection, passed);
+    way.write(connection, passed.stream().filter(Attempt::hasData).toList());
     if (tokens.equals(locked)) {
       fence.syncAtCommit(connection);
     }
@@ -63,6 +63,10 @@ final class Attempt {
 
   long tokenBefore(Write write) {
     return locked.getOrDefault(write.getEntity(), 0L);
+  }
+
+  private static boolean hasData(Write write) {
+    return write.getKind() != Write.Kind.TOKEN_ONLY;
   }
 
   private void advance(Connection connection, List<Write> passed) throws SQLException {

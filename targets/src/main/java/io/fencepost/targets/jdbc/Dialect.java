@@ -1,6 +1,8 @@
 package io.fencepost.targets.jdbc;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.Connection;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
@@ -27,6 +29,21 @@ interface Dialect {
   String quote(String name);
 
   FenceTable fenceTable(String name, boolean keepsValues);
+
+  Inspector inspector();
+
+  /** A regular expression for the strings and quoted names, in which a colon is no parameter. */
+  String quotedText();
+
+  /** Runs a department's statement once for each list of arguments, in order. */
+  void runEach(Connection connection, String sql, List<List<JsonNode>> runs) throws SQLException;
+
+  /** Takes a description of the key column and then the mapped ones. */
+  Rows rows(Connection connection, Layout layout, KeyColumn key, ResultSetMetaData columns)
+      throws SQLException;
+
+  /** The statement that makes {@link Layout#deleted}, if it is missing. */
+  String defineDeleted(Layout layout);
 
   /** Runs the statements and commits, although other nodes may be doing the same. */
   void createTables(Connection connection, List<String> definition) throws SQLException;

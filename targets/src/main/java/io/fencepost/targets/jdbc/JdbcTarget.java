@@ -8,6 +8,7 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.Findings;
@@ -62,14 +63,14 @@ public final class JdbcTarget implements Target {
 
   @Override
   public CompletableFuture<List<Finding>> check() {
-    return apply(List.of())
-        .handle(
-            (answers, failure) ->
-                List.of(
-                    failure == null
-                        ? Findings.good("connection", "The database answers.")
-                        : Findings.problem(
-                            "connection", calls.describe(Throwables.getRootCause(failure)))));
+    return calls
+        .submit(new Checkup(dialect, way, calls::describe)::run)
+        .exceptionally(
+            failure -> {
+              String words = calls.describe(Throwables.getRootCause(failure));
+              String advice = " (Start the server, or correct the address, user or password.)";
+              return List.of(Findings.problem("connection", words + advice));
+            });
   }
 
   @Override
@@ -119,6 +120,12 @@ public final class JdbcTarget implements Target {
   }
 
   private static Way wayOf(Dialect dialect, Database database) {
-    return new PartsTable(dialect.fenceTable(DatabaseSpec.fenceTable(database.getJdbc()), true));
+    JdbcOptions options = database.getJdbc();
+    String fence = DatabaseSpec.fenceTable(options);
+    return switch (options.getWayCase()) {
+      case COLUMNS -> new MappedTable(dialect, fence, options.getColumns());
+      case STATEMENTS -> new Statements(dialect, fence, options.getStatements());
+      case WAY_NOT_SET -> new PartsTable(dialect.fenceTable(fence, true));
+    };
   }
 }

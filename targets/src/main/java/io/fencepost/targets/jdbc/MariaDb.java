@@ -1,13 +1,18 @@
 package io.fencepost.targets.jdbc;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** MariaDB and MySQL, both through MariaDB's driver. */
 record MariaDb(String url) implements Dialect {
@@ -73,6 +78,41 @@ record MariaDb(String url) implements Dialect {
   }
 
   @Override
+  public Inspector inspector() {
+    return new MariaDbInspector();
+  }
+
+  @Override
+  public String quotedText() {
+    return "'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"|`[^`]*`|#[^\\n]*";
+  }
+
+  @Override
+  public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
+      throws SQLException {
+    Sql.updateEach(
+        connection, sql, Lists.transform(runs, run -> run.stream().map(MariaDb::bound).toList()));
+  }
+
+  @Override
+  public Rows rows(Connection connection, Layout layout, KeyColumn key, ResultSetMetaData columns)
+      throws SQLException {
+    List<String> types = new ArrayList<>();
+    for (int i = 2; i <= columns.getColumnCount(); i++) {
+      types.add(columns.getColumnTypeName(i));
+    }
+    return new MariaDbRows(connection, layout, key, types);
+  }
+
+  @Override
+  public String defineDeleted(Layout layout) {
+    return """
+        CREATE TABLE IF NOT EXISTS %1$s (PRIMARY KEY (%2$s)) ENGINE = InnoDB
+        SELECT %2$s FROM %3$s WHERE 1 = 0"""
+        .formatted(layout.deleted(), layout.key(), layout.table());
+  }
+
+  @Override
   public void createTables(Connection connection, List<String> definition) throws SQLException {
     for (String statement : definition) {
       Sql.run(connection, statement);
@@ -109,7 +149,7 @@ record MariaDb(String url) implements Dialect {
 
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
-    if (!Set.of("0", "OFF").contains(Sql.text(connection, "SELECT @@read_only"))) {
+    if (isReadOnly(connection)) {
       throw new SQLException("The server is read-only, and may be a replica. Name the primary.");
     }
     Sql.run(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
@@ -118,6 +158,18 @@ record MariaDb(String url) implements Dialect {
   /** The session's time-outs cover every wait for a node. */
   @Override
   public void endStalledTransactions(Connection connection) {}
+
+  static boolean isReadOnly(Connection connection) throws SQLException {
+    return !Set.of("0", "OFF").contains(Sql.text(connection, "SELECT @@read_only"));
+  }
+
+  /** A fraction goes as text, and so keeps its digits. */
+  static @Nullable Object bound(JsonNode value) {
+    if (value.isBoolean() || value.isIntegralNumber() && value.canConvertToLong()) {
+      return value.asLong();
+    }
+    return Fields.text(value);
+  }
 
   private static SQLException firstOf(SQLException failure) {
     return failure instanceof BatchUpdateException

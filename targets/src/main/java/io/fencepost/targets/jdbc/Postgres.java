@@ -2,14 +2,19 @@ package io.fencepost.targets.jdbc;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGStatement;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -57,6 +62,53 @@ record Postgres(String url) implements Dialect {
   @Override
   public FenceTable fenceTable(String name, boolean keepsValues) {
     return new PostgresFence(Names.table(this, name), keepsValues);
+  }
+
+  @Override
+  public Inspector inspector() {
+    return new PostgresInspector();
+  }
+
+  @Override
+  public String quotedText() {
+    return "\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*'|\"[^\"]*\"|(?<tag>\\$\\w*\\$).*?\\k<tag>";
+  }
+
+  /**
+   * Arguments go as text of no type, so that the server gives each the type that its place needs.
+   */
+  @Override
+  public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+      for (List<JsonNode> arguments : runs) {
+        for (int i = 0; i < arguments.size(); i++) {
+          String text = Fields.text(arguments.get(i));
+          if (text != null && text.indexOf('\0') >= 0) {
+            throw new Unfit("PostgreSQL's text cannot hold character 0.");
+          }
+          statement.setObject(i + 1, text, Types.OTHER);
+        }
+        statement.addBatch();
+      }
+      statement.executeBatch();
+    }
+  }
+
+  @Override
+  public Rows rows(Connection connection, Layout layout, KeyColumn key, ResultSetMetaData columns)
+      throws SQLException {
+    return new PostgresRows(connection, layout, key);
+  }
+
+  @Override
+  public String defineDeleted(Layout layout) {
+    String index = layout.deleted().replaceFirst("^.*\\.", "").replaceFirst("\"$", "_key\"");
+    return """
+        CREATE TABLE IF NOT EXISTS %1$s AS SELECT %2$s FROM %3$s WITH NO DATA;
+        CREATE UNIQUE INDEX IF NOT EXISTS %4$s ON %1$s (%2$s)"""
+        .formatted(layout.deleted(), layout.key(), layout.table(), index);
   }
 
   /** IF NOT EXISTS does not see a rival's uncommitted table, so creators take turns. */

@@ -47,8 +47,60 @@ class JdbcConformanceTest {
 
     @Override
     protected String valueOf(String entity) {
+      String kept = server.either(entity.replace("\1", "\1\2"), entity);
       return String.join(
-          "", server.query("SELECT value FROM fencepost_parts WHERE entity = ?", entity));
+          "", server.query("SELECT value FROM fencepost_parts WHERE entity = ?", kept));
+    }
+  }
+
+  abstract static class OwnTable extends OnServer {
+    OwnTable(Server server) {
+      super(server);
+    }
+
+    @Override
+    void createTables() {
+      server.execute(
+          "CREATE TABLE things (id %s PRIMARY KEY, body JSON)"
+              .formatted(server.either("text", "VARBINARY(512)")));
+    }
+
+    @Override
+    protected String valueOf(String entity) {
+      return String.join("", server.query("SELECT body FROM things WHERE id = ?", entity));
+    }
+  }
+
+  abstract static class Mapped extends OwnTable {
+    Mapped(Server server) {
+      super(server);
+    }
+
+    @Override
+    protected Target connect() {
+      return server.connect("{columns: {table: things, key_column: id, fields: {body: ''}}}");
+    }
+  }
+
+  abstract static class OwnSql extends OwnTable {
+    OwnSql(Server server) {
+      super(server);
+    }
+
+    @Override
+    protected Target connect() {
+      String upsert =
+          "INSERT INTO things VALUES (:entity, :value) "
+              + server.either("ON CONFLICT (id) DO UPDATE SET", "ON DUPLICATE KEY UPDATE")
+              + " body = :value";
+      return server.connect(
+          "{statements: {write: '%s', restore: '%<s', delete: '%s'}}"
+              .formatted(upsert, "DELETE FROM things WHERE id = :entity"));
+    }
+
+    @Override
+    protected boolean givesValuesBack() {
+      return false;
     }
   }
 
@@ -60,8 +112,36 @@ class JdbcConformanceTest {
   }
 
   @Nested
+  class PostgresMapped extends Mapped {
+    PostgresMapped() {
+      super(Server.POSTGRES);
+    }
+  }
+
+  @Nested
+  class PostgresOwnSql extends OwnSql {
+    PostgresOwnSql() {
+      super(Server.POSTGRES);
+    }
+  }
+
+  @Nested
   class MariaDbParts extends Parts {
     MariaDbParts() {
+      super(Server.MARIADB);
+    }
+  }
+
+  @Nested
+  class MariaDbMapped extends Mapped {
+    MariaDbMapped() {
+      super(Server.MARIADB);
+    }
+  }
+
+  @Nested
+  class MariaDbOwnSql extends OwnSql {
+    MariaDbOwnSql() {
       super(Server.MARIADB);
     }
   }

@@ -1,0 +1,80 @@
+package io.fencepost.targets.jdbc;
+
+import io.fencepost.protocol.Finding;
+import io.fencepost.targets.Findings;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Tests what deliveries depend on, and commits nothing. */
+record Checkup(Dialect dialect, Way way, Function<SQLException, String> words) {
+  List<Finding> run(Connection connection) throws SQLException {
+    var server = connection.getMetaData();
+    List<Finding> findings = new ArrayList<>();
+    findings.add(
+        Findings.good(
+            "connection",
+            "%s %s answers."
+                .formatted(server.getDatabaseProductName(), server.getDatabaseProductVersion())));
+    findings.addAll(step(connection, "durability", dialect.inspector()::checkSettings));
+    findings.addAll(step(connection, "mapping", way::check));
+    findings.addAll(step(connection, "rights", this::checkFence));
+    findings.addAll(step(connection, "existing rows", this::checkExistingRows));
+    return findings;
+  }
+
+  private List<Finding> step(Connection connection, String subject, Calls.Work<List<Finding>> test)
+      throws SQLException {
+    try {
+      return test.run(connection);
+    } catch (SQLException failure) {
+      if (dialect.troubleOf(failure) == Trouble.LOST_CONNECTION) {
+        throw failure;
+      }
+      String advice = " (Correct the options or the table, or grant the right.)";
+      return List.of(Findings.problem(subject, words.apply(failure) + advice));
+    } finally {
+      connection.rollback();
+    }
+  }
+
+  private List<Finding> checkFence(Connection connection) throws SQLException {
+    String name = way.fence().name();
+    boolean exists = hasFence(connection);
+    for (String statement : exists ? way.fence().statements() : way.definition()) {
+      dialect.inspector().vet(connection, statement);
+    }
+    if (!exists) {
+      return List.of(Findings.good("rights", name + " may be created, and will be on first use."));
+    }
+    List<Finding> findings = new ArrayList<>(dialect.inspector().checkStorage(connection, name));
+    findings.add(Findings.good("rights", name + " may be read and written."));
+    return findings;
+  }
+
+  private List<Finding> checkExistingRows(Connection connection) throws SQLException {
+    if (!way.hasUnfencedRows(connection, hasFence(connection))) {
+      return List.of();
+    }
+    return List.of(
+        Findings.warning(
+            "existing rows",
+            "The table has rows that Fencepost did not write. Unless that is done already, run"
+                + " `fencepost import`, or an entity's first update will overwrite its row."));
+  }
+
+  private boolean hasFence(Connection connection) throws SQLException {
+    try {
+      way.fence().read(connection, List.of(""), false);
+      return true;
+    } catch (SQLException failure) {
+      if (dialect.troubleOf(failure) != Trouble.MISSING_TABLE) {
+        throw failure;
+      }
+      connection.rollback();
+      return false;
+    }
+  }
+}

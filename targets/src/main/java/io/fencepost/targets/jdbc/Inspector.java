@@ -1,0 +1,23 @@
+package io.fencepost.targets.jdbc;
+
+import io.fencepost.protocol.Finding;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/** What {@link Checkup} asks a server. Names are quoted, and the caller rolls back afterwards. */
+interface Inspector {
+  /** Fails if the statement is malformed or the user lacks a right for it. It changes no data. */
+  void vet(Connection connection, String sql) throws SQLException;
+
+  /** Whether the server takes writes, and syncs each commit. */
+  List<Finding> checkSettings(Connection connection) throws SQLException;
+
+  /** Nothing, if the table has transactions and outlasts a crash. */
+  List<Finding> checkStorage(Connection connection, String table) throws SQLException;
+
+  boolean isUnique(Connection connection, String table, String column) throws SQLException;
+
+  /** Those that an insert must name. */
+  List<String> requiredColumns(Connection connection, String table) throws SQLException;
+}

@@ -1,0 +1,87 @@
+package io.fencepost.targets.jdbc;
+
+import io.fencepost.protocol.Finding;
+import io.fencepost.targets.Findings;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+final class PostgresInspector implements Inspector {
+  /** Only EXPLAIN tests rights without running a statement, and it takes no CALL. */
+  @Override
+  public void vet(Connection connection, String sql) throws SQLException {
+    if (sql.startsWith("CREATE")) {
+      Sql.run(connection, sql);
+      return;
+    }
+    int parameters;
+    try (PreparedStatement described = connection.prepareStatement(sql)) {
+      parameters = described.getParameterMetaData().getParameterCount();
+    }
+    if (sql.matches("(?is)\\s*(SELECT|INSERT|UPDATE|DELETE|MERGE|WITH)\\b[^;]*;?\\s*")) {
+      Sql.query(connection, "EXPLAIN " + sql, Collections.nCopies(parameters, null), row -> "");
+    }
+  }
+
+  @Override
+  public List<Finding> checkSettings(Connection connection) throws SQLException {
+    List<Finding> findings = new ArrayList<>();
+    findings.add(
+        is(connection, "fsync", "on")
+            ? Findings.good("durability", "Each commit is synced before it is answered.")
+            : Findings.problem("durability", "A power cut would lose updates. Set fsync = on."));
+    if (!is(connection, "full_page_writes", "on")) {
+      findings.add(
+          Findings.warning(
+              "durability", "Set full_page_writes = on, unless the disk never tears a page."));
+    }
+    if (is(connection, "transaction_read_only", "on")) {
+      findings.add(Findings.problem("rights", "The server is read-only. Name the primary."));
+    }
+    if (!is(connection, "server_encoding", "UTF8")) {
+      findings.add(
+          Findings.warning(
+              "mapping", "The database's encoding is not UTF8, so some text may be rejected."));
+    }
+    return findings;
+  }
+
+  @Override
+  public List<Finding> checkStorage(Connection connection, String table) throws SQLException {
+    String sql =
+        "SELECT 1 FROM pg_class WHERE oid = ?::regclass AND (relpersistence <> 'p' OR relkind = 'f')";
+    return Sql.text(connection, sql, table).isEmpty()
+        ? List.of()
+        : List.of(
+            Findings.problem(
+                "durability",
+                table + " is unlogged or foreign, and may lose commits. Use an ordinary table."));
+  }
+
+  @Override
+  public boolean isUnique(Connection connection, String table, String column) throws SQLException {
+    String sql =
+        """
+        SELECT 1 FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+        WHERE indrelid = ?::regclass AND '"' || attname || '"' = ?
+          AND indisunique AND indnkeyatts = 1 AND indpred IS NULL""";
+    return !Sql.text(connection, sql, table, column).isEmpty();
+  }
+
+  @Override
+  public List<String> requiredColumns(Connection connection, String table) throws SQLException {
+    String sql =
+        """
+        SELECT '"' || attname || '"' FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0
+          AND attnotnull AND NOT atthasdef AND attidentity = '' AND NOT attisdropped""";
+    return Sql.query(connection, sql, List.of(table), row -> row.getString(1));
+  }
+
+  private static boolean is(Connection connection, String setting, String value)
+      throws SQLException {
+    return Sql.text(connection, "SELECT current_setting(?)", setting).equals(value);
+  }
+}

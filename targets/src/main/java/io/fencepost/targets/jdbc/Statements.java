@@ -1,0 +1,94 @@
+package io.fencepost.targets.jdbc;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.OwnStatements;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.Findings;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The department's own SQL does the writing. Only tokens can be read back. */
+final class Statements implements Way {
+  private final Dialect dialect;
+  private final FenceTable fence;
+  private final NamedStatement write;
+  private final @Nullable NamedStatement delete;
+  private final @Nullable NamedStatement restore;
+
+  Statements(Dialect dialect, String fenceName, OwnStatements own) {
+    this.dialect = dialect;
+    fence = dialect.fenceTable(fenceName, false);
+    write = NamedStatement.parse(dialect, own.getWrite());
+    delete = own.getDelete().isBlank() ? null : NamedStatement.parse(dialect, own.getDelete());
+    restore = own.getRestore().isBlank() ? null : NamedStatement.parse(dialect, own.getRestore());
+  }
+
+  @Override
+  public FenceTable fence() {
+    return fence;
+  }
+
+  /** Neighbours that need the same statement travel together. */
+  @Override
+  public void write(Connection connection, List<Write> writes) throws SQLException {
+    NamedStatement current = write;
+    List<List<JsonNode>> runs = new ArrayList<>();
+    for (Write each : writes) {
+      NamedStatement needed = statementFor(each);
+      if (!needed.equals(current)) {
+        dialect.runEach(connection, current.sql(), runs);
+        runs.clear();
+        current = needed;
+      }
+      runs.add(needed.arguments(each));
+    }
+    dialect.runEach(connection, current.sql(), runs);
+  }
+
+  @Override
+  public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
+      throws SQLException {
+    return fence.readEach(connection, entities, false);
+  }
+
+  @Override
+  public List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
+      throws SQLException {
+    return fence.page(connection, after, mostRows, false);
+  }
+
+  @Override
+  public List<Finding> check(Connection connection) throws SQLException {
+    for (NamedStatement statement : Arrays.asList(write, delete, restore)) {
+      if (statement != null) {
+        dialect.inspector().vet(connection, statement.sql());
+      }
+    }
+    List<Finding> findings = new ArrayList<>();
+    findings.add(
+        Findings.good(
+            "mapping",
+            "The server accepts the statements. They were not run, so what a procedure or a trigger"
+                + " does is untested."));
+    if (restore == null) {
+      findings.add(
+          Findings.warning(
+              "mapping", "There is no restore statement. Add one, or a resync will not work."));
+    }
+    return findings;
+  }
+
+  private NamedStatement statementFor(Write each) throws Unfit {
+    NamedStatement usual = each.getKind() == Write.Kind.RESTORE ? restore : write;
+    if (usual == null) {
+      throw new Unfit("This database has no restore statement. Add one to its options.");
+    }
+    return each.getValue().isEmpty() && delete != null ? delete : usual;
+  }
+}
