@@ -1,0 +1,181 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.REJECTED;
+import static io.fencepost.targets.TargetConformance.of;
+import static io.fencepost.targets.TargetConformance.write;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Finding.Level;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.Target;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ParameterizedClass
+@EnumSource(Server.class)
+class MappingTest extends OnEachServer {
+  private static final String PATIENTS =
+      """
+      {columns: {table: patients, key_column: id, key_prefix: "patient/", fields: {
+        name: name, weight: "/body/weight", born: born, seen: seen, isolated: isolated,
+        first_allergy: "/allergies/0", notes: notes}}}""";
+
+  MappingTest(Server server) {
+    super(server);
+  }
+
+  @BeforeEach
+  void createTable() {
+    server.execute(
+        """
+        CREATE TABLE patients (id bigint PRIMARY KEY, name varchar(8), weight decimal(5,2), born date,
+          seen %s, isolated boolean, first_allergy char(9), notes json, ward int DEFAULT 4)"""
+            .formatted(server.either("timestamp", "datetime")));
+  }
+
+  @Test
+  void fieldsBecomeColumnsAndReadBackAsAPartThatMatches() {
+    Target target = connect(PATIENTS);
+    Write write =
+        write(
+            "patient/7",
+            1,
+            0,
+            json(
+                """
+                {'name':'Zoë','body':{'weight':61.5},'born':'1990-02-03','seen':'2027-01-04 10:30:00',
+                 'isolated':true,'allergies':['nuts','latex'],'notes':{'a':[1]},'unmapped':1}"""));
+    assertThat(verdicts(target, write)).containsExactly(APPLIED);
+    ByteString held = target.read(List.of("patient/7"), true).join().get(0).getValue();
+    assertThat(held.toStringUtf8())
+        .contains(
+            json("'body':{'weight':61.50}"), json("'isolated':true"), json("'allergies':['nuts']"))
+        .contains(json("'notes':{'a':[1]}"), json("'seen':'2027-01-04T10:30:00'"));
+    assertThat(target.matches(write.getValue(), held)).isTrue();
+    for (String change :
+        List.of("name = 'zoë'", "weight = 61.51", "isolated = false", "born = NULL")) {
+      server.execute("UPDATE patients SET " + change);
+      ByteString changed = target.read(List.of("patient/7"), true).join().get(0).getValue();
+      assertThat(target.matches(write.getValue(), changed)).as(change).isFalse();
+      offer(target, of(Write.Kind.RESTORE, write));
+    }
+  }
+
+  @Test
+  void anAbsentFieldIsNullAnUnmappedColumnStaysAndADeletionRemovesTheRow() {
+    server.execute(
+        "INSERT INTO patients (id, name, weight, ward) VALUES (1, 'Ann', 60, 9), (2, 'Bo', 70, 9)");
+    offer(
+        connect(PATIENTS),
+        write("patient/1", 1, 0, json("{'name':'Anne'}")),
+        write("patient/2", 1, 0, ""));
+    assertThat(server.query("SELECT concat_ws('|', id, name, weight, ward) FROM patients"))
+        .containsExactly("1|Anne|9");
+  }
+
+  @Test
+  void textThatIsTooLongIsRejectedUntilTheColumnIsWidened() {
+    Target target = connect(PATIENTS);
+    Write write = write("patient/1", 1, 0, json("{'name':'Maximiliane'}"));
+    assertThat(verdicts(target, write)).containsExactly(REJECTED);
+    server.execute(
+        "ALTER TABLE patients " + server.either("ALTER name TYPE text", "MODIFY name text"));
+    assertThat(verdicts(target, write)).containsExactly(APPLIED);
+  }
+
+  @Test
+  void aRowCannotBeReachedUnderASecondSpellingOfItsKey() {
+    Target target = connect(PATIENTS);
+    List<String> others = List.of("patient/007", "patient/+7", "patient/7 ", "patient/7x", "7");
+    offer(target, write("patient/7", 1, 0, "{}"));
+    for (String other : others) {
+      assertThat(verdicts(target, write(other, 2, 0, "{}"), write(other, 2, 0, "")))
+          .containsExactly(REJECTED, APPLIED);
+    }
+    assertThat(target.read(others, true).join()).allMatch(row -> row.getValue().isEmpty());
+    assertThat(server.query("SELECT id FROM patients")).containsExactly("7");
+  }
+
+  @Test
+  void aCollationThatIgnoresCaseNeverLetsOneEntityOverwriteAnother() {
+    if (server == Server.POSTGRES) {
+      server.execute(
+          "CREATE COLLATION blind (provider = icu, locale = 'und-u-ks-level2', deterministic = false)");
+    }
+    server.execute(
+        "CREATE TABLE wards (id varchar(9) %s PRIMARY KEY, beds int)"
+            .formatted(server.either("COLLATE blind", "")));
+    Target target = connect("{columns: {table: wards, key_column: id, fields: {beds: ''}}}");
+    assertThat(verdicts(target, write("icu", 1, 0), write("ICU", 2, 0), write("ICU", 3, 0, "")))
+        .containsExactly(APPLIED, REJECTED, APPLIED);
+    assertThat(server.query("SELECT concat(id, beds) FROM wards")).containsExactly("icu1");
+  }
+
+  @Test
+  void rowsThatWereThereBeforeAreReadAndPagedAndTheCheckAdvisesAnImport() {
+    server.execute("INSERT INTO patients (id, name) VALUES (10, 'Ann'), (9, 'Bo'), (100, 'Cy')");
+    Target target = connect(PATIENTS);
+    assertThat(target.check().join())
+        .anyMatch(found -> found.getDetail().contains("fencepost import"));
+    offer(target, write("patient/10", 5, 0, ""));
+    assertThat(target.page("", 2, true).join())
+        .map(
+            row ->
+                row.getEntity()
+                    + " "
+                    + row.getToken()
+                    + " "
+                    + row.getValue().toStringUtf8().contains("Bo"))
+        .containsExactly("patient/9 0 true", "patient/10 5 false");
+    assertThat(target.page("patient/10", 2, false).join())
+        .map(HeldRow::getEntity)
+        .containsExactly("patient/100");
+    assertThat(target.check().join())
+        .anyMatch(found -> found.getDetail().contains("fencepost import"));
+  }
+
+  @Test
+  void theCheckNamesWhatIsWrongWithATableAndMakesNone() {
+    server.execute(
+        server.either("CREATE UNLOGGED TABLE", "CREATE TABLE")
+            + " loose (id int, a int, needed int NOT NULL) "
+            + server.either("", "ENGINE = MyISAM"));
+    assertThat(complaints("{columns: {table: loose, key_column: id, fields: {a: a}}}"))
+        .contains("PROBLEM durability", "unique index", "WARNING mapping", "needed");
+    assertThat(complaints(PATIENTS.replace("born:", "birth:")))
+        .contains("PROBLEM mapping", "birth");
+    assertThat(complaints("{statements: {write: 'CALL nothing(:entity'}}"))
+        .contains("PROBLEM mapping");
+    assertThat(complaints(PATIENTS)).isEmpty();
+    assertThat(
+            server.query(
+                "SELECT table_name FROM information_schema.tables WHERE table_name LIKE 'fencepost%'"))
+        .isEmpty();
+  }
+
+  @Test
+  void aNameThatCouldCarrySqlAndAnUnknownParameterAreRefusedAtOnce() {
+    for (String options :
+        List.of(
+            "{fence_table: 'a\"; DROP TABLE b'}",
+            PATIENTS.replace("born:", "'b`':"),
+            "{statements: {write: 'CALL charge(:amount)'}}")) {
+      assertThatThrownBy(() -> connect(options)).isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  private String complaints(String options) {
+    return connect(options).check().join().stream()
+        .filter(found -> found.getLevel() != Level.GOOD)
+        .map(found -> found.getLevel() + " " + found.getSubject() + ": " + found.getDetail())
+        .collect(joining("\n"));
+  }
+}

@@ -1,0 +1,71 @@
+package io.fencepost.targets.jdbc;
+
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Answer.Verdict;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.Target;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+
+/** Gives each test an empty database, and closes the targets that it connects. */
+@Timeout(120)
+abstract class OnEachServer {
+  final Server server;
+  private final List<Target> targets = new ArrayList<>();
+
+  OnEachServer(Server server) {
+    this.server = server;
+  }
+
+  @BeforeEach
+  void emptyDatabase() {
+    server.empty();
+  }
+
+  @AfterEach
+  void closeTargets() {
+    targets.forEach(Target::close);
+  }
+
+  Target connect(String options) {
+    return connect(server.process().url(), options);
+  }
+
+  Target connect(String url, String options) {
+    Target target = Server.connect(url, options);
+    targets.add(target);
+    return target;
+  }
+
+  /** Runs the statement, in which NEW is the row, after each insert and update. */
+  void addTrigger(String table, String statement) {
+    if (server == Server.POSTGRES) {
+      server.execute(
+          "CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NULL; END $$"
+              .formatted(statement),
+          "CREATE TRIGGER fire AFTER INSERT OR UPDATE ON %s FOR EACH ROW EXECUTE FUNCTION fire()"
+              .formatted(table));
+    } else {
+      for (String event : List.of("INSERT", "UPDATE")) {
+        server.execute(
+            "CREATE TRIGGER on_%1$s AFTER %1$s ON %2$s FOR EACH ROW %3$s"
+                .formatted(event, table, statement));
+      }
+    }
+  }
+
+  static List<Answer> offer(Target target, Write... writes) {
+    return target.apply(List.of(writes)).join();
+  }
+
+  static List<Verdict> verdicts(Target target, Write... writes) {
+    return offer(target, writes).stream().map(Answer::getVerdict).toList();
+  }
+
+  static String json(String withSingleQuotes) {
+    return withSingleQuotes.replace('\'', '"');
+  }
+}

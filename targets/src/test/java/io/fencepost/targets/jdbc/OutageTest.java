@@ -1,0 +1,223 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.STALE;
+import static io.fencepost.targets.TargetConformance.answer;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Throwables;
+import io.fencepost.protocol.Finding.Level;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.Target;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Nothing that goes wrong with a server, a session or a node is ever a rejection. */
+@ParameterizedClass
+@EnumSource(Server.class)
+class OutageTest extends OnEachServer {
+  OutageTest(Server server) {
+    super(server);
+  }
+
+  @Test
+  void aLostAnswerToCommitIsSettledByTheFence() throws IOException {
+    server.execute("CREATE TABLE charges (token bigint)");
+    try (Relay relay = new Relay(server.process())) {
+      Target target =
+          connect(relay.url(), "{statements: {write: 'INSERT INTO charges VALUES (:token)'}}");
+      offer(target, write("a", 1, 0));
+      relay.arm(Relay.Fault.LOSE_ANSWER, "COMMIT");
+      assertThat(offer(target, write("a", 2, 1))).containsExactly(answer(STALE, 2));
+      assertThat(server.query("SELECT token FROM charges")).containsExactlyInAnyOrder("1", "2");
+    }
+  }
+
+  @Test
+  void aNodeThatFreezesWithLocksHeldDoesNotStopItsSuccessor() throws IOException {
+    Target successor = connect("{}");
+    offer(successor, write("idle", 1, 0), write("sending", 1, 0));
+    try (Relay idle = new Relay(server.process());
+        Relay sending = new Relay(server.process())) {
+      freezeAt(idle, "COMMIT", write("idle", 2, 1), write("first", 2, 0));
+      freezeAt(sending, "frozen", write("sending", 2, 1), write("sending", 3, 2, "\"frozen\""));
+      assertThat(
+              offer(successor, write("idle", 2, 1), write("first", 2, 0), write("sending", 2, 1)))
+          .containsOnly(answer(APPLIED, 2));
+    }
+  }
+
+  @Test
+  void aServerThatFreezesInMidTransactionFailsTheCallAndLaterSettlesIt() {
+    Target target = connect("{connections: 1}");
+    offer(target, write("a", 1, 0));
+    addTrigger("fencepost_parts", server.either("PERFORM pg_sleep(1)", "DO SLEEP(1)"));
+    var call = target.apply(List.of(write("a", 2, 1)));
+    String sleepers =
+        server.either(
+            "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'",
+            "SELECT 1 FROM information_schema.processlist WHERE state = 'User sleep'");
+    await().pollInterval(Duration.ofMillis(10)).until(() -> !server.query(sleepers).isEmpty());
+    server.process().freeze();
+    var queued = target.read(List.of("a"), false);
+    assertThatThrownBy(call::join).hasCauseInstanceOf(SQLException.class);
+    assertThatThrownBy(queued::join).hasCauseInstanceOf(SQLException.class);
+    server.process().thaw();
+    assertThat(offer(target, write("a", 2, 1))).containsExactly(answer(APPLIED, 2));
+  }
+
+  @Test
+  void aDeadlockWithTheDepartmentsOwnTransactionIsTriedAgain() throws SQLException {
+    server.execute(
+        "CREATE TABLE totals (id int PRIMARY KEY, n int)",
+        "INSERT INTO totals VALUES (1, 0), (2, 0)");
+    Target target =
+        connect("{statements: {write: 'UPDATE totals SET n = n + 1 WHERE id = :value'}}");
+    offer(target);
+    server.execute("CREATE TABLE weight (n int)");
+    try (Connection rival = server.process().connectAsAdmin()) {
+      rival.setAutoCommit(false);
+      // Each server picks its victim in its own way. This makes it the courier.
+      Sql.run(
+          rival,
+          server.either(
+              "SET deadlock_timeout = '1min'", "INSERT INTO weight SELECT seq FROM seq_1_to_99"));
+      Sql.run(rival, "UPDATE totals SET n = n + 10 WHERE id = 2");
+      var call = target.apply(List.of(write("a", 1, 0), write("a", 2, 1)));
+      String waiters =
+          server.either(
+              "SELECT 1 FROM pg_locks WHERE NOT granted",
+              "SELECT 1 FROM information_schema.innodb_lock_waits");
+      await().pollInterval(Duration.ofMillis(150)).until(() -> !Sql.text(rival, waiters).isEmpty());
+      Sql.run(rival, "UPDATE totals SET n = n + 10 WHERE id = 1");
+      rival.commit();
+      assertThat(call.join()).containsExactly(answer(APPLIED, 1), answer(APPLIED, 2));
+    }
+    assertThat(server.query("SELECT n FROM totals")).containsExactly("11", "11");
+  }
+
+  @Test
+  void aMissingTableOrColumnFailsTheCall() {
+    Target target = connect("{columns: {table: beds, key_column: id, fields: {bed: ''}}}");
+    assertThatThrownBy(() -> offer(target, write("1", 1, 0))).hasMessageContaining("beds");
+    server.execute("CREATE TABLE beds (id int PRIMARY KEY)");
+    assertThatThrownBy(() -> offer(target, write("1", 1, 0))).hasMessageContaining("bed");
+    server.execute("ALTER TABLE beds ADD bed int");
+    assertThat(verdicts(target, write("1", 1, 0))).containsExactly(APPLIED);
+  }
+
+  @Test
+  void aFullDatabaseFailsTheCallWithoutQuotingData() {
+    Target target = connect("{}");
+    offer(target, write("a", 1, 0));
+    addTrigger(
+        "fencepost_parts",
+        server.either(
+            "RAISE disk_full USING DETAIL = NEW.value",
+            "SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1114"));
+    assertThatThrownBy(() -> offer(target, write("a", 2, 1, "\"private\"")))
+        .hasCauseInstanceOf(SQLException.class)
+        .satisfies(
+            failure ->
+                assertThat(Throwables.getStackTraceAsString(failure)).doesNotContain("private"));
+  }
+
+  @Test
+  void aReadOnlyServerFailsWritesAndReadsAndTheCheck() throws SQLException {
+    offer(connect("{}"));
+    String setting =
+        server.either(
+            "ALTER DATABASE hospital SET default_transaction_read_only = ",
+            "SET GLOBAL read_only = ");
+    try (Connection admin = server.process().connectAsAdmin()) {
+      Sql.run(admin, setting + "ON");
+      try {
+        Target target = connect("{}");
+        assertThatThrownBy(() -> offer(target, write("a", 1, 0)))
+            .hasCauseInstanceOf(SQLException.class);
+        assertThatThrownBy(target.read(List.of("a"), false)::join)
+            .hasCauseInstanceOf(SQLException.class);
+        assertThat(target.check().join()).anyMatch(found -> found.getLevel() == Level.PROBLEM);
+      } finally {
+        Sql.run(admin, setting + "OFF");
+      }
+    }
+  }
+
+  @Test
+  void aWrongPasswordOrAMissingRightFailsTheCallUntilItIsMended(@TempDir Path folder)
+      throws Exception {
+    String user = server.either("clerk", "clerk@'127.%'");
+    server.executeAsAdmin(
+        "CREATE USER " + user + server.either(" PASSWORD ", " IDENTIFIED BY ") + "'right-secret'",
+        server.either("GRANT USAGE ON SCHEMA public TO ", "GRANT SELECT ON hospital.* TO ") + user);
+    Path file = folder.resolve("password");
+    Target target = connect(server.process().url("clerk"), "{password_file: '" + file + "'}");
+    assertFails(target, "cannot be read");
+    Files.writeString(file, "wrong-secret\n");
+    assertFails(target, "clerk");
+    Files.writeString(file, "right-secret\n");
+    assertFails(target, "denied");
+    offer(connect("{}"));
+    assertFails(target, "denied");
+    server.executeAsAdmin(
+        "GRANT SELECT, INSERT, UPDATE ON fencepost_parts TO " + user,
+        "GRANT SELECT, INSERT, UPDATE ON fencepost_parts%s TO %s"
+            .formatted(server.either("", "_sync"), user));
+    assertThat(verdicts(target, write("a", 1, 0))).containsExactly(APPLIED);
+    assertThat(target.check().join()).allMatch(found -> found.getLevel() == Level.GOOD);
+  }
+
+  @Test
+  void commitsAreSyncedOrTheCheckSaysThatTheyAreNot() throws SQLException {
+    String setting =
+        server.either(
+            "ALTER DATABASE hospital SET synchronous_commit = ",
+            "SET GLOBAL innodb_flush_log_at_trx_commit = ");
+    server.executeAsAdmin(setting + "0");
+    try {
+      server.execute("CREATE TABLE seen (setting text)");
+      Target target =
+          connect(
+              "{statements: {write: \"INSERT INTO seen VALUES (current_setting('synchronous_commit'))\"}}");
+      if (server == Server.POSTGRES) {
+        offer(target, write("a", 1, 0));
+        assertThat(server.query("SELECT setting FROM seen")).containsExactly("on");
+      } else {
+        assertThat(target.check().join())
+            .anyMatch(found -> found.getDetail().contains("innodb_flush_log_at_trx_commit"));
+      }
+    } finally {
+      server.executeAsAdmin(setting + "1");
+    }
+  }
+
+  private void freezeAt(Relay relay, String text, Write... writes) {
+    Target node = connect(relay.url(), "{}");
+    offer(node);
+    relay.arm(Relay.Fault.STALL, text);
+    node.apply(List.of(writes));
+    relay.struck.join();
+  }
+
+  private static void assertFails(Target target, String words) {
+    assertThatThrownBy(() -> offer(target, write("a", 1, 0)))
+        .hasMessageContaining(words)
+        .hasMessageNotContaining("secret");
+    assertThat(target.check().join())
+        .noneMatch(found -> found.getDetail().contains("secret"))
+        .anyMatch(found -> found.getLevel() == Level.PROBLEM && found.getDetail().contains(words));
+  }
+}
