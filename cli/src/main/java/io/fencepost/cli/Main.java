@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       EditCommand.class,
       StatusCommand.class,
       DatabaseCommand.class,
+      ImportCommand.class,
       NodesCommand.class,
       ShardsCommand.class,
       StoreCommand.class,

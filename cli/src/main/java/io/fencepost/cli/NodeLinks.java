@@ -6,6 +6,7 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.DatabaseCheckGrpc;
 import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.Identity;
+import io.fencepost.protocol.ImportGrpc;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.PlacementGrpc;
 import io.grpc.Grpc;
@@ -30,6 +31,8 @@ final class NodeLinks implements AutoCloseable {
   /** A node waits for a database that hangs, and then says so. */
   private static final long CHECK_TIMEOUT_SECONDS = 30;
 
+  private static final long IMPORT_TIMEOUT_SECONDS = 20;
+
   private final Map<String, ManagedChannel> channels = new HashMap<>();
 
   /** Good for one call. */
@@ -48,6 +51,12 @@ final class NodeLinks implements AutoCloseable {
   DatabaseCheckGrpc.DatabaseCheckFutureStub databaseCheck(String address) {
     return DatabaseCheckGrpc.newFutureStub(channel(address))
         .withDeadlineAfter(CHECK_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Good for one call, which may have to wait for a database. */
+  ImportGrpc.ImportFutureStub imports(String address) {
+    return ImportGrpc.newFutureStub(channel(address))
+        .withDeadlineAfter(IMPORT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   private ManagedChannel channel(String address) {

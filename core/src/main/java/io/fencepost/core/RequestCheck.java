@@ -45,6 +45,16 @@ public final class RequestCheck {
     }
   }
 
+  /** Why no request could name that entity, if none could. */
+  public static Optional<String> problemWithKey(String entity) {
+    try {
+      checkKey("entity's key", entity, Limits.MAX_KEY_BYTES);
+      return Optional.empty();
+    } catch (Problem problem) {
+      return Optional.of(String.valueOf(problem.getMessage()));
+    }
+  }
+
   private static void check(Request request) throws Problem {
     checkKey("entity's key", request.getEntity(), Limits.MAX_KEY_BYTES);
     switch (request.getOperationCase()) {

@@ -7,6 +7,8 @@ import io.fencepost.core.reign.Reign;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.core.state.ShardState.Replayed;
+import io.fencepost.protocol.AdoptRequest;
+import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
@@ -188,6 +190,17 @@ public final class Shard {
       done.accept(Optional.of(Failures.NOT_LEADER));
     } else {
       reign.control(control, done);
+    }
+  }
+
+  /** Adopts those entities' rows of a database that is importing. Exactly one callback follows. */
+  public void adopt(AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {
+    if (reign == null
+        || !request.getEntitiesList().stream()
+            .allMatch(entity -> KeyHash.contains(state.range(), KeyHash.of(entity)))) {
+      failed.accept(Failures.NOT_LEADER);
+    } else {
+      reign.adopt(request, done, failed);
     }
   }
 

@@ -12,6 +12,7 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Cancel;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.QueueReport;
@@ -205,6 +206,16 @@ final class LoneShard implements Log, Databases, Workers, Caller {
         writes.stream().map(w -> applied.setToken(w.getToken()).build()).toList();
     boolean up = pharmacyUp || database.getName().equals("records");
     tasks.add(up ? () -> done.accept(answers) : () -> failed.accept("It is down"));
+  }
+
+  @Override
+  public void read(
+      Database database,
+      List<String> entities,
+      boolean withValues,
+      Consumer<List<HeldRow>> answered,
+      Consumer<String> failed) {
+    tasks.add(() -> failed.accept("It cannot be read"));
   }
 
   @Override

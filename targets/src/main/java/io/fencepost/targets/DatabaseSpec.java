@@ -87,6 +87,10 @@ public final class DatabaseSpec {
       checkOptions(database.getJdbc());
       // It connects to nothing yet. Were it to throw once listed, it would stop every node.
       Targets.connect(database).close();
+      checkArgument(
+          !database.getImporting() || !database.getJdbc().hasStatements(),
+          "%s is written by its own statements, so its rows cannot be read back and imported.",
+          name);
     } else {
       checkArgument(
           DividedStore.storesOf(database.getAddress()).stream().allMatch(DatabaseSpec::isStore),

@@ -2,6 +2,7 @@ package io.fencepost.core.port;
 
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,5 +17,13 @@ public interface Databases {
       Database database,
       List<Write> writes,
       Consumer<List<Answer>> answered,
+      Consumer<String> failed);
+
+  /** Likewise, with what the database has committed for each entity, in order. */
+  void read(
+      Database database,
+      List<String> entities,
+      boolean withValues,
+      Consumer<List<HeldRow>> answered,
       Consumer<String> failed);
 }

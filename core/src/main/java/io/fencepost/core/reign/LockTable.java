@@ -71,6 +71,17 @@ final class LockTable {
     }
   }
 
+  /** A turn for the leader itself, until {@link #passOn}. Null unless the lock is free. */
+  @Nullable EntityLock takeIfFree(String entity, String holder) {
+    if (locks.containsKey(entity) || locks.size() >= settings.maxLocks()) {
+      return null;
+    }
+    EntityLock lock = new EntityLock(entity);
+    lock.holder = holder;
+    locks.put(entity, lock);
+    return lock;
+  }
+
   /** Drops the caller's waiting lock request that has the same id as this one. */
   void cancel(Call cancel) {
     EntityLock lock = locks.get(cancel.entity());

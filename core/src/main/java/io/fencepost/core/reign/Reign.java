@@ -8,6 +8,8 @@ import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.ShardState;
+import io.fencepost.protocol.AdoptRequest;
+import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LeaderReport;
@@ -40,6 +42,7 @@ public final class Reign {
   private final Patches patches;
   private final Reads reads;
   private final Intake intake;
+  private final Imports imports;
   private final List<Courier> couriers = new ArrayList<>();
   private boolean movingHorizon;
 
@@ -71,6 +74,7 @@ public final class Reign {
     patches = new Patches(context);
     reads = new Reads(context);
     intake = new Intake(ports.nanoClock(), settings.maxWaiters(), this::begun, this::begin);
+    imports = new Imports(context, intake::offer, patches::patch);
     for (ApplyQueue queue : state.queues().all()) {
       couriers.add(new Courier(queue, settings, ports, proposals));
     }
@@ -85,7 +89,13 @@ public final class Reign {
 
   public void handle(Call call) {
     switch (call.request().getOperationCase()) {
-      case LOCK, PATCH, READ, CANCEL -> intake.offer(call);
+      case LOCK, PATCH, READ, CANCEL -> {
+        if (imports.areUnderWay()) {
+          imports.offer(call);
+        } else {
+          intake.offer(call);
+        }
+      }
       default -> begin(call);
     }
   }
@@ -103,6 +113,10 @@ public final class Reign {
             () -> done.accept(Optional.of(Failures.OUTCOME_UNKNOWN)));
   }
 
+  public void adopt(AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {
+    imports.adopt(request, done, failed);
+  }
+
   /** The state has just replayed this reign's entry with that sequence number. */
   public void replayed(long sequence) {
     context.proposals().replayed(sequence);
@@ -112,6 +126,7 @@ public final class Reign {
   public long tick() {
     long nowNanos = context.ports().nanoClock().getAsLong();
     context.timers().runDue(nowNanos);
+    imports.advance();
     intake.advance(nowNanos);
     patches.retryCopies();
     long nextRound =
@@ -121,6 +136,7 @@ public final class Reign {
 
   public void end() {
     guard.end();
+    imports.end();
     intake.end();
     context.confirmations().end();
     context.proposals().end();

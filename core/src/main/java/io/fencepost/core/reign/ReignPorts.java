@@ -4,7 +4,11 @@ import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Workers;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -55,8 +59,26 @@ final class ReignPorts {
   }
 
   private Databases guard(Databases databases) {
-    return (database, writes, answered, failed) ->
+    return new Databases() {
+      @Override
+      public void offer(
+          Database database,
+          List<Write> writes,
+          Consumer<List<Answer>> answered,
+          Consumer<String> failed) {
         databases.offer(database, writes, unlessEnded(answered), unlessEnded(failed));
+      }
+
+      @Override
+      public void read(
+          Database database,
+          List<String> entities,
+          boolean withValues,
+          Consumer<List<HeldRow>> answered,
+          Consumer<String> failed) {
+        databases.read(database, entities, withValues, unlessEnded(answered), unlessEnded(failed));
+      }
+    };
   }
 
   private Workers guard(Workers workers) {

@@ -24,9 +24,8 @@ final class Tokens {
   /** The first of that many tokens in a row, or 0 if the next block is not yet in the log. */
   long take(int count) {
     long left = state.tokenCeiling() - next + 1;
-    if (left - count < block / 2 && !reserving) {
-      reserving = true;
-      proposals.addOther(entry -> entry.setReserveTokens(block), () -> reserving = false, () -> {});
+    if (left - count < block / 2) {
+      reserve(block);
     }
     if (left < count) {
       return 0;
@@ -37,5 +36,23 @@ final class Tokens {
 
   boolean isBeyondAllGiven(long token) {
     return token >= next;
+  }
+
+  /** A token above that one, as all later ones will be; or 0 until the log has reserved as far. */
+  long takeAbove(long token) {
+    if (token >= state.tokenCeiling()) {
+      reserve(token - state.tokenCeiling() + block);
+      return 0;
+    }
+    next = Math.max(next, token + 1);
+    return take(1);
+  }
+
+  private void reserve(long tokens) {
+    if (!reserving) {
+      reserving = true;
+      proposals.addOther(
+          entry -> entry.setReserveTokens(tokens), () -> reserving = false, () -> {});
+    }
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BacklogEntryId;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.ImportBookmark;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
@@ -29,11 +30,13 @@ public final class ApplyQueue {
   private long backlogBytes;
   private long parked;
   private String sweptTo;
+  private ImportBookmark bookmark;
   private boolean paused;
   private int catchUpCap;
 
   ApplyQueue(Storage storage, QueueImage image) {
     database = image.getDatabase();
+    bookmark = image.getImportBookmark();
     addedAtToken = image.getAddedAtToken();
     line =
         new Line(
@@ -54,6 +57,13 @@ public final class ApplyQueue {
   /** False for an update from before this database was added, whatever name it gave. */
   public boolean existedAt(long token) {
     return token > addedAtToken;
+  }
+
+  /** At the start, unless an import of the database as it is now described has come further. */
+  public ImportBookmark importBookmark() {
+    return bookmark.getChangedIn() == database.getChangedIn()
+        ? bookmark
+        : ImportBookmark.newBuilder().setChangedIn(database.getChangedIn()).build();
   }
 
   public Line line() {
@@ -134,6 +144,9 @@ public final class ApplyQueue {
     if (control.hasPaused()) {
       paused = control.getPaused();
     }
+    if (control.hasImportBookmark()) {
+      bookmark = control.getImportBookmark();
+    }
     if (control.hasCatchUpCap()) {
       catchUpCap = control.getCatchUpCap();
     }
@@ -182,6 +195,7 @@ public final class ApplyQueue {
     QueueImage.Builder image =
         QueueImage.newBuilder()
             .setDatabase(database)
+            .setImportBookmark(bookmark)
             .setAddedAtToken(addedAtToken)
             .setNextPosition(line.end())
             .setBacklogBytes(backlogBytes)

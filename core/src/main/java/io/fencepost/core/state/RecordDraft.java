@@ -51,7 +51,7 @@ public final class RecordDraft {
     put(
         StoredPart.newBuilder()
             .setDatabase(part.getDatabase())
-            .setToken(token)
+            .setToken(part.getAdopted() ? part.getPrevious() : token)
             .setValue(part.getValue())
             .build());
   }

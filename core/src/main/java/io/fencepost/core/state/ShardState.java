@@ -233,6 +233,9 @@ public final class ShardState {
     long queuedMillis = timeMillis + leaderlessMillis;
     for (Step step : intent.getStepsList()) {
       for (StepPart part : step.getPartsList()) {
+        if (part.getAdopted()) {
+          continue;
+        }
         queues
             .withId(part.getDatabase())
             .add(

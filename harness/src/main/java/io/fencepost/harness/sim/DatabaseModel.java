@@ -2,6 +2,7 @@ package io.fencepost.harness.sim;
 
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
@@ -117,6 +118,21 @@ final class DatabaseModel {
         applyUnheard(node, writes, world.between(0, 4 * TIME_OUT_MICROS));
       }
     }
+  }
+
+  /** It keeps no values, so its rows have only their tokens. */
+  void read(
+      Node node, List<String> entities, Consumer<List<HeldRow>> done, Consumer<String> failed) {
+    if (health != Health.UP && health != Health.SLOW) {
+      node.later(TIME_OUT_MICROS, () -> failed.accept("The database does not answer"));
+      return;
+    }
+    List<HeldRow> rows = new ArrayList<>();
+    for (String entity : entities) {
+      rows.add(
+          HeldRow.newBuilder().setEntity(entity).setToken(tokens.getOrDefault(entity, 0L)).build());
+    }
+    node.later(world.delay(2 * World.MILLISECOND), () -> done.accept(rows));
   }
 
   private void applyUnheard(Node node, List<Write> writes, long afterMicros) {

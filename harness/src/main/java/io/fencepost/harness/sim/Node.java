@@ -1,14 +1,18 @@
 package io.fencepost.harness.sim;
 
 import io.fencepost.core.Shard;
+import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Workers;
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.Split;
+import io.fencepost.protocol.Write;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -213,6 +217,29 @@ final class Node {
     return name;
   }
 
+  private Databases databases() {
+    return new Databases() {
+      @Override
+      public void offer(
+          Database database,
+          List<Write> writes,
+          Consumer<List<Answer>> answered,
+          Consumer<String> failed) {
+        group.database(database.getName()).offer(Node.this, writes, answered, failed);
+      }
+
+      @Override
+      public void read(
+          Database database,
+          List<String> entities,
+          boolean withValues,
+          Consumer<List<HeldRow>> answered,
+          Consumer<String> failed) {
+        group.database(database.getName()).read(Node.this, entities, answered, failed);
+      }
+    };
+  }
+
   private Shard newShard() {
     clockOriginNanos = world.between(-(1L << 60), 1L << 60);
     Ports ports =
@@ -221,8 +248,7 @@ final class Node {
             () -> world.nowMicros() / World.MILLISECOND,
             group.log.portOf(this),
             storage,
-            (database, writes, answered, failed) ->
-                group.database(database.getName()).offer(this, writes, answered, failed),
+            databases(),
             workers(200),
             workers(3 * World.MILLISECOND),
             this::foundChild,

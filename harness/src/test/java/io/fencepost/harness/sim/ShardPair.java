@@ -8,12 +8,14 @@ import io.fencepost.core.Caller;
 import io.fencepost.core.RequestCheck;
 import io.fencepost.core.Settings;
 import io.fencepost.core.Shard;
+import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Workers;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Request;
@@ -30,7 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Two replicas of a shard on a faultless log. The database "up" answers, and "down" does not. */
-final class ShardPair implements Log, Workers, Caller {
+final class ShardPair implements Databases, Log, Workers, Caller {
   private static final HashRange ALL_KEYS = HashRange.newBuilder().setUntil(KeyHash.SPACE).build();
   private static final List<Database> DATABASES =
       List.of(
@@ -140,7 +142,7 @@ final class ShardPair implements Log, Workers, Caller {
             () -> 0,
             this,
             storage,
-            this::offer,
+            this,
             this,
             this,
             (split, child) -> {},
@@ -148,7 +150,18 @@ final class ShardPair implements Log, Workers, Caller {
     return new Shard(ALL_KEYS, DATABASES, Settings.DEFAULTS, ports);
   }
 
-  private void offer(
+  @Override
+  public void read(
+      Database database,
+      List<String> entities,
+      boolean withValues,
+      Consumer<List<HeldRow>> answered,
+      Consumer<String> failed) {
+    events.add(() -> failed.accept("It cannot be read."));
+  }
+
+  @Override
+  public void offer(
       Database database,
       List<Write> writes,
       Consumer<List<Answer>> answered,

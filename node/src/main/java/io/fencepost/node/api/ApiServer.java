@@ -62,6 +62,7 @@ public final class ApiServer implements AutoCloseable {
             .addService(new CoordinatorService(host, admission).definition())
             .addService(new AdminService(host))
             .addService(new PlacementService(host))
+            .addService(new ImportService(host))
             .addService(new DatabaseCheckService())
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)

@@ -8,9 +8,14 @@ import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Workers;
 import io.fencepost.node.replication.ReplicatedLog;
 import io.fencepost.node.storage.StateStore;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -63,15 +68,39 @@ final class RealPorts {
   }
 
   private static Databases databases(Surroundings node, Executor shardThread) {
-    return (database, writes, answered, failed) ->
-        node.target(database)
-            .apply(writes)
-            .whenComplete(
-                (answers, failure) ->
-                    shardThread.execute(
-                        failure == null
-                            ? () -> answered.accept(answers)
-                            : () -> failed.accept(describe(failure))));
+    return new Databases() {
+      @Override
+      public void offer(
+          Database database,
+          List<Write> writes,
+          Consumer<List<Answer>> answered,
+          Consumer<String> failed) {
+        bringBack(node.target(database).apply(writes), shardThread, answered, failed);
+      }
+
+      @Override
+      public void read(
+          Database database,
+          List<String> entities,
+          boolean withValues,
+          Consumer<List<HeldRow>> answered,
+          Consumer<String> failed) {
+        bringBack(node.target(database).read(entities, withValues), shardThread, answered, failed);
+      }
+    };
+  }
+
+  private static <T> void bringBack(
+      CompletableFuture<T> call,
+      Executor shardThread,
+      Consumer<T> answered,
+      Consumer<String> failed) {
+    call.whenComplete(
+        (answer, failure) ->
+            shardThread.execute(
+                failure == null
+                    ? () -> answered.accept(answer)
+                    : () -> failed.accept(describe(failure))));
   }
 
   private static Workers workers(

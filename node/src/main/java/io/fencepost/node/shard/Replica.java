@@ -9,6 +9,8 @@ import io.fencepost.node.replication.LogListener;
 import io.fencepost.node.replication.ReplicatedLog;
 import io.fencepost.node.replication.Replication;
 import io.fencepost.node.storage.StateStore;
+import io.fencepost.protocol.AdoptRequest;
+import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
@@ -33,6 +35,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -195,6 +198,10 @@ final class Replica implements LogListener {
     CompletableFuture<Optional<Failure>> done = new CompletableFuture<>();
     thread.execute(() -> shard.control(control, done::complete));
     return done;
+  }
+
+  void adopt(AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {
+    thread.execute(() -> shard.adopt(request, done, failed));
   }
 
   CompletableFuture<ReplicaReport> report() {

@@ -9,16 +9,19 @@ import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Workers;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AnswerBatch;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.WriteBatch;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The world of a {@link Rehearsal}: in memory, on one thread, and nothing ever fails. */
-final class ScratchPorts implements Log, Workers {
+final class ScratchPorts implements Log, Databases, Workers {
   private static final int STEPS = 8;
 
   private final Consumer<LogEntry> replay;
@@ -45,7 +48,7 @@ final class ScratchPorts implements Log, Workers {
         System::currentTimeMillis,
         this,
         new MemoryTables(),
-        databases(),
+        this,
         this,
         this,
         (split, child) -> {},
@@ -67,16 +70,29 @@ final class ScratchPorts implements Log, Workers {
     }
   }
 
-  private Databases databases() {
-    return (database, writes, answered, failed) -> {
-      WriteBatch batch = overTheWire(WriteBatch.newBuilder().addAllWrites(writes).build());
-      AnswerBatch.Builder answers = AnswerBatch.newBuilder();
-      for (Write write : batch.getWritesList()) {
-        answers.addAnswers(
-            Answer.newBuilder().setVerdict(Answer.Verdict.APPLIED).setToken(write.getToken()));
-      }
-      later(() -> answered.accept(overTheWire(answers.build()).getAnswersList()));
-    };
+  @Override
+  public void offer(
+      Database database,
+      List<Write> writes,
+      Consumer<List<Answer>> answered,
+      Consumer<String> failed) {
+    WriteBatch batch = overTheWire(WriteBatch.newBuilder().addAllWrites(writes).build());
+    AnswerBatch.Builder answers = AnswerBatch.newBuilder();
+    for (Write write : batch.getWritesList()) {
+      answers.addAnswers(
+          Answer.newBuilder().setVerdict(Answer.Verdict.APPLIED).setToken(write.getToken()));
+    }
+    later(() -> answered.accept(overTheWire(answers.build()).getAnswersList()));
+  }
+
+  @Override
+  public void read(
+      Database database,
+      List<String> entities,
+      boolean withValues,
+      Consumer<List<HeldRow>> answered,
+      Consumer<String> failed) {
+    later(() -> failed.accept("A rehearsal keeps no rows."));
   }
 
   @Override

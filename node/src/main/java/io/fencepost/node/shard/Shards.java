@@ -6,8 +6,11 @@ import io.fencepost.core.Failures;
 import io.fencepost.core.RequestCheck;
 import io.fencepost.core.Settings;
 import io.fencepost.node.replication.Replication;
+import io.fencepost.protocol.AdoptRequest;
+import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
@@ -19,6 +22,7 @@ import io.fencepost.protocol.ReshapeRequest;
 import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
+import io.fencepost.targets.Target;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -159,6 +163,23 @@ public final class Shards implements AutoCloseable {
         .withId(shard)
         .map(replica -> replica.control(control))
         .orElse(CompletableFuture.completedFuture(Optional.of(Failures.NOT_LEADER)));
+  }
+
+  /** Exactly one callback follows. */
+  public void adoptRows(
+      AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {
+    holdings
+        .withId(request.getShard())
+        .ifPresentOrElse(
+            replica -> replica.adopt(request, done, failed),
+            () -> failed.accept(Failures.NOT_LEADER));
+  }
+
+  /** Empty unless this node's charter describes the database just so. */
+  public Optional<Target> targetIfListed(Database database) {
+    return keeper.charter().getDatabasesList().contains(database)
+        ? Optional.of(node.target(database))
+        : Optional.empty();
   }
 
   /** Returns the shards whose replicas no longer wait. */

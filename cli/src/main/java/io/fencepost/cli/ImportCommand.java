@@ -1,0 +1,77 @@
+package io.fencepost.cli;
+
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.PlacementChange;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = {
+      "Adopts the rows that a database already holds, without delivering them back.",
+      "",
+      "The cluster goes on serving. Until the import has ended, a request for an entity first"
+          + " adopts its row, or is refused. If the command is interrupted, run it again: it goes"
+          + " on where it was. Stop all writers that bypass Fencepost first."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Every row is adopted, and the import has ended.",
+      "1:The import has not ended. Rows that need repair are listed on standard output."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {"  fencepost import pharmacy", "  fencepost import records --rate 20000"})
+final class ImportCommand implements Callable<Integer> {
+  @Mixin private Endpoints endpoints;
+
+  @Parameters(paramLabel = "DATABASE")
+  private String name;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "At most this many rows a second. Default: as fast as it goes.")
+  private double rowsPerSecond = Double.POSITIVE_INFINITY;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      defaultValue = "120",
+      description = "How long to wait for a node or the database that is away. Default: 120.")
+  private int waitSeconds;
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    if (!(rowsPerSecond >= 1) || waitSeconds < 0) {
+      throw new IllegalArgumentException("--rate must be at least 1, and --wait at least 0.");
+    }
+    try (DatabaseList list = new DatabaseList(endpoints)) {
+      Database database = list.update(name, it -> it.setImporting(true));
+      ImportProgress progress = new ImportProgress(name);
+      try (ImportCalls calls =
+              new ImportCalls(endpoints, database, Duration.ofSeconds(waitSeconds), progress);
+          progress) {
+        new ImportRun(calls, progress, rowsPerSecond).toTheEnd();
+      }
+      if (progress.unfit() > 0) {
+        System.err.printf(
+            "The import of %s has not ended: %,d rows cannot be adopted. Requests for those entities"
+                + " are refused. Repair or delete the rows in the database, and run this again.%n",
+            name, progress.unfit());
+        return ExitCode.SOFTWARE;
+      }
+      // Refused if the database was described anew meanwhile, since its rows may then be others.
+      list.change(
+          PlacementChange.newBuilder()
+              .setReplaceDatabase(database.toBuilder().setImporting(false)));
+      System.err.println("The import of " + name + " has ended: every row is adopted.");
+      return ExitCode.OK;
+    }
+  }
+}

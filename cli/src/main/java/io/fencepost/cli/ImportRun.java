@@ -1,0 +1,83 @@
+package io.fencepost.cli;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.protocol.AdoptResponse;
+import io.fencepost.protocol.ImportBookmark;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Goes through a database's keys once, from the bookmark on, with a few pages under way. */
+final class ImportRun {
+  private static final int PAGES_IN_FLIGHT = 4;
+
+  /** A capped rate is spread over the second, so that updates meet no bursts. */
+  private static final int PAGES_PER_SECOND_AT_LEAST = 20;
+
+  private record Page(List<String> keys, Future<AdoptResponse> outcome) {}
+
+  private final ImportCalls calls;
+  private final ImportProgress progress;
+  private final RateLimiter rate;
+  private final int mostPageKeys;
+  private final ArrayDeque<Page> inFlight = new ArrayDeque<>();
+  private ImportBookmark bookmark = ImportBookmark.getDefaultInstance();
+
+  ImportRun(ImportCalls calls, ImportProgress progress, double rowsPerSecond) {
+    this.calls = calls;
+    this.progress = progress;
+    rate = RateLimiter.create(rowsPerSecond);
+    mostPageKeys = (int) Math.ceil(rowsPerSecond / PAGES_PER_SECOND_AT_LEAST);
+  }
+
+  void toTheEnd() throws InterruptedException, ExecutionException {
+    bookmark = calls.adopt(List.of(), bookmark).getBookmark();
+    progress.begin(bookmark.getRows());
+    ExecutorService senders =
+        Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).build());
+    try {
+      List<String> keys = calls.keysAfter(bookmark.getAfter());
+      for (; !keys.isEmpty(); keys = calls.keysAfter(keys.get(keys.size() - 1))) {
+        for (List<String> page : Lists.partition(keys, Math.min(mostPageKeys, keys.size()))) {
+          send(page, senders);
+        }
+      }
+      while (!inFlight.isEmpty()) {
+        finishOldest();
+      }
+    } finally {
+      senders.shutdownNow();
+    }
+  }
+
+  private void send(List<String> keys, ExecutorService senders)
+      throws InterruptedException, ExecutionException {
+    rate.acquire(keys.size());
+    while (inFlight.size() >= PAGES_IN_FLIGHT
+        || (!inFlight.isEmpty() && inFlight.getFirst().outcome().isDone())) {
+      finishOldest();
+    }
+    ImportBookmark reached = bookmark;
+    inFlight.add(new Page(keys, senders.submit(() -> calls.adopt(keys, reached))));
+  }
+
+  /**
+   * Pages end in order here, and the bookmark never passes an unfit row: it has to be met again.
+   */
+  private void finishOldest() throws InterruptedException, ExecutionException {
+    Page page = inFlight.removeFirst();
+    progress.add(page.keys().size(), page.outcome().get());
+    if (progress.unfit() == 0) {
+      bookmark =
+          bookmark.toBuilder()
+              .setAfter(page.keys().get(page.keys().size() - 1))
+              .setRows(bookmark.getRows() + page.keys().size())
+              .build();
+    }
+  }
+}

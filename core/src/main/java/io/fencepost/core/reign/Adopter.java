@@ -1,0 +1,278 @@
+package io.fencepost.core.reign;
+
+import com.google.common.collect.Lists;
+import io.fencepost.core.Json;
+import io.fencepost.core.state.Records;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.Step;
+import io.fencepost.protocol.StepPart;
+import io.fencepost.protocol.StoredRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Adopts one database's rows, in batches: looks at the record, reads the row, and then takes a turn
+ * of the entity's lock to look at the record again and log the part.
+ *
+ * <p>No lock is held while the database is asked, and none need be. Nothing is delivered for an
+ * entity until its record has a part, and a part never goes away. So a row is current however long
+ * ago it was read, if the record still has no part when the turn comes.
+ */
+final class Adopter {
+  private static final int MAX_CHECKS_IN_FLIGHT = 2;
+  private static final int MAX_CHECK_ENTITIES = 512;
+  private static final int MAX_BATCHES_IN_FLIGHT = 4;
+  private static final int FIRST_BATCH_ROWS = 16;
+  private static final int MAX_BATCH_ROWS = 512;
+  private static final int FULL_BATCH_BYTES = 1 << 20;
+  private static final int MAX_UNREAD = 32_768;
+  private static final long RETRY_MILLIS = 5;
+  private static final long PATIENCE_NANOS = 10_000_000_000L;
+
+  private record Wanted(
+      String entity, boolean urgent, long sinceNanos, List<Consumer<Adoption>> waiting) {}
+
+  private record Turn(Wanted wanted, EntityLock lock, HeldRow row) {}
+
+  private record Judged(long baseVersion, Adoption adoption) {}
+
+  /** What a request waits for goes before what the import command does. */
+  private static final class Lanes {
+    final ArrayDeque<Wanted> urgent = new ArrayDeque<>();
+    final ArrayDeque<Wanted> bulk = new ArrayDeque<>();
+
+    ArrayDeque<Wanted> of(Wanted wanted) {
+      return wanted.urgent() ? urgent : bulk;
+    }
+
+    int size() {
+      return urgent.size() + bulk.size();
+    }
+
+    List<Wanted> take(int most) {
+      List<Wanted> taken = new ArrayList<>();
+      while (taken.size() < most && size() > 0) {
+        taken.add(urgent.isEmpty() ? bulk.removeFirst() : urgent.removeFirst());
+      }
+      return taken;
+    }
+  }
+
+  private final Context reign;
+  private final Database database;
+  private final Records records;
+  private final Map<String, Wanted> open = new HashMap<>();
+  private final Lanes unchecked = new Lanes();
+  private final Lanes unread = new Lanes();
+  private int checksInFlight;
+  private int batchesInFlight;
+  private int batchRows = FIRST_BATCH_ROWS;
+
+  Adopter(Context reign, Database database) {
+    this.reign = reign;
+    this.database = database;
+    records = reign.state().records();
+  }
+
+  Database database() {
+    return database;
+  }
+
+  /** Calls back once, later, unless the reign ends first. */
+  void adopt(String entity, boolean urgent, Consumer<Adoption> done) {
+    Wanted wanted = open.get(entity);
+    if (wanted == null) {
+      wanted = new Wanted(entity, urgent, nowNanos(), new ArrayList<>(1));
+      open.put(entity, wanted);
+      unchecked.of(wanted).add(wanted);
+    }
+    wanted.waiting().add(done);
+  }
+
+  /** Sends on what has gathered. */
+  void advance() {
+    while (unchecked.size() > 0 && checksInFlight < MAX_CHECKS_IN_FLIGHT) {
+      check(unchecked.take(MAX_CHECK_ENTITIES));
+    }
+    while (unread.size() > 0 && batchesInFlight < MAX_BATCHES_IN_FLIGHT) {
+      read(unread.take(batchRows));
+    }
+  }
+
+  /** Whatever has been adopted gets no further than this, and so never waits for the database. */
+  private void check(List<Wanted> batch) {
+    checksInFlight++;
+    reign
+        .ports()
+        .workers()
+        .run(
+            () -> batch.stream().map(this::hasPart).toList(),
+            haveParts -> {
+              checksInFlight--;
+              for (int i = 0; i < batch.size(); i++) {
+                checked(batch.get(i), haveParts.get(i));
+              }
+            });
+  }
+
+  private boolean hasPart(Wanted wanted) {
+    return Adoption.hasPart(records.read(wanted.entity()), database.getId());
+  }
+
+  private void checked(Wanted wanted, boolean hasPart) {
+    if (hasPart) {
+      finish(wanted, Adoption.HAD_PART);
+    } else if (unread.size() >= MAX_UNREAD) {
+      finish(wanted, Adoption.unavailable("Too many rows wait to be read from it."));
+    } else {
+      unread.of(wanted).add(wanted);
+    }
+  }
+
+  private void read(List<Wanted> batch) {
+    batchesInFlight++;
+    reign
+        .ports()
+        .databases()
+        .read(
+            database,
+            batch.stream().map(Wanted::entity).toList(),
+            /* withValues= */ true,
+            rows -> takeTurns(batch, rows),
+            error -> readFailed(batch, error));
+  }
+
+  /** The rows may only have been too large together, or one of them may be unreadable. */
+  private void readFailed(List<Wanted> batch, String error) {
+    batchesInFlight--;
+    Adoption unreachable = Adoption.unavailable("The row could not be read (" + error + ").");
+    if (batch.size() == 1) {
+      finish(batch.get(0), unreachable);
+    } else {
+      batchRows = Math.max(1, Math.min(batchRows, batch.size() / 4));
+      Lists.reverse(batch).forEach(wanted -> unread.of(wanted).addFirst(wanted));
+    }
+    for (ArrayDeque<Wanted> lane : List.of(unread.urgent, unread.bulk)) {
+      while (!lane.isEmpty() && isOverdue(lane.getFirst())) {
+        finish(lane.removeFirst(), unreachable);
+      }
+    }
+  }
+
+  private void takeTurns(List<Wanted> batch, List<HeldRow> rows) {
+    long rowBytes = rows.stream().mapToLong(HeldRow::getSerializedSize).sum() / rows.size();
+    long fitting = Math.max(1, FULL_BATCH_BYTES / Math.max(1, rowBytes));
+    batchRows = (int) Math.min(fitting, Math.min(MAX_BATCH_ROWS, batchRows + rows.size()));
+    List<Turn> turns = new ArrayList<>();
+    for (int i = 0; i < batch.size(); i++) {
+      Wanted wanted = batch.get(i);
+      if (Adoption.isNoRow(rows.get(i))) {
+        finish(wanted, Adoption.NO_ROW);
+        continue;
+      }
+      EntityLock lock = reign.locks().takeIfFree(wanted.entity(), "import");
+      if (lock == null) {
+        retry(wanted, "The entity is locked.");
+      } else {
+        turns.add(new Turn(wanted, lock, rows.get(i)));
+      }
+    }
+    if (turns.isEmpty()) {
+      batchesInFlight--;
+      return;
+    }
+    reign
+        .ports()
+        .workers()
+        .run(() -> turns.stream().map(this::judge).toList(), judged -> settle(turns, judged));
+  }
+
+  /** The lock keeps the record still while a worker reads it. */
+  private Judged judge(Turn turn) {
+    StoredRecord record = records.read(turn.wanted().entity());
+    return new Judged(record.getVersion(), Adoption.of(turn.row(), record, database.getId()));
+  }
+
+  private void settle(List<Turn> turns, List<Judged> judged) {
+    boolean logged = false;
+    for (int i = 0; i < turns.size(); i++) {
+      logged |= settle(turns.get(i), judged.get(i));
+    }
+    if (logged) {
+      // The batch keeps its place until it is replayed, so an import goes no faster than the log.
+      reign.proposals().addOther(entry -> {}, () -> batchesInFlight--, () -> {});
+    } else {
+      batchesInFlight--;
+    }
+  }
+
+  /** Returns whether it goes into the log. */
+  private boolean settle(Turn turn, Judged judged) {
+    if (judged.adoption().kind() != Adoption.Kind.ADOPTED) {
+      finish(turn.wanted(), judged.adoption());
+    } else if (reign.proposals().isFull()) {
+      finish(turn.wanted(), Adoption.unavailable(reign.proposals().whyFull().getDetail()));
+    } else {
+      long token = reign.tokens().takeAbove(turn.row().getToken());
+      if (token != 0) {
+        log(turn, judged.baseVersion(), token);
+        return true;
+      }
+      retry(turn.wanted(), "The leader is reserving more tokens.");
+    }
+    reign.locks().passOn(turn.lock(), LockTable.NO_ENTRY);
+    return false;
+  }
+
+  private void log(Turn turn, long baseVersion, long token) {
+    StepPart.Builder part =
+        StepPart.newBuilder()
+            .setDatabase(database.getId())
+            .setAdopted(true)
+            .setPrevious(turn.row().getToken())
+            .setValue(Json.orDeletion(turn.row().getValue()));
+    Intent intent =
+        Intent.newBuilder()
+            .setEntity(turn.wanted().entity())
+            .setBaseVersion(baseVersion)
+            .addSteps(Step.newBuilder().setToken(token).addParts(part))
+            .build();
+    reign
+        .proposals()
+        .add(
+            intent,
+            entry -> {
+              reign.locks().passOn(turn.lock(), entry);
+              finish(turn.wanted(), Adoption.ADOPTED);
+            },
+            () -> {});
+  }
+
+  /** New requests for the entity wait for this, so its lock's queue can only grow shorter. */
+  private void retry(Wanted wanted, String why) {
+    if (isOverdue(wanted)) {
+      finish(wanted, Adoption.unavailable(why));
+    } else {
+      reign.timers().after(RETRY_MILLIS, () -> unchecked.of(wanted).add(wanted));
+    }
+  }
+
+  private void finish(Wanted wanted, Adoption adoption) {
+    open.remove(wanted.entity());
+    wanted.waiting().forEach(done -> done.accept(adoption));
+  }
+
+  private boolean isOverdue(Wanted wanted) {
+    return nowNanos() - wanted.sinceNanos() > PATIENCE_NANOS;
+  }
+
+  private long nowNanos() {
+    return reign.ports().nanoClock().getAsLong();
+  }
+}

@@ -1,0 +1,67 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.Json;
+import io.fencepost.core.state.RecordDraft;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.StoredRecord;
+
+/**
+ * What came of looking for one entity's row in a database that is importing.
+ *
+ * @param why for {@code UNFIT} and {@code UNAVAILABLE}: a sentence that never quotes the value
+ */
+record Adoption(Kind kind, String why) {
+  enum Kind {
+    ADOPTED,
+    /** The record has a part for that database, even if a deleted one. It is newer than any row. */
+    HAD_PART,
+    NO_ROW,
+    /** The row cannot become a part until someone has repaired it. */
+    UNFIT,
+    /** Nothing is known, and a later try may do better. */
+    UNAVAILABLE
+  }
+
+  static final Adoption ADOPTED = new Adoption(Kind.ADOPTED, "");
+  static final Adoption HAD_PART = new Adoption(Kind.HAD_PART, "");
+  static final Adoption NO_ROW = new Adoption(Kind.NO_ROW, "");
+
+  /** The shard's tokens go on above a row's, so one row must not be able to use them all up. */
+  private static final long ROW_TOKEN_LIMIT = Limits.TOKEN_LIMIT / 2;
+
+  static Adoption unavailable(String why) {
+    return new Adoption(Kind.UNAVAILABLE, why);
+  }
+
+  static boolean hasPart(StoredRecord record, int database) {
+    return record.getPartsList().stream().anyMatch(part -> part.getDatabase() == database);
+  }
+
+  static boolean isNoRow(HeldRow row) {
+    return row.hasValue() && row.getValue().isEmpty() && row.getToken() == 0;
+  }
+
+  /** What laying that row into the record would come to. It parses the value, so use a worker. */
+  static Adoption of(HeldRow row, StoredRecord record, int database) {
+    int bytes = row.getValue().size();
+    if (hasPart(record, database)) {
+      return HAD_PART;
+    } else if (!row.hasValue()) {
+      return unfit("The database cannot give its value back.");
+    } else if (row.getToken() < 0 || row.getToken() >= ROW_TOKEN_LIMIT) {
+      return unfit("Its fence token is not from 0 to 2^52.");
+    } else if (bytes > Limits.MAX_PART_BYTES) {
+      return unfit("Its value is over 1 MiB.");
+    } else if (RecordDraft.bytesOf(record.getPartsList()) + bytes > Limits.MAX_RECORD_BYTES) {
+      return unfit("With its value, the record would be over 8 MiB.");
+    } else if (bytes > 0 && !Json.isValid(row.getValue())) {
+      return unfit("Its value is not JSON in UTF-8.");
+    }
+    return ADOPTED;
+  }
+
+  static Adoption unfit(String why) {
+    return new Adoption(Kind.UNFIT, why);
+  }
+}

@@ -1,0 +1,61 @@
+package io.fencepost.node.api;
+
+import com.google.common.base.Throwables;
+import io.fencepost.node.shard.Shards;
+import io.fencepost.protocol.AdoptRequest;
+import io.fencepost.protocol.AdoptResponse;
+import io.fencepost.protocol.HeldRows;
+import io.fencepost.protocol.ImportGrpc;
+import io.fencepost.protocol.ListRowsRequest;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+
+/** What {@code fencepost import} asks of this node. Whatever fails here may be tried again. */
+final class ImportService extends ImportGrpc.ImportImplBase {
+  private static final int PAGE_ROWS = 4_096;
+
+  private final Host host;
+
+  ImportService(Host host) {
+    this.host = host;
+  }
+
+  @Override
+  public void listRows(ListRowsRequest request, StreamObserver<HeldRows> observer) {
+    AdminService.reply(
+        observer,
+        shards()
+            .targetIfListed(request.getDatabase())
+            .orElseThrow(() -> unavailable("This node has another description of the database."))
+            .page(request.getAfter(), PAGE_ROWS, /* withValues= */ false)
+            .handle(
+                (rows, failure) -> {
+                  if (failure != null) {
+                    String why = Throwables.getRootCause(failure).getMessage();
+                    throw unavailable("The database's rows could not be listed (" + why + ").");
+                  }
+                  return HeldRows.newBuilder().addAllRows(rows).build();
+                }));
+  }
+
+  @Override
+  public void adopt(AdoptRequest request, StreamObserver<AdoptResponse> observer) {
+    CompletableFuture<AdoptResponse> answer = new CompletableFuture<>();
+    shards()
+        .adoptRows(
+            request,
+            answer::complete,
+            failure -> answer.completeExceptionally(unavailable(failure.getDetail())));
+    AdminService.reply(observer, answer);
+  }
+
+  private Shards shards() {
+    return host.router().orElseThrow(() -> unavailable(Host.NOT_A_MEMBER)).shards();
+  }
+
+  private static StatusRuntimeException unavailable(String why) {
+    return Status.UNAVAILABLE.withDescription(why).asRuntimeException();
+  }
+}
