@@ -17,6 +17,8 @@ import picocli.CommandLine.Command;
       DatabaseCapCommand.class,
       DatabaseParkedCommand.class,
       DatabaseRetryCommand.class,
+      DatabaseVerifyCommand.class,
+      DatabaseResyncCommand.class,
     },
     footerHeading = "%nExamples:%n",
     footer = {

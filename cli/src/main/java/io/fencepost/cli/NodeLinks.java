@@ -3,6 +3,7 @@ package io.fencepost.cli;
 import com.google.common.base.Throwables;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.ComparisonGrpc;
 import io.fencepost.protocol.DatabaseCheckGrpc;
 import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.Identity;
@@ -33,6 +34,9 @@ final class NodeLinks implements AutoCloseable {
 
   private static final long IMPORT_TIMEOUT_SECONDS = 20;
 
+  /** The node waits for a database, which may be slow. */
+  private static final long COMPARISON_TIMEOUT_SECONDS = 15;
+
   private final Map<String, ManagedChannel> channels = new HashMap<>();
 
   /** Good for one call. */
@@ -59,7 +63,19 @@ final class NodeLinks implements AutoCloseable {
         .withDeadlineAfter(IMPORT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  private ManagedChannel channel(String address) {
+  /** Good for one call. */
+  ComparisonGrpc.ComparisonBlockingStub comparison(String address) {
+    return ComparisonGrpc.newBlockingStub(channel(address))
+        .withDeadlineAfter(COMPARISON_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Good for one call. */
+  ImportGrpc.ImportBlockingStub rows(String address) {
+    return ImportGrpc.newBlockingStub(channel(address))
+        .withDeadlineAfter(COMPARISON_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private synchronized ManagedChannel channel(String address) {
     ManagedChannel channel =
         channels.computeIfAbsent(
             address,

@@ -34,7 +34,12 @@ final class QueueControls {
   static void send(
       Endpoints endpoints, String name, Function<ClusterStatus.Shard, QueueControl.Builder> wish)
       throws InterruptedException {
-    StatusSource source = new StatusSource(endpoints);
+    send(new StatusSource(endpoints), name, wish);
+  }
+
+  static void send(
+      StatusSource source, String name, Function<ClusterStatus.Shard, QueueControl.Builder> wish)
+      throws InterruptedException {
     ClusterStatus status = source.fetch();
     indexOf(name, status.databases().stream().map(ClusterStatus.Database::name).toList());
     Set<ClusterStatus.Range> told = new HashSet<>();

@@ -47,6 +47,14 @@ final class StatusSource {
     return partial;
   }
 
+  /** For a long command, which may outlast the nodes that the operator named. */
+  void alsoAsk(List<ClusterStatus.Node> nodes) {
+    nodes.stream()
+        .map(ClusterStatus.Node::address)
+        .filter(address -> !addresses.contains(address))
+        .forEach(addresses::add);
+  }
+
   String silence() {
     return "No member of a cluster answers at %s. Check --endpoints or --dir, and that `fencepost init` has run."
         .formatted(String.join(", ", addresses));

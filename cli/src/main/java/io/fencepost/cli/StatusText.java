@@ -231,7 +231,7 @@ final class StatusText {
         Locale.ROOT, "%.1f %ciB", bytes / Math.pow(1024, power), "KMGTPE".charAt(power - 1));
   }
 
-  private static String duration(long millis) {
+  static String duration(long millis) {
     long seconds = millis / 1000;
     if (seconds == 0) {
       return millis + " ms";

@@ -2,6 +2,7 @@ package io.fencepost.core;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.reign.Reign;
 import io.fencepost.core.state.ApplyQueue;
@@ -202,6 +203,11 @@ public final class Shard {
     } else {
       reign.adopt(request, done, failed);
     }
+  }
+
+  /** Empty unless it serves. */
+  public Optional<Expectations> expectations() {
+    return Optional.ofNullable(reign).map(Reign::expectations);
   }
 
   /** Does what is due. Returns the nanoseconds until it wants calling again, if nothing happens. */

@@ -2,8 +2,11 @@ package io.fencepost.core.port;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.StoredRecord;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -60,5 +63,17 @@ public class MemoryTables implements Storage {
   public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
     return new TreeMap<>(rows(table).subMap(from, until))
         .entrySet().stream().allMatch(row -> visitor.visit(row.getKey(), row.getValue()));
+  }
+
+  @Override
+  public boolean scanRecords(long from, long until, Visitor visitor) {
+    return rows(Table.RECORDS).entrySet().stream()
+        .filter(row -> from <= hashOf(row) && hashOf(row) < until)
+        .sorted(Comparator.comparingLong(MemoryTables::hashOf))
+        .allMatch(row -> visitor.visit(row.getKey(), row.getValue()));
+  }
+
+  private static long hashOf(Map.Entry<byte[], byte[]> row) {
+    return KeyHash.of(new String(row.getKey(), StandardCharsets.UTF_8));
   }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Storage {
   enum Table {
-    /** Only {@link #get} and {@link #amend} apply to this one. */
+    /** Only {@link #get}, {@link #amend} and {@link #scanRecords} apply to this one. */
     RECORDS,
     RECEIPTS,
     BACKLOG,
@@ -41,4 +41,11 @@ public interface Storage {
 
   /** Visits those keys in order, as of one moment. Returns false if the visitor stopped it. */
   boolean scan(Table table, byte[] from, byte[] until, Visitor visitor);
+
+  /**
+   * Visits the records whose key hash is at least {@code from} and below {@code until}, in the
+   * order of that hash and then of the key. Each is read as it is visited, and one that is first
+   * written meanwhile may be missed. Returns false if the visitor stopped it.
+   */
+  boolean scanRecords(long from, long until, Visitor visitor);
 }

@@ -3,6 +3,7 @@ package io.fencepost.core.reign;
 import io.fencepost.core.Call;
 import io.fencepost.core.Failures;
 import io.fencepost.core.Settings;
+import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.courier.Courier;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
@@ -43,6 +44,7 @@ public final class Reign {
   private final Reads reads;
   private final Intake intake;
   private final Imports imports;
+  private final Expectations expectations;
   private final List<Courier> couriers = new ArrayList<>();
   private boolean movingHorizon;
 
@@ -73,6 +75,7 @@ public final class Reign {
     commits = new Commits(context, grants);
     patches = new Patches(context);
     reads = new Reads(context);
+    expectations = new Expectations(state, ports, term);
     intake = new Intake(ports.nanoClock(), settings.maxWaiters(), this::begun, this::begin);
     imports = new Imports(context, intake::offer, patches::patch);
     for (ApplyQueue queue : state.queues().all()) {
@@ -85,6 +88,10 @@ public final class Reign {
 
   public long term() {
     return term;
+  }
+
+  public Expectations expectations() {
+    return expectations;
   }
 
   public void handle(Call call) {
@@ -142,6 +149,7 @@ public final class Reign {
     context.proposals().end();
     context.locks().end();
     patches.end();
+    expectations.end();
   }
 
   public LeaderReport report() {

@@ -9,6 +9,7 @@ import io.fencepost.protocol.StoredQueueEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -45,6 +46,11 @@ public final class Backlog {
 
   public boolean isParked(String entity) {
     return storage.get(Table.PARKED, key(entity, 0)) != null;
+  }
+
+  public Optional<ParkedChain> parkedChain(String entity) {
+    return Optional.ofNullable(storage.get(Table.PARKED, key(entity, 0)))
+        .map(stored -> Stored.parse(ParkedChain.parser(), stored));
   }
 
   public List<ParkedChain> parkedChains(int most) {

@@ -7,10 +7,14 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.RecordCursor;
 import io.fencepost.protocol.Step;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.StoredRecord;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 
 /**
@@ -35,6 +39,21 @@ public final class Records {
   public StoredRecord read(String entity) {
     byte[] joined = storage.get(Table.RECORDS, entity.getBytes(UTF_8));
     return joined == null ? StoredRecord.getDefaultInstance() : onlyListed(latest(joined));
+  }
+
+  /** Visits those from the cursor up to that key hash. Returns whether it reached their end. */
+  public boolean readFrom(
+      RecordCursor from, long untilHash, BiPredicate<String, StoredRecord> visitor) {
+    byte[] after = from.getAfterBytes().toByteArray();
+    return storage.scanRecords(
+        from.getHash(),
+        untilHash,
+        (key, joined) -> {
+          String entity = new String(key, UTF_8);
+          boolean done =
+              KeyHash.of(entity) == from.getHash() && Arrays.compareUnsigned(key, after) <= 0;
+          return done || visitor.test(entity, latest(joined));
+        });
   }
 
   /** False, and changes nothing, unless the intent follows the entity's current version. */

@@ -63,6 +63,7 @@ public final class ApiServer implements AutoCloseable {
             .addService(new AdminService(host))
             .addService(new PlacementService(host))
             .addService(new ImportService(host))
+            .addService(new ComparisonService(host))
             .addService(new DatabaseCheckService())
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** What {@code fencepost import} asks of this node. Whatever fails here may be tried again. */
 final class ImportService extends ImportGrpc.ImportImplBase {
-  private static final int PAGE_ROWS = 4_096;
+  static final int PAGE_ROWS = 4_096;
 
   private final Host host;
 

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.Call;
 import io.fencepost.core.Shard;
 import io.fencepost.node.Fatal;
+import io.fencepost.node.compare.Leader;
 import io.fencepost.node.replication.DamagedDataException;
 import io.fencepost.node.replication.LogListener;
 import io.fencepost.node.replication.ReplicatedLog;
@@ -202,6 +203,10 @@ final class Replica implements LogListener {
 
   void adopt(AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {
     thread.execute(() -> shard.adopt(request, done, failed));
+  }
+
+  Leader asLeader() {
+    return new Leader(shard, thread, node::target);
   }
 
   CompletableFuture<ReplicaReport> report() {

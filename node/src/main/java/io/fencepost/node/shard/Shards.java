@@ -5,6 +5,7 @@ import io.fencepost.core.Caller;
 import io.fencepost.core.Failures;
 import io.fencepost.core.RequestCheck;
 import io.fencepost.core.Settings;
+import io.fencepost.node.compare.Leader;
 import io.fencepost.node.replication.Replication;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
@@ -180,6 +181,11 @@ public final class Shards implements AutoCloseable {
     return keeper.charter().getDatabasesList().contains(database)
         ? Optional.of(node.target(database))
         : Optional.empty();
+  }
+
+  /** Empty if no replica here has that key hash. One that does not lead refuses each question. */
+  public Optional<Leader> leaderOf(long keyHash) {
+    return Optional.ofNullable(holdings.ownerOf(keyHash)).map(Replica::asLeader);
   }
 
   /** Returns the shards whose replicas no longer wait. */

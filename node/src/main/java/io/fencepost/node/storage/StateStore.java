@@ -223,6 +223,11 @@ public final class StateStore implements Storage, AutoCloseable {
   }
 
   @Override
+  public boolean scanRecords(long from, long until, Visitor visitor) {
+    return records.scan(from, until, visitor);
+  }
+
+  @Override
   public void close() {
     callOffCompacting();
     inUse.writeLock().lock();

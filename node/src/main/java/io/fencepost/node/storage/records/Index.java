@@ -2,10 +2,12 @@ package io.fencepost.node.storage.records;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import io.fencepost.protocol.HashRange;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -95,6 +97,17 @@ final class Index {
       splitting.unlock();
     }
     return child;
+  }
+
+  /** Each step takes the keys that one table has between those hashes at that moment. */
+  Iterable<List<Fingerprint>> slicesBetween(long fromHash, long untilHash) {
+    long first = Math.max(fromHash, from);
+    long end = Math.min(untilHash, until);
+    List<IndexTable> slices =
+        first < end
+            ? Arrays.asList(tables).subList(tableNumber(first), tableNumber(end - 1) + 1)
+            : List.of();
+    return Iterables.transform(slices, table -> table.keysBetween(first, end));
   }
 
   boolean isCounted() {

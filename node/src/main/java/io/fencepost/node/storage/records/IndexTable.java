@@ -1,6 +1,8 @@
 package io.fencepost.node.storage.records;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One slice of an {@link Index}, by open addressing. A slot is the fingerprint's halves, the
@@ -61,6 +63,18 @@ final class IndexTable {
     if (slots[at + PLACES + depth] == from) {
       set(at, depth, to);
     }
+  }
+
+  /** Those whose hash is at least {@code from} and below {@code until}, in no order. */
+  synchronized List<Fingerprint> keysBetween(long from, long until) {
+    List<Fingerprint> found = new ArrayList<>();
+    for (int at = 0; at < slots.length; at += SLOT) {
+      long keyHash = Fingerprint.keyHashIn(slots[at]);
+      if (slots[at + VERSION] != 0 && from <= keyHash && keyHash < until) {
+        found.add(new Fingerprint(slots[at], slots[at + 1]));
+      }
+    }
+    return found;
   }
 
   /** Moves the keys from that hash on into a new table, which does not count yet. */

@@ -1,13 +1,13 @@
 package io.fencepost.node.storage.records;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.core.port.Storage.Visitor;
 import io.fencepost.node.replication.DamagedDataException;
 import io.fencepost.node.storage.records.Rows.Row;
 import io.fencepost.protocol.HashRange;
@@ -52,6 +52,7 @@ public final class RecordFiles implements AutoCloseable {
   private final SegmentFiles files = new SegmentFiles(System::nanoTime);
   private final Room room;
   private final Cleaner cleaner;
+  private final RecordReader reader;
 
   /** Writes, links and retires in the order asked, so that a snapshot finds all of its files. */
   private final ScheduledExecutorService writing = thread("record-writer");
@@ -79,6 +80,7 @@ public final class RecordFiles implements AutoCloseable {
   private RecordFiles(Segments segments, Index index, Supplier<Room.Disk> disk) {
     this.segments = segments;
     this.index = index;
+    reader = new RecordReader(index, segments);
     room = new Room(disk);
     cleaner = new Cleaner(segments, index, files, room, this::retire);
     writing.scheduleWithFixedDelay(
@@ -117,7 +119,12 @@ public final class RecordFiles implements AutoCloseable {
   /** The record as it was last folded, and then each change since. */
   public byte @Nullable [] get(byte[] key) {
     Fingerprint fingerprint = Fingerprint.of(key, 0, key.length);
-    return read(key, fingerprint, index.get(fingerprint));
+    return reader.read(key, fingerprint, index.get(fingerprint));
+  }
+
+  /** As {@link io.fencepost.core.port.Storage#scanRecords}. */
+  public boolean scan(long fromHash, long untilHash, Visitor visitor) {
+    return reader.scan(fromHash, untilHash, visitor);
   }
 
   /** As {@link io.fencepost.core.port.Storage#amend}. Waits only if the disk has fallen behind. */
@@ -138,7 +145,8 @@ public final class RecordFiles implements AutoCloseable {
                 0,
                 0,
                 version,
-                fold.apply(Bytes.concat(requireNonNull(read(key, fingerprint, chain)), change)));
+                fold.apply(
+                    Bytes.concat(requireNonNull(reader.read(key, fingerprint, chain)), change)));
     index.put(fingerprint, version, row.depth(), append(row));
     return true;
   }
@@ -247,20 +255,6 @@ public final class RecordFiles implements AutoCloseable {
     if (cleaner.isShedding()) {
       attempt(this::clean);
     }
-  }
-
-  /** Starts over whenever the cleaner has moved a row meanwhile. Null for a key that has none. */
-  private byte @Nullable [] read(byte[] key, Fingerprint fingerprint, Chain first) {
-    for (Chain chain = first; chain != Chain.EMPTY; ) {
-      byte[] rows = segments.read(chain);
-      if (rows != null) {
-        return Rows.joinValues(rows, key, chain.version);
-      }
-      Chain tried = chain;
-      chain = index.get(fingerprint);
-      checkState(!chain.isAt(tried), "A record's file was closed, but the record has not moved");
-    }
-    return null;
   }
 
   private long append(Row row) {

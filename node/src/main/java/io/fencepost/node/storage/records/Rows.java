@@ -58,6 +58,13 @@ final class Rows {
     return Fingerprint.of(rows, offset + HEADER_BYTES, keyBytes);
   }
 
+  /** Of the first row, which must be whole. */
+  static byte[] key(byte[] rows) {
+    checkedLength(rows, 0);
+    int keyBytes = ByteBuffer.wrap(rows).getShort(KEY_LENGTH_AT);
+    return Arrays.copyOfRange(rows, HEADER_BYTES, HEADER_BYTES + keyBytes);
+  }
+
   static int depth(byte[] rows, int offset) {
     return rows[offset + DEPTH_AT];
   }

@@ -1,0 +1,124 @@
+package io.fencepost.cli;
+
+import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.ComparisonGrpc.ComparisonBlockingStub;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.IdentifyRequest;
+import io.fencepost.protocol.Identity;
+import io.fencepost.protocol.ListRowsRequest;
+import io.fencepost.protocol.QueueControl;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Takes calls to whichever node leads a key hash, through elections and splits. Thread-safe. */
+final class ComparisonCalls implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final long PAUSE_MILLIS = 200;
+
+  private final NodeLinks links = new NodeLinks();
+  private final StatusSource source;
+  private volatile ClusterStatus status;
+
+  ComparisonCalls(Endpoints endpoints) throws InterruptedException {
+    source = new StatusSource(endpoints);
+    status = source.fetch();
+    source.alsoAsk(status.nodes());
+  }
+
+  ClusterStatus status() {
+    return status;
+  }
+
+  /** As far as the last status knows. A shard's first hash never changes. */
+  ClusterStatus.Shard shardOf(long keyHash) {
+    return status.shards().stream()
+        .filter(shard -> shard.range().from() <= keyHash)
+        .max(Comparator.comparingLong(shard -> shard.range().from()))
+        .orElseThrow(ComparisonCalls::leaderless);
+  }
+
+  /** Good for one call, inside {@link #persist}. */
+  ComparisonBlockingStub leaderOf(long keyHash) {
+    return links.comparison(addressOfLeader(keyHash));
+  }
+
+  /** Inside {@link #persist}. Any node would do, and a leader is known to be up. */
+  List<HeldRow> rowsAfter(String entity, String database) {
+    String address = addressOfLeader(0);
+    ListRowsRequest.Builder request = ListRowsRequest.newBuilder().setAfter(entity);
+    Identity node = links.admin(address).identify(IdentifyRequest.getDefaultInstance());
+    described(database, node.getCharter()).ifPresent(request::setDatabase);
+    return links.rows(address).listRows(request.build()).getRowsList();
+  }
+
+  /** Repeats the call until it is answered, and says what went wrong each time. */
+  <T> T persist(Supplier<T> call, Consumer<String> troubled) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      ClusterStatus tried = status;
+      try {
+        return call.get();
+      } catch (StatusRuntimeException failed) {
+        String why = NodeLinks.explain(failed);
+        if (failed.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+          throw new IllegalArgumentException(why, failed);
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IllegalStateException(
+              "No progress for %d s (%s). See `fencepost status`. It is safe to run this again."
+                  .formatted(PATIENCE.toSeconds(), why),
+              failed);
+        }
+        troubled.accept(why);
+        Thread.sleep(PAUSE_MILLIS);
+        refresh(tried);
+      }
+    }
+  }
+
+  synchronized void control(String database, QueueControl wish) throws InterruptedException {
+    QueueControls.send(source, database, shard -> wish.toBuilder());
+  }
+
+  boolean isImporting(String database) {
+    List<String> addresses = status.nodes().stream().map(ClusterStatus.Node::address).toList();
+    return described(database, links.charter(addresses)).filter(Database::getImporting).isPresent();
+  }
+
+  @Override
+  public void close() {
+    links.close();
+  }
+
+  private String addressOfLeader(long keyHash) {
+    String leader = shardOf(keyHash).leader();
+    return status.nodes().stream()
+        .filter(node -> node.name().equals(leader))
+        .findAny()
+        .orElseThrow(ComparisonCalls::leaderless)
+        .address();
+  }
+
+  private static Optional<Database> described(String name, Charter charter) {
+    return charter.getDatabasesList().stream().filter(it -> it.getName().equals(name)).findAny();
+  }
+
+  private synchronized void refresh(ClusterStatus tried) throws InterruptedException {
+    if (status.equals(tried)) {
+      status = source.tryFetch().orElse(tried);
+      source.alsoAsk(status.nodes());
+    }
+  }
+
+  private static StatusRuntimeException leaderless() {
+    return Status.UNAVAILABLE.withDescription("A shard has no leader.").asRuntimeException();
+  }
+}

@@ -1,0 +1,138 @@
+package io.fencepost.cli;
+
+import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code verify} and {@code resync} print.
+ *
+ * @param counts by standing
+ * @param valuesCompared false if the database cannot give values back
+ * @param rowsListed false while it is being imported, when rows without a part are to be expected
+ */
+record ComparisonReport(
+    String database,
+    boolean differs,
+    Map<String, Long> counts,
+    List<Example> examples,
+    boolean valuesCompared,
+    boolean rowsListed) {
+
+  private static final List<Standing> VERIFIED =
+      List.of(
+          Standing.IN_STEP,
+          Standing.LAGGING,
+          Standing.PARKED,
+          Standing.GIVEN_UP,
+          Standing.BEHIND,
+          Standing.DIFFERENT,
+          Standing.AHEAD,
+          Standing.UNKNOWN);
+
+  record Example(
+      String entity, String standing, long token, long databaseToken, @Nullable String message) {}
+
+  /**
+   * @param restoring absent unless a resync came before
+   */
+  static ComparisonReport of(
+      String database,
+      @Nullable Tally restoring,
+      Tally verified,
+      boolean rowsListed,
+      boolean withMessages) {
+    Map<Standing, Tally> sources = new LinkedHashMap<>();
+    if (restoring != null) {
+      sources.put(Standing.RESTORED, restoring);
+      sources.put(Standing.REJECTED, restoring);
+    }
+    VERIFIED.forEach(standing -> sources.put(standing, verified));
+    Map<String, Long> counts = new LinkedHashMap<>();
+    List<Example> examples = new ArrayList<>();
+    sources.forEach(
+        (standing, tally) -> {
+          counts.put(name(standing), tally.count(standing));
+          tally.examples(standing).forEach(it -> examples.add(example(it, withMessages)));
+        });
+    return new ComparisonReport(
+        database,
+        verified.differences() > 0,
+        counts,
+        examples,
+        !verified.isOfTokensOnly(),
+        rowsListed);
+  }
+
+  String toText() {
+    TextTable summary = new TextTable("STANDING", "ENTITIES>", "MEANING");
+    counts.forEach(
+        (standing, count) -> {
+          if (count > 0 || standing.equals(name(Standing.IN_STEP))) {
+            Standing named = Standing.valueOf(standing.toUpperCase(Locale.ROOT));
+            summary.add(standing, count, meaning(named));
+          }
+        });
+    StringBuilder text = new StringBuilder(summary.toString());
+    if (!examples.isEmpty()) {
+      text.append('\n').append(examplesTable());
+    }
+    text.append('\n');
+    if (!valuesCompared) {
+      text.append("Only tokens were compared, since this database gives no values back.\n");
+    }
+    if (!rowsListed) {
+      text.append("Unknown rows were not looked for, since an import is under way.\n");
+    }
+    return text + database + (differs ? " DIFFERS from" : " agrees with") + " the coordinator.\n";
+  }
+
+  private TextTable examplesTable() {
+    boolean quotes = examples.stream().anyMatch(it -> it.message() != null);
+    TextTable table =
+        new TextTable("ENTITY", "STANDING", "TOKEN>", "DATABASE'S TOKEN>", quotes ? "MESSAGE" : "");
+    for (Example example : examples) {
+      table.add(
+          example.entity(),
+          example.standing(),
+          Long.toString(example.token()),
+          Long.toString(example.databaseToken()),
+          example.message() == null ? "" : example.message());
+    }
+    return table;
+  }
+
+  private String meaning(Standing standing) {
+    return switch (standing) {
+      case RESTORED -> "were given their current state, without the steps that led to it";
+      case REJECTED -> "the database refused their current state; --messages shows why";
+      case LAGGING -> "their updates are on the way";
+      case PARKED ->
+          "their updates are held back; see `fencepost database parked " + database + "`";
+      case GIVEN_UP -> "an operator gave their latest update up; left alone";
+      case BEHIND -> "the database lacks updates that it once confirmed; resync restores them";
+      case DIFFERENT -> "the right token with another value, as after a write around Fencepost";
+      case AHEAD -> "the database has a token that was never committed; left alone";
+      case UNKNOWN -> "rows for which the coordinator has no part; left alone";
+      default -> "the database has their current state";
+    };
+  }
+
+  private static Example example(ComparedEntity entity, boolean withMessage) {
+    return new Example(
+        entity.getEntity(),
+        name(entity.getStanding()),
+        entity.getToken(),
+        entity.getDatabaseToken(),
+        withMessage && !entity.getMessage().isEmpty() ? entity.getMessage() : null);
+  }
+
+  private static String name(Standing standing) {
+    return standing.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,45 @@
+package io.fencepost.cli;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "resync",
+    description = {
+      "Brings a database that was restored from an old backup, or emptied, to the current state,"
+          + " deletions included, while updates go on.",
+      "IT RESTORES STATE, NOT EACH STEP IN BETWEEN: an entity that is behind gets its latest part"
+          + " in one write. It also overwrites values that were written around Fencepost, so see"
+          + " `database verify` first. Entities that merely lag still get every update, and rows"
+          + " that are ahead or unknown are left alone.",
+      "Then it retries parked updates, verifies, and clears the alarm if nothing is behind. It is"
+          + " safe to interrupt, and to run again."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:The database now agrees with the coordinator.",
+      "1:It could not be finished, or this database cannot be resynced.",
+      "2:The command line is wrong.",
+      "3:Some entities still differ."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  fencepost database resync pharmacy",
+      "  fencepost database resync pharmacy --rate 5000"
+    })
+final class DatabaseResyncCommand implements Callable<Integer> {
+  @Mixin private Verification verification;
+
+  @Option(
+      names = "--messages",
+      description = "Shows why the database refused an entity. Its words may quote data.")
+  private boolean withMessages;
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    return verification.resync(withMessages);
+  }
+}

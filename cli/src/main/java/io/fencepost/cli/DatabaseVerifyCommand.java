@@ -1,0 +1,34 @@
+package io.fencepost.cli;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "verify",
+    description = {
+      "Compares a database with the coordinator, entity by entity, while updates go on.",
+      "It changes no data. An entity whose updates are still on their way is no difference. If"
+          + " nothing differs, it clears the alarm that the database went back in time."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:The database agrees with the coordinator.",
+      "1:The comparison could not be finished.",
+      "2:The command line is wrong.",
+      "3:Some entities are behind, different, ahead or unknown."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  fencepost database verify pharmacy",
+      "  fencepost database verify pharmacy --rate 20000 --show 100 --json"
+    })
+final class DatabaseVerifyCommand implements Callable<Integer> {
+  @Mixin private Verification verification;
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    return verification.verify();
+  }
+}

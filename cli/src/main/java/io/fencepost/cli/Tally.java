@@ -1,0 +1,55 @@
+package io.fencepost.cli;
+
+import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.ComparedPage;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** How many entities were found in each standing, and the first few of each. Thread-safe. */
+final class Tally {
+  private final int mostExamples;
+  private final Map<Standing, Long> counts = new EnumMap<>(Standing.class);
+  private final Map<Standing, List<ComparedEntity>> examples = new EnumMap<>(Standing.class);
+  private boolean tokensOnly;
+
+  Tally(int mostExamples) {
+    this.mostExamples = mostExamples;
+  }
+
+  synchronized void add(ComparedPage page) {
+    counts.merge(Standing.IN_STEP, (long) page.getInStep(), Long::sum);
+    tokensOnly |= page.getTokensOnly();
+    page.getOthersList().forEach(this::add);
+  }
+
+  synchronized void add(ComparedEntity entity) {
+    if (counts.merge(entity.getStanding(), 1L, Long::sum) <= mostExamples) {
+      examples.computeIfAbsent(entity.getStanding(), none -> new ArrayList<>()).add(entity);
+    }
+  }
+
+  synchronized long count(Standing... standings) {
+    return Stream.of(standings).mapToLong(it -> counts.getOrDefault(it, 0L)).sum();
+  }
+
+  synchronized long total() {
+    return count(Standing.values());
+  }
+
+  /** Those that no courier will put right. */
+  synchronized long differences() {
+    return count(Standing.BEHIND, Standing.DIFFERENT, Standing.AHEAD, Standing.UNKNOWN);
+  }
+
+  synchronized List<ComparedEntity> examples(Standing standing) {
+    return List.copyOf(examples.getOrDefault(standing, List.of()));
+  }
+
+  synchronized boolean isOfTokensOnly() {
+    return tokensOnly;
+  }
+}

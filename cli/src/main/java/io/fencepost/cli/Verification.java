@@ -1,0 +1,84 @@
+package io.fencepost.cli;
+
+import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.protocol.QueueControl;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** What {@code verify} and {@code resync} have in common. */
+final class Verification {
+  private static final int DIFFERS = 3;
+  private static final QueueControl RETRY_PARKED =
+      QueueControl.newBuilder().setRetryParked(true).build();
+
+  @Mixin private Endpoints endpoints;
+
+  @Parameters(paramLabel = "NAME")
+  private String name;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      defaultValue = "0",
+      description = "Goes through at most N entities a second, to spare the database.")
+  private int mostPerSecond;
+
+  @Option(
+      names = "--show",
+      paramLabel = "N",
+      defaultValue = "5",
+      description = "How many entities of each kind to list. Default: ${DEFAULT-VALUE}.")
+  private int mostExamples;
+
+  @Option(names = "--json", description = "Prints the result as JSON, on one line.")
+  private boolean json;
+
+  int verify() throws InterruptedException, ExecutionException {
+    try (ComparisonCalls calls = connect();
+        Sweep sweep = new Sweep(calls, name, mostPerSecond)) {
+      return verify(calls, sweep, null, /* withMessages= */ false);
+    }
+  }
+
+  int resync(boolean withMessages) throws InterruptedException, ExecutionException {
+    try (ComparisonCalls calls = connect();
+        Sweep sweep = new Sweep(calls, name, mostPerSecond)) {
+      Tally restoring = new Tally(mostExamples);
+      sweep.records(/* restore= */ true, restoring);
+      calls.control(name, RETRY_PARKED);
+      return verify(calls, sweep, restoring, withMessages);
+    }
+  }
+
+  private ComparisonCalls connect() throws InterruptedException {
+    if (mostPerSecond < 0) {
+      throw new IllegalArgumentException("--rate must be positive, or 0 for no cap.");
+    }
+    ComparisonCalls calls = new ComparisonCalls(endpoints);
+    QueueControls.indexOf(
+        name, calls.status().databases().stream().map(ClusterStatus.Database::name).toList());
+    return calls;
+  }
+
+  private int verify(
+      ComparisonCalls calls, Sweep sweep, @Nullable Tally restoring, boolean withMessages)
+      throws InterruptedException, ExecutionException {
+    boolean listsRows = !calls.isImporting(name);
+    Tally tally = new Tally(mostExamples);
+    sweep.records(/* restore= */ false, tally);
+    // A courier may have parked a chain just after the retry, for an answer from before the repair.
+    if (restoring != null) {
+      calls.control(name, RETRY_PARKED);
+    }
+    if (listsRows) {
+      sweep.rows(tally);
+    }
+    ComparisonReport report = ComparisonReport.of(name, restoring, tally, listsRows, withMessages);
+    System.out.print(json ? ClusterStatus.toJson(report) : report.toText());
+    return report.differs() ? DIFFERS : ExitCode.OK;
+  }
+}

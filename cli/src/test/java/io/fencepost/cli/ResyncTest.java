@@ -1,0 +1,226 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.TestCluster.eventually;
+import static io.fencepost.cli.TestCluster.patients;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Lists;
+import io.fencepost.client.Change;
+import io.fencepost.client.Fencepost;
+import io.fencepost.harness.audit.Audit;
+import io.fencepost.harness.audit.Writers;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
+import io.fencepost.testbed.DatabaseServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Verify and resync on real processes. */
+class ResyncTest {
+  private static final int DIFFERS = 3;
+  private static final List<String> PATIENTS = patients(1_200);
+  private static final List<String> BUSY = PATIENTS.subList(0, 200);
+  private static final List<String> DELETED = PATIENTS.subList(200, 500);
+  private static final List<String> CHANGED = PATIENTS.subList(500, 800);
+  private static final List<String> NEW = PATIENTS.subList(1_000, 1_200);
+
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+  @TempDir static Path folder;
+  private static DatabaseServer postgres;
+
+  private final LocalCluster processes = cluster.processes();
+  private final Fencepost client = cluster.connect();
+
+  @BeforeAll
+  static void startPostgres() {
+    postgres = DatabaseServer.start(DatabaseServer.Kind.POSTGRES, folder);
+  }
+
+  @AfterAll
+  static void stopPostgres() {
+    postgres.close();
+  }
+
+  @Test
+  void aRestoredPostgresIsPutRightUnderTrafficThoughALeaderIsKilled() throws Exception {
+    run("add", "lab", postgres.url()).assertSucceeded();
+    put("lab", PATIENTS.subList(0, 1_000), "{\"count\": 1}");
+    try (Writers writers = busyWriters("lab")) {
+      postgres.copyTo(folder.resolve("backup"));
+      goOnAfterTheBackup("lab", writers);
+      postgres.restoreFrom(folder.resolve("backup"));
+      assertFoundBehind("lab");
+
+      resyncWhileALeaderIsKilled("lab");
+      writers.awaitMore(500);
+    }
+    assertEveryRowIsCurrent("lab", postgres.url());
+
+    postgres.execute(
+        "UPDATE fencepost_parts SET value = '7' WHERE entity IN ('patient/900', 'patient/200')",
+        "UPDATE fencepost_parts SET token = 1000000000000 WHERE entity = 'patient/901'",
+        "INSERT INTO fencepost_parts (entity, token, value) VALUES ('stranger', 0, '1')");
+    CommandRun meddled = run("verify", "lab");
+    assertThat(meddled.exitCode()).isEqualTo(DIFFERS);
+    assertThat(meddled.out())
+        .containsPattern("patient/900 +different")
+        .containsPattern("patient/200 +different")
+        .containsPattern("patient/901 +ahead")
+        .containsPattern("stranger +unknown");
+
+    postgres.execute(
+        "ALTER TABLE fencepost_parts ADD CONSTRAINT kept CHECK (value IS NOT NULL) NOT VALID");
+    CommandRun refused = run("resync", "lab", "--messages");
+    assertThat(refused.exitCode()).isEqualTo(DIFFERS);
+    assertThat(refused.out())
+        .containsPattern("patient/900 +restored")
+        .containsPattern("patient/200 +rejected .*kept")
+        .containsPattern("patient/901 +ahead .* 1000000000000");
+  }
+
+  @Test
+  void aRestoredStandInIsPutRightUnderTraffic() throws Exception {
+    put("pharmacy", PATIENTS.subList(0, 1_000), "{\"count\": 1}");
+    try (Writers writers = busyWriters("pharmacy")) {
+      processes.stop("pharmacy");
+      cluster.backUp("pharmacy");
+      processes.start("pharmacy");
+      goOnAfterTheBackup("pharmacy", writers);
+      processes.stop("pharmacy");
+      cluster.restore("pharmacy");
+      processes.start("pharmacy");
+      assertFoundBehind("pharmacy");
+
+      assertThat(count(run("resync", "pharmacy", "--json").assertSucceeded(), "restored"))
+          .isGreaterThanOrEqualTo(DELETED.size() + CHANGED.size() + NEW.size());
+      writers.awaitMore(500);
+    }
+    assertEveryRowIsCurrent("pharmacy", processes.process("pharmacy").address());
+  }
+
+  @Test
+  void aDatabaseThatMerelyLagsGetsEveryStepAlsoWithTheLargestParts() throws Exception {
+    List<String> entities = patients(12);
+    String largest = "\"" + "x".repeat((1 << 20) - 2) + "\"";
+    put("records", entities, largest);
+    run("pause", "records").assertSucceeded();
+    for (String value : List.of("1", "2")) {
+      client.update(entities.get(0), record -> Change.put("records", value));
+    }
+
+    CommandRun resync = run("resync", "records", "--json").assertSucceeded();
+    assertThat(count(resync, "restored")).isZero();
+    assertThat(count(resync, "lagging")).isEqualTo(1);
+    assertThat(count(resync, "in_step")).isEqualTo(11);
+
+    run("resume", "records").assertSucceeded();
+    awaitDelivery("records");
+    assertThat(cluster.store("records").get(entities.get(0)).getCount()).isEqualTo(3);
+  }
+
+  private Writers busyWriters(String database) {
+    return new Writers(new Audit(), BUSY, List.of(database)).add(2, client);
+  }
+
+  private void goOnAfterTheBackup(String database, Writers writers) {
+    change(DELETED, Change.delete(database));
+    change(CHANGED, Change.put(database, "{\"count\": 2}"));
+    change(NEW, Change.put(database, "{\"count\": 3}"));
+    writers.awaitMore(500);
+    eventually().until(() -> cluster.statusOf(database).oldestMs() < 1_000);
+    writers.awaitMore(500);
+  }
+
+  private void assertFoundBehind(String database) throws Exception {
+    eventually().until(() -> cluster.statusOf(database).parked() > 0);
+    CommandRun verify = run("verify", database, "--json");
+    assertThat(verify.exitCode()).as(verify.err()).isEqualTo(DIFFERS);
+    assertThat(count(verify, "behind")).isGreaterThan(DELETED.size() + CHANGED.size() + NEW.size());
+    assertThat(count(verify, "ahead") + count(verify, "different") + count(verify, "unknown"))
+        .isZero();
+  }
+
+  /** The command knows only of the node that is killed. */
+  private void resyncWhileALeaderIsKilled(String database) throws Exception {
+    String victim = processes.leaderOf(NEW.get(0));
+    Path output = folder.resolve("resync.out");
+    String endpoint = "--endpoints=" + processes.process(victim).address();
+    Process resync =
+        CommandRun.builder("database", "resync", database, "--rate=600", endpoint)
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try (Target lab = connect(postgres.url())) {
+      eventually()
+          .pollInterval(20, TimeUnit.MILLISECONDS)
+          .until(() -> lab.read(NEW, false).join().stream().anyMatch(row -> row.getToken() > 0));
+      processes.kill(victim);
+      assertThat(resync.waitFor(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
+      assertThat(resync.exitValue()).as(Files.readString(output)).isZero();
+    } finally {
+      resync.destroyForcibly();
+      processes.start(victim);
+    }
+    processes.awaitCaughtUp();
+  }
+
+  private void assertEveryRowIsCurrent(String database, String address) {
+    awaitDelivery(database);
+    try (Target target = connect(address)) {
+      for (HeldRow row : target.read(PATIENTS, true).join()) {
+        String part = client.get(row.getEntity()).part(database).orElse("");
+        assertThat(row.getValue().toStringUtf8().replace(" ", ""))
+            .as(row.getEntity())
+            .isEqualTo(part.replace(" ", ""));
+        assertThat(row.getToken()).isPositive();
+      }
+    }
+    assertThat(cluster.status().alarms()).noneMatch(alarm -> alarm.contains(database));
+  }
+
+  private void put(String database, List<String> entities, String value) {
+    change(entities, Change.put(database, value));
+    awaitDelivery(database);
+  }
+
+  private void change(List<String> entities, Change change) {
+    for (List<String> some : Lists.partition(entities, 100)) {
+      some.stream()
+          .map(entity -> client.updateAsync(entity, record -> change))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  private static void awaitDelivery(String database) {
+    eventually().until(() -> cluster.statusOf(database), it -> it.complete() && it.pending() == 0);
+  }
+
+  private static Target connect(String address) {
+    return Targets.connect(Database.newBuilder().setName("test").setAddress(address).build());
+  }
+
+  private static int count(CommandRun run, String standing) throws Exception {
+    JsonNode counts = new ObjectMapper().readTree(run.out()).required("counts");
+    return counts.required(standing).asInt();
+  }
+
+  private CommandRun run(String verb, String... arguments) throws Exception {
+    List<String> line = Lists.newArrayList("database", verb, "--dir=" + processes.directory());
+    line.addAll(List.of(arguments));
+    return CommandRun.of(line.toArray());
+  }
+}

@@ -1,0 +1,202 @@
+package io.fencepost.core.compare;
+
+import io.fencepost.core.Failures;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.QueueEntry;
+import io.fencepost.core.state.ShardState;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.RecordCursor;
+import io.fencepost.protocol.StoredPart;
+import io.fencepost.protocol.StoredRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Says what databases should hold, for one reign. The shard's thread calls it and completes its
+ * answers, but only fetchers read. Every answer fails with {@link Unanswerable} if the reign ends
+ * first, because a split may have taken records away under the reader.
+ */
+public final class Expectations {
+  /** Of whole records, since a part's value keeps its record in memory. */
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /**
+   * @param records how many were read, with a part for the database or without
+   */
+  public record Page(Database database, List<Expected> expected, int records, RecordCursor next) {}
+
+  private static final class Parts {
+    final Map<String, StoredPart> byEntity = new LinkedHashMap<>();
+    int records;
+    long bytes;
+    String last = "";
+    RecordCursor next = RecordCursor.getDefaultInstance();
+  }
+
+  private final ShardState state;
+  private final Ports ports;
+  private final long term;
+  private final Set<CompletableFuture<?>> unanswered = new LinkedHashSet<>();
+
+  /** No callback of the ports may come once the reign has ended. */
+  public Expectations(ShardState state, Ports ports, long term) {
+    this.state = state;
+    this.ports = ports;
+    this.term = term;
+  }
+
+  /**
+   * Reads the records, then the line, then the backlog. An update passes them in that order, so one
+   * that is in a record and in neither of the others has been confirmed.
+   */
+  public CompletableFuture<Page> page(
+      String database, RecordCursor from, long untilHash, int mostRecords) {
+    ApplyQueue queue = queue(database);
+    requireOwned(from.getHash());
+    long until = Math.min(untilHash, state.range().getUntil());
+    Database described = queue.database();
+    CompletableFuture<Page> answer = promise();
+    ports
+        .fetchers()
+        .run(
+            () -> readParts(described.getId(), from, until, mostRecords),
+            parts -> readQueue(queue, parts, answer));
+    return answer;
+  }
+
+  /**
+   * The token of each entity's part, if it has one. A majority confirms this leader first, so no
+   * token that any courier had delivered before this call is above these.
+   */
+  public CompletableFuture<Map<String, Long>> tokens(String database, List<String> entities) {
+    int id = queue(database).database().getId();
+    entities.forEach(entity -> requireOwned(KeyHash.of(entity)));
+    CompletableFuture<Map<String, Long>> answer = promise();
+    ports
+        .log()
+        .confirm(
+            term,
+            () -> ports.fetchers().run(() -> readTokens(id, entities), it -> fulfil(answer, it)));
+    return answer;
+  }
+
+  public void end() {
+    List.copyOf(unanswered).forEach(it -> it.completeExceptionally(Unanswerable.notLeader()));
+  }
+
+  private Parts readParts(int database, RecordCursor from, long untilHash, int mostRecords) {
+    Parts parts = new Parts();
+    boolean reachedEnd =
+        state
+            .records()
+            .readFrom(
+                from,
+                untilHash,
+                (entity, record) -> {
+                  partOf(record, database).ifPresent(part -> parts.byEntity.put(entity, part));
+                  parts.last = entity;
+                  parts.bytes += record.getSerializedSize();
+                  return ++parts.records < mostRecords && parts.bytes < MAX_PAGE_BYTES;
+                });
+    RecordCursor.Builder next = RecordCursor.newBuilder().setHash(untilHash);
+    if (!reachedEnd) {
+      next.setHash(KeyHash.of(parts.last)).setAfter(parts.last);
+    }
+    parts.next = next.build();
+    return parts;
+  }
+
+  private void readQueue(ApplyQueue queue, Parts parts, CompletableFuture<Page> answer) {
+    List<QueueEntry> line = queue.line().between(0, queue.line().end());
+    boolean onDisk = queue.backlogCount() > 0 || queue.parked() > 0;
+    ports
+        .fetchers()
+        .run(
+            () -> expect(queue, parts.byEntity, line, onDisk),
+            expected ->
+                fulfil(answer, new Page(queue.database(), expected, parts.records, parts.next)));
+  }
+
+  /** The oldest entry that the queue holds of an entity names the last that was confirmed. */
+  private static List<Expected> expect(
+      ApplyQueue queue, Map<String, StoredPart> parts, List<QueueEntry> line, boolean onDisk) {
+    Map<String, Long> confirmed = new HashMap<>();
+    parts.forEach((entity, part) -> confirmed.put(entity, part.getToken()));
+    line.forEach(entry -> lower(confirmed, entry));
+    List<Expected> expected = new ArrayList<>();
+    parts.forEach(
+        (entity, part) -> {
+          if (onDisk) {
+            queue
+                .backlog()
+                .readChain(
+                    entity,
+                    0,
+                    oldest -> {
+                      lower(confirmed, oldest);
+                      return false;
+                    });
+          }
+          long reached = confirmed.getOrDefault(entity, 0L);
+          Optional<ParkedChain> parked =
+              onDisk && reached < part.getToken()
+                  ? queue.backlog().parkedChain(entity)
+                  : Optional.empty();
+          expected.add(new Expected(entity, part.getToken(), part.getValue(), reached, parked));
+        });
+    return expected;
+  }
+
+  private static void lower(Map<String, Long> confirmed, QueueEntry queued) {
+    confirmed.computeIfPresent(
+        queued.entity(), (entity, token) -> Math.min(token, queued.previous()));
+  }
+
+  private Map<String, Long> readTokens(int database, List<String> entities) {
+    Map<String, Long> tokens = new HashMap<>();
+    for (String entity : entities) {
+      partOf(state.records().read(entity), database)
+          .ifPresent(part -> tokens.put(entity, part.getToken()));
+    }
+    return tokens;
+  }
+
+  private static Optional<StoredPart> partOf(StoredRecord record, int database) {
+    return record.getPartsList().stream().filter(it -> it.getDatabase() == database).findAny();
+  }
+
+  private ApplyQueue queue(String database) {
+    ApplyQueue queue = state.queues().named(database);
+    if (queue == null) {
+      throw new Unanswerable(Failures.unknownDatabase(database).getDetail());
+    }
+    return queue;
+  }
+
+  private void requireOwned(long hash) {
+    if (!KeyHash.contains(state.range(), hash)) {
+      throw Unanswerable.notLeader();
+    }
+  }
+
+  private <T> CompletableFuture<T> promise() {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    unanswered.add(answer);
+    return answer;
+  }
+
+  private <T> void fulfil(CompletableFuture<T> answer, T value) {
+    unanswered.remove(answer);
+    answer.complete(value);
+  }
+}

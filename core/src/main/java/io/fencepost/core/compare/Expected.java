@@ -1,0 +1,57 @@
+package io.fencepost.core.compare;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.Write;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+
+/**
+ * What a database should hold for one entity.
+ *
+ * @param token of the committed part
+ * @param value of the committed part; empty if that is deleted
+ * @param confirmed a token that the database had already confirmed, and so must have reached
+ */
+public record Expected(
+    String entity, long token, ByteString value, long confirmed, Optional<ParkedChain> parked) {
+
+  /**
+   * Judges a row that was read after this was made. {@code AHEAD} of the part is only a suspicion,
+   * since the entity may have been updated in between.
+   */
+  public Standing standingOf(HeldRow row, BiPredicate<ByteString, ByteString> matches) {
+    long held = row.getToken();
+    if (held > token) {
+      return Standing.AHEAD;
+    }
+    if (held == token) {
+      return !row.hasValue() || matches.test(value, row.getValue())
+          ? Standing.IN_STEP
+          : Standing.DIFFERENT;
+    }
+    if (held < confirmed) {
+      return Standing.BEHIND;
+    }
+    return parked
+        .map(chain -> isForeign(held, chain) ? Standing.AHEAD : Standing.PARKED)
+        .orElse(Standing.LAGGING);
+  }
+
+  public Write toRestore() {
+    return Write.newBuilder()
+        .setKind(Write.Kind.RESTORE)
+        .setEntity(entity)
+        .setToken(token)
+        .setValue(value)
+        .build();
+  }
+
+  /** A token below the part's may still be none of the chain's. The courier has looked. */
+  private static boolean isForeign(long held, ParkedChain chain) {
+    return chain.getReason() == ParkedChain.Reason.DATABASE_AHEAD
+        && chain.getDatabaseToken() == held;
+  }
+}

@@ -1,0 +1,90 @@
+package io.fencepost.node.api;
+
+import com.google.common.base.Throwables;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.core.compare.Unanswerable;
+import io.fencepost.node.compare.Comparer;
+import io.fencepost.node.compare.Leader;
+import io.fencepost.protocol.CompareRequest;
+import io.fencepost.protocol.ComparedPage;
+import io.fencepost.protocol.ComparisonGrpc;
+import io.fencepost.protocol.FindUnknownRequest;
+import io.fencepost.protocol.HeldRows;
+import io.fencepost.protocol.KeyHash;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The calls behind {@code database verify} and {@code database resync}. */
+final class ComparisonService extends ComparisonGrpc.ComparisonImplBase {
+  /** Each holds some megabytes, and may take one of a database's connections from its couriers. */
+  private static final int MAX_CALLS = 4;
+
+  /** A replica that was closed answers nothing, and must not keep a call's place for ever. */
+  private static final long LONGEST_CALL_SECONDS = 60;
+
+  private final Host host;
+  private final Semaphore calls = new Semaphore(MAX_CALLS);
+
+  ComparisonService(Host host) {
+    this.host = host;
+  }
+
+  @Override
+  public void compare(CompareRequest request, StreamObserver<ComparedPage> observer) {
+    serve(request.getFrom().getHash(), comparer -> comparer.compare(request), observer);
+  }
+
+  @Override
+  public void findUnknown(FindUnknownRequest request, StreamObserver<HeldRows> observer) {
+    if (request.getRowsCount() == 0 || request.getRowsCount() > ImportService.PAGE_ROWS) {
+      throw refusal(Status.INVALID_ARGUMENT, "Name 1 to " + ImportService.PAGE_ROWS + " rows.");
+    }
+    long hash = KeyHash.of(request.getRows(0).getEntity());
+    serve(hash, comparer -> comparer.findUnknown(request), observer);
+  }
+
+  private <T> void serve(
+      long keyHash, Function<Comparer, CompletableFuture<T>> call, StreamObserver<T> observer) {
+    Leader leader =
+        host.router()
+            .flatMap(router -> router.shards().leaderOf(keyHash))
+            .orElseThrow(() -> statusOf(Unanswerable.notLeader()));
+    if (!calls.tryAcquire()) {
+      throw refusal(Status.RESOURCE_EXHAUSTED, "This node is busy with other comparisons.");
+    }
+    Executor worker = ServiceRequestContext.current().blockingTaskExecutor().withoutContext();
+    AdminService.reply(
+        observer,
+        call.apply(new Comparer(leader, worker))
+            .orTimeout(LONGEST_CALL_SECONDS, TimeUnit.SECONDS)
+            .whenComplete((answer, failure) -> calls.release())
+            .exceptionally(
+                failure -> {
+                  throw statusOf(failure);
+                }));
+  }
+
+  private static StatusRuntimeException statusOf(Throwable failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    if (cause instanceof Unanswerable) {
+      return refusal(Status.UNAVAILABLE, cause.getMessage());
+    }
+    if (cause instanceof Comparer.CannotRestore) {
+      return refusal(Status.FAILED_PRECONDITION, cause.getMessage());
+    }
+    String why = cause instanceof TimeoutException ? "no answer in time" : cause.getMessage();
+    return refusal(Status.UNAVAILABLE, "The database did not answer: " + why);
+  }
+
+  private static StatusRuntimeException refusal(Status status, @Nullable String why) {
+    return status.withDescription(why).asRuntimeException();
+  }
+}

@@ -1,0 +1,189 @@
+package io.fencepost.node.compare;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
+import io.fencepost.core.compare.Expectations.Page;
+import io.fencepost.core.compare.Expected;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.CompareRequest;
+import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.ComparedPage;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.FindUnknownRequest;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.HeldRows;
+import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Compares one page of a shard with a database: first what the database must hold, then what it
+ * does hold, and then a second look at whatever seems ahead. In any other order an update that
+ * passes meanwhile would look like damage (journal/resync.md).
+ *
+ * <p>It writes only committed parts, under their own tokens, which a database takes only if it has
+ * nothing newer. So a page may be repeated, also at the same time or by a deposed leader.
+ */
+public final class Comparer {
+  private static final int MAX_PAGE_RECORDS = 2_000;
+  private static final int MAX_MESSAGE_CHARS = 500;
+
+  /** The one failure that no later try can mend. */
+  public static final class CannotRestore extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    CannotRestore(String database) {
+      super(
+          database
+              + " cannot be resynced: it is written by the department's own statement, and has no"
+              + " `restore` statement that sets an entity's state whatever it was. Give it one with"
+              + " `fencepost database set`, or roll it forward from its own log.");
+    }
+  }
+
+  private record Pair(Expected expected, ComparedEntity.Builder result) {
+    boolean is(Standing standing) {
+      return result.getStanding() == standing;
+    }
+  }
+
+  private final Leader leader;
+  private final Executor worker;
+
+  /**
+   * @param worker takes the work off the threads of the shard and of the database's driver
+   */
+  public Comparer(Leader leader, Executor worker) {
+    this.leader = leader;
+    this.worker = worker;
+  }
+
+  public CompletableFuture<ComparedPage> compare(CompareRequest request) {
+    int most = Ints.constrainToRange(request.getMostRecords(), 1, MAX_PAGE_RECORDS);
+    return leader
+        .ask(it -> it.page(request.getDatabase(), request.getFrom(), request.getUntilHash(), most))
+        .thenComposeAsync(page -> compare(page, request.getRestore()), worker);
+  }
+
+  /** A part is never forgotten, so one that is missing now was missing when the row was read. */
+  public CompletableFuture<HeldRows> findUnknown(FindUnknownRequest request) {
+    List<String> entities = request.getRowsList().stream().map(HeldRow::getEntity).toList();
+    return leader
+        .ask(it -> it.tokens(request.getDatabase(), entities))
+        .thenApplyAsync(
+            tokens -> {
+              HeldRows.Builder unknown = HeldRows.newBuilder();
+              request.getRowsList().stream()
+                  .filter(row -> !tokens.containsKey(row.getEntity()))
+                  .forEach(unknown::addRows);
+              return unknown.build();
+            },
+            worker);
+  }
+
+  private CompletableFuture<ComparedPage> compare(Page page, boolean restore) {
+    if (restore) {
+      requireRestorable(page.database());
+    }
+    Target target = leader.target(page.database());
+    List<String> entities = page.expected().stream().map(Expected::entity).toList();
+    CompletableFuture<List<HeldRow>> reading =
+        entities.isEmpty() ? completedFuture(List.of()) : target.read(entities, true);
+    return reading.thenComposeAsync(
+        rows -> {
+          List<Pair> pairs = pair(page.expected(), rows, target);
+          boolean tokensOnly = !rows.stream().allMatch(HeldRow::hasValue);
+          return lookAgain(page.database(), pairs)
+              .thenCompose(done -> restore(restore ? pairs : List.of(), target))
+              .thenApply(done -> summarize(page, pairs).setTokensOnly(tokensOnly).build());
+        },
+        worker);
+  }
+
+  private static List<Pair> pair(List<Expected> expected, List<HeldRow> rows, Target target) {
+    checkState(rows.size() == expected.size(), "The database did not answer for every entity");
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < rows.size(); i++) {
+      Expected part = expected.get(i);
+      pairs.add(
+          new Pair(
+              part,
+              ComparedEntity.newBuilder()
+                  .setEntity(part.entity())
+                  .setToken(part.token())
+                  .setDatabaseToken(rows.get(i).getToken())
+                  .setStanding(part.standingOf(rows.get(i), target::matches))));
+    }
+    return pairs;
+  }
+
+  /** It asks even about none, so that a deposed leader's page is never taken for the whole. */
+  private CompletableFuture<Void> lookAgain(Database database, List<Pair> pairs) {
+    List<Pair> beyond =
+        pairs.stream().filter(it -> it.result.getDatabaseToken() > it.expected.token()).toList();
+    List<String> entities = beyond.stream().map(it -> it.expected.entity()).toList();
+    return leader
+        .ask(it -> it.tokens(database.getName(), entities))
+        .thenAcceptAsync(tokens -> beyond.forEach(it -> lookAgain(it.result, tokens)), worker);
+  }
+
+  private static void lookAgain(ComparedEntity.Builder result, Map<String, Long> tokens) {
+    result.setToken(tokens.getOrDefault(result.getEntity(), 0L));
+    if (result.getDatabaseToken() <= result.getToken()) {
+      result.setStanding(Standing.IN_STEP);
+    }
+  }
+
+  private static CompletableFuture<Void> restore(List<Pair> pairs, Target target) {
+    List<Pair> wrong =
+        pairs.stream().filter(it -> it.is(Standing.BEHIND) || it.is(Standing.DIFFERENT)).toList();
+    if (wrong.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    return target
+        .apply(wrong.stream().map(it -> it.expected.toRestore()).toList())
+        .thenAccept(
+            answers -> {
+              for (int i = 0; i < wrong.size(); i++) {
+                note(answers.get(i), wrong.get(i).result);
+              }
+            });
+  }
+
+  private static void note(Answer answer, ComparedEntity.Builder result) {
+    switch (answer.getVerdict()) {
+      case APPLIED -> result.setStanding(Standing.RESTORED);
+      // A later update, or another resync, came first.
+      case STALE -> result.setStanding(Standing.IN_STEP);
+      case REJECTED ->
+          result
+              .setStanding(Standing.REJECTED)
+              .setMessage(Ascii.truncate(answer.getMessage(), MAX_MESSAGE_CHARS, "..."));
+      default -> {}
+    }
+  }
+
+  private static ComparedPage.Builder summarize(Page page, List<Pair> pairs) {
+    ComparedPage.Builder summary =
+        ComparedPage.newBuilder().setNext(page.next()).setRecords(page.records());
+    pairs.stream()
+        .filter(it -> !it.is(Standing.IN_STEP))
+        .forEach(it -> summary.addOthers(it.result));
+    return summary.setInStep(pairs.size() - summary.getOthersCount());
+  }
+
+  private static void requireRestorable(Database database) {
+    JdbcOptions options = database.getJdbc();
+    if (options.hasStatements() && options.getStatements().getRestore().isEmpty()) {
+      throw new CannotRestore(database.getName());
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.fencepost.node.compare;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.FenceRule;
+import io.fencepost.targets.Target;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** A database in memory. A call and its answer each take as long as the executor likes. */
+final class PaperDatabase implements Target {
+  final TreeMap<String, HeldRow> rows = new TreeMap<>();
+  int restores;
+
+  /** For couriers only, so that comparisons meet a backlog. */
+  boolean refusesUpdates;
+
+  private final Executor later;
+
+  PaperDatabase(Executor later) {
+    this.later = later;
+  }
+
+  @Override
+  public CompletableFuture<List<Answer>> apply(List<Write> writes) {
+    return call(() -> writes.stream().map(this::apply).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues) {
+    return call(() -> entities.stream().map(this::row).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
+    return call(() -> rows.tailMap(after, false).values().stream().limit(mostRows).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<Finding>> check() {
+    return call(List::of);
+  }
+
+  @Override
+  public void close() {}
+
+  HeldRow row(String entity) {
+    return rows.getOrDefault(
+        entity, HeldRow.newBuilder().setEntity(entity).setValue(ByteString.EMPTY).build());
+  }
+
+  private Answer apply(Write write) {
+    if (refusesUpdates && write.getKind() == Write.Kind.UPDATE) {
+      throw new IllegalStateException("It is down");
+    }
+    HeldRow row = row(write.getEntity());
+    Answer answer = FenceRule.judge(write, row.getToken());
+    if (answer.getVerdict() == Answer.Verdict.APPLIED) {
+      rows.put(
+          write.getEntity(),
+          row.toBuilder().setToken(write.getToken()).setValue(write.getValue()).build());
+      restores += write.getKind() == Write.Kind.RESTORE ? 1 : 0;
+    }
+    return answer;
+  }
+
+  private <T> CompletableFuture<T> call(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, later)
+        .whenCompleteAsync((value, failure) -> {}, later);
+  }
+}
