@@ -20,6 +20,7 @@ that it is arithmetic or somebody else's.
 | [Founding](founding.md) | Two steps, so that an empty disk is never taken for a founder, nor a founder for an empty disk |
 | [Forwarding](forwarding.md) | A frozen leader is given up when its successor is known, not after a time-out |
 | [Placement](placement.md) | The charter is the whole state, and the planner a function of it. It waits for the best move, and so copies only what new nodes hold |
+| [The list of databases](database-list.md) | A new list is a new reign, so nothing changes under a leader. Removal closes first, because an empty queue can fill again |
 | [Following shards](following.md) | A map that only grows, and clients that need the charter only for addresses |
 | [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |
 | [Real processes](real-processes.md) | Tests kill what operators run, and the obvious test of the main rule would have proved nothing |
