@@ -1,0 +1,219 @@
+package io.fencepost.core;
+
+import static io.fencepost.core.Requests.PATIENT;
+import static io.fencepost.core.Requests.commit;
+import static io.fencepost.core.Requests.increment;
+import static io.fencepost.core.Requests.lock;
+import static io.fencepost.core.Requests.part;
+import static io.fencepost.core.Requests.patch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.AdoptRequest;
+import io.fencepost.protocol.AdoptResponse;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.ImportBookmark;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Read;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.UnfitRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One shard, on which "records" is importing and "pharmacy" is not. */
+final class ImportTest {
+  private static final Database RECORDS =
+      Database.newBuilder().setId(1).setName("records").setImporting(true).build();
+  private static final Database PHARMACY =
+      Database.newBuilder().setId(2).setName("pharmacy").build();
+
+  private final SeededShards world = new SeededShards(1);
+  private final SeededTables tables = new SeededTables(world);
+
+  @BeforeEach
+  void found() {
+    world.found(List.of(RECORDS, PHARMACY), tables);
+    tables.put("records", PATIENT, 0, "{\"n\":41}");
+    world.pass(20);
+  }
+
+  @Test
+  void aGrantCarriesTheRowAndNothingIsDeliveredBack() {
+    Response granted = ask(lock(PATIENT));
+    world.pass(500);
+
+    assertThat(granted.getGranted().getRecord().getPartsList())
+        .containsExactly(part("records", "{\"n\":41}"));
+    assertThat(granted.getGranted().getRecord().getVersion())
+        .isPositive()
+        .isLessThan(granted.getGranted().getToken());
+    assertThat(tables.applied).isEmpty();
+  }
+
+  @Test
+  void anEntityWithoutARowCostsNoIntentAndStaysUnwritten() {
+    assertThat(ask(read("patient/none")).getRecord().getVersion()).isZero();
+    assertThat(world.intents()).isZero();
+  }
+
+  @Test
+  void aPatchThatExpectsNoRecordMeetsTheRow() {
+    Request.Builder create = patch("create", increment("records"));
+    create.getPatchBuilder().setIfVersion(0);
+    assertThat(ask(create).getFailure().getCode()).isEqualTo(Code.PRECONDITION_FAILED);
+
+    Request.Builder change = patch("change", increment("records"));
+    change.getPatchBuilder().setIfVersion(ask(read(PATIENT)).getRecord().getVersion());
+    adopt(PATIENT);
+    assertThat(ask(change).hasSaved()).isTrue();
+  }
+
+  @Test
+  void tokensGoOnAboveTheOneThatAnotherClusterLeft() {
+    tables.put("records", PATIENT, 1L << 45, "{\"n\":41}");
+
+    long version = ask(patch("a", increment("records"))).getSaved().getVersion();
+    world.pass(500);
+
+    assertThat(version).isGreaterThan(1L << 45);
+    assertThat(tables.row("records", PATIENT).getToken()).isEqualTo(version);
+    assertThat(tables.row("records", PATIENT).getValue().toStringUtf8()).isEqualTo("{\"n\":42}");
+  }
+
+  @Test
+  void anOutageRefusesOnlyWhatIsNotAdoptedAndSettlesNothing() {
+    adopt(PATIENT);
+    tables.put("records", "patient/7", 0, "{\"n\":7}");
+    tables.down.add("records");
+    Request.Builder other = patch("a", increment("pharmacy")).setEntity("patient/7");
+
+    Failure refusal = ask(other).getFailure();
+    assertThat(refusal.getCode()).isEqualTo(Code.BUSY);
+    assertThat(refusal.getSettled()).isFalse();
+    assertThat(refusal.getDetail()).contains("'records' is being imported", "It is down");
+    assertThat(ask(patch("b", increment("records"))).hasSaved()).isTrue();
+
+    tables.down.clear();
+    assertThat(ask(other).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aDatabaseThatHangsIsNotWaitedForAndACopyStillFindsItsReceipt() {
+    Request.Builder rowless = patch("a", increment("pharmacy")).setEntity("patient/none");
+    Response first = ask(rowless);
+    tables.hung.add("records");
+
+    assertThat(ask(read(PATIENT)).getFailure().getDetail()).contains("not come in time");
+    assertThat(ask(rowless).getSaved()).isEqualTo(first.getSaved());
+  }
+
+  @Test
+  void anUnfitRowIsReportedAndItsEntityRefusedUntilItIsRepaired() {
+    String longKey = "k".repeat(Limits.MAX_KEY_BYTES + 1);
+    tables.put("records", "text", 0, "secret");
+    tables.put("records", "large", 0, "1".repeat(Limits.MAX_PART_BYTES + 1));
+    tables.put("records", "token", Limits.TOKEN_LIMIT - 1, "{}");
+
+    AdoptResponse page = adopt("text", "large", "token", longKey, "vanished", PATIENT);
+
+    assertThat(page.getAdopted()).isOne();
+    assertThat(page.getUnfitList())
+        .extracting(UnfitRow::getEntity)
+        .containsExactlyInAnyOrder("text", "large", "token", longKey, "vanished");
+    assertThat(ask(lock("text")).getFailure().getDetail())
+        .contains("not JSON")
+        .doesNotContain("secret");
+    tables.put("records", "text", 0, "{}");
+    assertThat(ask(lock("text")).hasGranted()).isTrue();
+  }
+
+  @Test
+  void rowsThatAreTooLargeTogetherAreReadAFewAtATime() {
+    String[] keys = IntStream.range(0, 100).mapToObj(i -> "p/" + i).toArray(String[]::new);
+    for (String key : keys) {
+      tables.put("records", key, 0, "1".repeat(100));
+    }
+    tables.mostReadBytes = 300;
+
+    assertThat(adopt(keys).getAdopted()).isEqualTo(keys.length);
+  }
+
+  @Test
+  void aDeletedPartIsNotAdoptedAgainWhileTheDatabaseStillHasTheRow() {
+    long token = ask(lock(PATIENT)).getGranted().getToken();
+    tables.down.add("records");
+    ask(commit(token, part("records", "null")));
+
+    assertThat(adopt(PATIENT).getAdopted()).isZero();
+    assertThat(ask(read(PATIENT)).getRecord().getPartsList()).isEmpty();
+  }
+
+  @Test
+  void aGrantFromBeforeAnImportIsFencedAndNoDatabaseIsReadWithoutOne() {
+    world.relist(1, List.of(RECORDS.toBuilder().setImporting(false).build(), PHARMACY));
+    world.pass(20);
+    long token = ask(lock(PATIENT)).getGranted().getToken();
+    assertThat(tables.reads).isZero();
+
+    world.relist(2, List.of(RECORDS, PHARMACY));
+    world.pass(20);
+
+    assertThat(ask(commit(token, part("records", "{}"))).getFailure().getCode())
+        .isEqualTo(Code.FENCED);
+  }
+
+  @Test
+  void aBookmarkOutlastsAnElectionAndASplitButNotANewDescription() {
+    ImportBookmark bookmark = ImportBookmark.newBuilder().setAfter(PATIENT).setRows(1).build();
+    adopt(AdoptRequest.newBuilder().setDatabase(RECORDS).setBookmark(bookmark));
+    world.pass(20);
+    world.electSomewhere();
+    world.pass(200);
+    world.splitSomewhere();
+    world.pass(200);
+    assertThat(adopt().getBookmark()).isEqualTo(bookmark);
+
+    Database moved = RECORDS.toBuilder().setAddress("elsewhere:1").setChangedIn(1).build();
+    world.relist(1, List.of(moved, PHARMACY));
+    world.pass(20);
+    assertThat(adopt(AdoptRequest.newBuilder().setDatabase(moved)).getBookmark().getRows())
+        .isZero();
+  }
+
+  private static Request.Builder read(String entity) {
+    return Request.newBuilder().setEntity(entity).setRead(Read.getDefaultInstance());
+  }
+
+  private Response ask(Request.Builder request) {
+    List<Response> answers = new ArrayList<>();
+    world.send(request, answers::add);
+    await(answers);
+    return answers.get(0).getFailure().getCode() == Code.NOT_LEADER ? ask(request) : answers.get(0);
+  }
+
+  private AdoptResponse adopt(String... entities) {
+    return adopt(AdoptRequest.newBuilder().setDatabase(RECORDS).addAllEntities(List.of(entities)));
+  }
+
+  /** In the youngest shard. */
+  private AdoptResponse adopt(AdoptRequest.Builder request) {
+    List<Object> answers = new ArrayList<>();
+    List<Shard> leaders = world.leaders();
+    leaders.get(leaders.size() - 1).adopt(request.build(), answers::add, answers::add);
+    await(answers);
+    assertThat(answers.get(0)).isInstanceOf(AdoptResponse.class);
+    return (AdoptResponse) answers.get(0);
+  }
+
+  private void await(List<?> answers) {
+    for (int millis = 0; answers.isEmpty() && millis < 10_000; millis++) {
+      world.pass(1);
+    }
+    assertThat(answers).hasSize(1);
+  }
+}

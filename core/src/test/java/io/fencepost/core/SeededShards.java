@@ -1,0 +1,229 @@
+package io.fencepost.core;
+
+import io.fencepost.core.port.Databases;
+import io.fencepost.core.port.Log;
+import io.fencepost.core.port.MemoryTables;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.port.Storage;
+import io.fencepost.core.port.Workers;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.Split;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Shards of two replicas each, with seeded delays. A deposed leader hears of it late. */
+final class SeededShards {
+  private static final long MILLISECOND = 1_000_000;
+
+  private record Event(long nanos, long order, Runnable action) {}
+
+  private record Answered(Consumer<Response> done) implements Caller {
+    @Override
+    public void answer(Response response) {
+      done.accept(response);
+    }
+
+    @Override
+    public boolean isGone() {
+      return false;
+    }
+
+    @Override
+    public String name() {
+      return "caller";
+    }
+  }
+
+  final Random random;
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
+  private final List<Group> groups = new ArrayList<>();
+  private final List<Database> databases = new ArrayList<>();
+  private long nowNanos;
+  private long scheduled;
+  private int intents;
+
+  SeededShards(long seed) {
+    random = new Random(seed);
+  }
+
+  void found(List<Database> list, Databases reach) {
+    databases.addAll(list);
+    Group group = new Group(reach);
+    for (int i = 0; i < 2; i++) {
+      group.add(HashRange.newBuilder().setUntil(1L << 32).build(), new MemoryTables());
+    }
+    group.serve();
+  }
+
+  /** After up to that many milliseconds. */
+  void within(int millis, Runnable action) {
+    events.add(new Event(nowNanos + random.nextLong(millis * MILLISECOND), scheduled++, action));
+  }
+
+  void pass(int millis) {
+    for (int passed = 0; passed < millis; passed++) {
+      nowNanos += MILLISECOND;
+      while (!events.isEmpty() && events.element().nanos() <= nowNanos) {
+        events.remove().action().run();
+      }
+      groups.forEach(group -> group.replicas.forEach(Shard::tick));
+    }
+  }
+
+  /** Now and then to the replica that does not lead, or no longer does. */
+  void send(Request.Builder request, Consumer<Response> done) {
+    Group group = ownerOf(request.getEntity());
+    Shard replica = random.nextInt(10) == 0 ? group.follower() : group.leader();
+    replica.handle(Call.of(request.build(), new Answered(it -> within(2, () -> done.accept(it)))));
+  }
+
+  Shard leaderOf(String entity) {
+    return ownerOf(entity).leader();
+  }
+
+  List<Shard> leaders() {
+    return groups.stream().map(Group::leader).toList();
+  }
+
+  void relist(long version, List<Database> list) {
+    groups.forEach(group -> group.replicas.forEach(it -> it.adoptDatabases(version, list)));
+  }
+
+  void electSomewhere() {
+    groups.get(random.nextInt(groups.size())).elect();
+  }
+
+  void splitSomewhere() {
+    Shard leader = leaders().get(random.nextInt(groups.size()));
+    long middle = (leader.range().getFrom() + leader.range().getUntil()) / 2;
+    leader.split(Split.newBuilder().setAt(middle).build(), failure -> {});
+  }
+
+  /** How many intents have been logged. */
+  int intents() {
+    return intents;
+  }
+
+  private Group ownerOf(String entity) {
+    return groups.stream()
+        .filter(group -> group.leader().range().getFrom() <= KeyHash.of(entity))
+        .max(Comparator.comparingLong(group -> group.leader().range().getFrom()))
+        .orElseThrow();
+  }
+
+  private final class Group implements Log, Workers {
+    final List<Shard> replicas = new ArrayList<>();
+    final List<Group> children = new ArrayList<>();
+    final Databases reach;
+    long term = 1;
+    long lastAppendNanos;
+
+    Group(Databases reach) {
+      this.reach = reach;
+    }
+
+    Shard leader() {
+      return replicas.get((int) (term % 2));
+    }
+
+    Shard follower() {
+      return replicas.get((int) ((term + 1) % 2));
+    }
+
+    Shard add(HashRange range, MemoryTables tables) {
+      Ports ports =
+          new Ports(
+              () -> nowNanos,
+              () -> 0,
+              this,
+              tables,
+              reach,
+              this,
+              this,
+              (split, image) -> foundChild(image, tables),
+              () -> 1L << 30);
+      Shard replica = new Shard(range, List.copyOf(databases), Settings.DEFAULTS, ports);
+      replicas.add(replica);
+      return replica;
+    }
+
+    void serve() {
+      groups.add(this);
+      leader().beganLeading(term, 0);
+    }
+
+    void elect() {
+      Shard deposed = leader();
+      long newTerm = ++term;
+      leader().beganLeading(newTerm, 0);
+      within(
+          100,
+          () -> {
+            if (term == newTerm) {
+              deposed.stoppedLeading();
+            }
+          });
+    }
+
+    /** Both replicas replay a split in one event, so their children pair up. */
+    private void foundChild(ShardImage image, MemoryTables parent) {
+      if (children.isEmpty()) {
+        children.add(new Group(reach));
+      }
+      MemoryTables tables = new MemoryTables();
+      for (Storage.Table table : Storage.Table.values()) {
+        tables.rows(table).putAll(parent.rows(table));
+      }
+      children.get(0).add(image.getRange(), tables).restore(image);
+      if (children.get(0).replicas.size() == 2) {
+        children.remove(0).serve();
+      }
+    }
+
+    @Override
+    public void propose(long proposedIn, LogEntry entry) {
+      lastAppendNanos = Math.max(lastAppendNanos, nowNanos + random.nextLong(4 * MILLISECOND));
+      // What a leader had in flight when it was deposed is saved up to some point.
+      boolean mayOutlastTerm = proposedIn == term && random.nextBoolean();
+      events.add(
+          new Event(
+              lastAppendNanos,
+              scheduled++,
+              () -> {
+                if (proposedIn == term || mayOutlastTerm) {
+                  intents += entry.getIntentsCount();
+                  replicas.forEach(replica -> replica.replay(entry));
+                }
+              }));
+    }
+
+    @Override
+    public void confirm(long askedIn, Runnable confirmed) {
+      if (askedIn == term) {
+        within(2, confirmed);
+      }
+    }
+
+    @Override
+    public <T> void run(Supplier<T> work, Consumer<T> done) {
+      within(
+          2,
+          () -> {
+            T result = work.get();
+            within(2, () -> done.accept(result));
+          });
+    }
+  }
+}

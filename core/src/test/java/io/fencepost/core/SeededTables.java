@@ -1,0 +1,93 @@
+package io.fencepost.core;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.core.port.Databases;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Answer.Verdict;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Department databases that hold rows already. What they read may be a long time on its way. */
+final class SeededTables implements Databases {
+  record Applied(String database, HeldRow before, Write write) {}
+
+  private record Key(String database, String entity) {}
+
+  final List<Applied> applied = new ArrayList<>();
+  final Set<String> down = new HashSet<>();
+  final Set<String> hung = new HashSet<>();
+  int longestReadMillis = 3;
+  int mostReadBytes = Integer.MAX_VALUE;
+  int reads;
+
+  private final SeededShards world;
+  private final Map<Key, HeldRow> rows = new HashMap<>();
+
+  SeededTables(SeededShards world) {
+    this.world = world;
+  }
+
+  void put(String database, String entity, long token, String value) {
+    HeldRow.Builder row = HeldRow.newBuilder().setEntity(entity).setToken(token);
+    rows.put(new Key(database, entity), row.setValue(ByteString.copyFromUtf8(value)).build());
+  }
+
+  HeldRow row(String database, String entity) {
+    HeldRow none = HeldRow.newBuilder().setEntity(entity).setValue(ByteString.EMPTY).build();
+    return rows.getOrDefault(new Key(database, entity), none);
+  }
+
+  @Override
+  public void offer(
+      Database database, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
+    world.within(
+        5,
+        () -> {
+          if (down.contains(database.getName())) {
+            failed.accept("It is down");
+          } else {
+            done.accept(writes.stream().map(write -> apply(database.getName(), write)).toList());
+          }
+        });
+  }
+
+  @Override
+  public void read(
+      Database database,
+      List<String> entities,
+      boolean withValues,
+      Consumer<List<HeldRow>> answered,
+      Consumer<String> failed) {
+    reads++;
+    List<HeldRow> found = entities.stream().map(it -> row(database.getName(), it)).toList();
+    if (down.contains(database.getName())) {
+      world.within(3, () -> failed.accept("It is down"));
+    } else if (found.stream().mapToInt(HeldRow::getSerializedSize).sum() > mostReadBytes) {
+      world.within(3, () -> failed.accept("The answer is too large"));
+    } else if (!hung.contains(database.getName())) {
+      boolean late = world.random.nextInt(4) == 0;
+      world.within(late ? longestReadMillis : 3, () -> answered.accept(found));
+    }
+  }
+
+  private Answer apply(String database, Write write) {
+    HeldRow held = row(database, write.getEntity());
+    Answer.Builder answer = Answer.newBuilder().setToken(held.getToken());
+    if (write.getToken() <= held.getToken()) {
+      return answer.setVerdict(Verdict.STALE).build();
+    } else if (write.getPrevious() != held.getToken()) {
+      return answer.setVerdict(Verdict.GAP).build();
+    }
+    applied.add(new Applied(database, held, write));
+    put(database, write.getEntity(), write.getToken(), write.getValue().toStringUtf8());
+    return answer.setVerdict(Verdict.APPLIED).setToken(write.getToken()).build();
+  }
+}
