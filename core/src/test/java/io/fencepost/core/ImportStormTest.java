@@ -26,8 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Two databases are imported at once, under updates, elections, splits and outages. Every part is a
- * counter that an update raises by one or deletes, so an update that began from an empty record, or
- * from a row that was adopted late, shows in the database as a jump.
+ * counter that an update raises by one or deletes, so an update that began from an empty record
+ * shows in the database as a jump.
  */
 final class ImportStormTest {
   private static final int SEEDS = Integer.getInteger("seeds", 150);
@@ -93,9 +93,9 @@ final class ImportStormTest {
 
     void fill(Database database) {
       for (String entity : entities) {
-        int kind = world.random.nextInt(8);
+        int kind = world.random.nextInt(10);
         long token = kind < 3 ? 1 + world.random.nextLong(1L << world.random.nextInt(1, 50)) : 0;
-        if (kind != 7) {
+        if (kind < 7) {
           tables.put(database.getName(), entity, token, kind == 0 ? "" : "{\"n\":1000}");
           open++;
           world.within(1_500, () -> importRow(database, entity));
@@ -131,7 +131,7 @@ final class ImportStormTest {
         default ->
             settle(
                 request.setLock(Lock.newBuilder().setCallers(2).setLeaseMs(200)),
-                answer -> commit(entity, answer.getGranted()));
+                answer -> world.within(40, () -> commit(entity, answer.getGranted())));
       }
     }
 

@@ -154,6 +154,29 @@ final class ImportTest {
   }
 
   @Test
+  void aRowThatUpdatesOvertookOnItsWayIsNotAdopted() {
+    tables.put("records", PATIENT, 0, "");
+    long first = ask(lock(PATIENT)).getGranted().getToken();
+    List<Response> second = new ArrayList<>();
+    world.sendToLeader(lock(PATIENT), second::add);
+    world.pass(50);
+    tables.hung.add("records");
+    List<Response> read = new ArrayList<>();
+    world.sendToLeader(read(PATIENT), read::add);
+
+    ask(commit(first, part("records", "{\"n\":1}")));
+    world.pass(300);
+    assertThat(tables.applied).hasSize(1);
+    Runnable oldRowArrives = tables.hungReads.get(0).get();
+    ask(commit(second.get(0).getGranted().getToken(), part("records", "null")));
+    oldRowArrives.run();
+
+    await(read);
+    assertThat(read.get(0).hasRecord()).isTrue();
+    assertThat(read.get(0).getRecord().getPartsList()).isEmpty();
+  }
+
+  @Test
   void aGrantFromBeforeAnImportIsFencedAndNoDatabaseIsReadWithoutOne() {
     world.relist(1, List.of(RECORDS.toBuilder().setImporting(false).build(), PHARMACY));
     world.pass(20);
@@ -191,9 +214,9 @@ final class ImportTest {
 
   private Response ask(Request.Builder request) {
     List<Response> answers = new ArrayList<>();
-    world.send(request, answers::add);
+    world.sendToLeader(request, answers::add);
     await(answers);
-    return answers.get(0).getFailure().getCode() == Code.NOT_LEADER ? ask(request) : answers.get(0);
+    return answers.get(0);
   }
 
   private AdoptResponse adopt(String... entities) {

@@ -85,7 +85,14 @@ final class SeededShards {
   /** Now and then to the replica that does not lead, or no longer does. */
   void send(Request.Builder request, Consumer<Response> done) {
     Group group = ownerOf(request.getEntity());
-    Shard replica = random.nextInt(10) == 0 ? group.follower() : group.leader();
+    send(random.nextInt(10) == 0 ? group.follower() : group.leader(), request, done);
+  }
+
+  void sendToLeader(Request.Builder request, Consumer<Response> done) {
+    send(leaderOf(request.getEntity()), request, done);
+  }
+
+  private void send(Shard replica, Request.Builder request, Consumer<Response> done) {
     replica.handle(Call.of(request.build(), new Answered(it -> within(2, () -> done.accept(it)))));
   }
 

@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Department databases that hold rows already. What they read may be a long time on its way. */
+/** Department databases that hold rows already. A read may be slow on its way there, and back. */
 final class SeededTables implements Databases {
   record Applied(String database, HeldRow before, Write write) {}
 
@@ -24,6 +25,10 @@ final class SeededTables implements Databases {
   final List<Applied> applied = new ArrayList<>();
   final Set<String> down = new HashSet<>();
   final Set<String> hung = new HashSet<>();
+
+  /** Each reads its rows when it is called, and returns what hands them over. */
+  final List<Supplier<Runnable>> hungReads = new ArrayList<>();
+
   int longestReadMillis = 3;
   int mostReadBytes = Integer.MAX_VALUE;
   int reads;
@@ -67,15 +72,30 @@ final class SeededTables implements Databases {
       Consumer<List<HeldRow>> answered,
       Consumer<String> failed) {
     reads++;
+    Supplier<Runnable> read = () -> readNow(database, entities, answered, failed);
+    if (hung.contains(database.getName())) {
+      hungReads.add(read);
+    } else {
+      world.within(delayMillis(), () -> world.within(delayMillis(), read.get()));
+    }
+  }
+
+  private int delayMillis() {
+    return world.random.nextInt(4) == 0 ? longestReadMillis : 3;
+  }
+
+  private Runnable readNow(
+      Database database,
+      List<String> entities,
+      Consumer<List<HeldRow>> answered,
+      Consumer<String> failed) {
     List<HeldRow> found = entities.stream().map(it -> row(database.getName(), it)).toList();
     if (down.contains(database.getName())) {
-      world.within(3, () -> failed.accept("It is down"));
+      return () -> failed.accept("It is down");
     } else if (found.stream().mapToInt(HeldRow::getSerializedSize).sum() > mostReadBytes) {
-      world.within(3, () -> failed.accept("The answer is too large"));
-    } else if (!hung.contains(database.getName())) {
-      boolean late = world.random.nextInt(4) == 0;
-      world.within(late ? longestReadMillis : 3, () -> answered.accept(found));
+      return () -> failed.accept("The answer is too large");
     }
+    return () -> answered.accept(found);
   }
 
   private Answer apply(String database, Write write) {
