@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     name = "check",
     description = {
       "Has every node test a database's connection, rights, mapping and durable commits.",
-      "It may be a listed one, with or without changes, or one that is yet to be added. Nothing is changed."
+      "It may be a listed one, with or without changes, or one that is yet to be added. No data is changed, but a new one may get its empty fence table."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:No problem was found. There may be warnings.", "1:There is a problem."},
