@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       DatabaseRetryCommand.class,
       DatabaseVerifyCommand.class,
       DatabaseResyncCommand.class,
+      DatabaseGiveUpCommand.class,
     },
     footerHeading = "%nExamples:%n",
     footer = {

@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.node.status.ClusterStatus;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -15,7 +16,8 @@ final class DatabaseListCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    System.out.print(StatusText.databases(new StatusSource(endpoints).fetch()));
+    ClusterStatus status = new StatusSource(endpoints).fetch();
+    System.out.print(StatusText.databases(status));
     TextTable addresses = new TextTable("DATABASE", "ADDRESS", "UPDATES");
     try (NodeLinks links = new NodeLinks()) {
       links
@@ -24,6 +26,13 @@ final class DatabaseListCommand implements Callable<Integer> {
           .forEach(it -> addresses.add(it.getName(), it.getAddress(), DatabaseList.standingOf(it)));
     }
     System.out.print("\n" + addresses);
+    for (ClusterStatus.Database database : status.databases()) {
+      if (database.wentBack()) {
+        System.out.printf(
+            "%n%1$s lacks updates that it once confirmed. Run `fencepost database resync %1$s`.%n",
+            database.name());
+      }
+    }
     return ExitCode.OK;
   }
 }

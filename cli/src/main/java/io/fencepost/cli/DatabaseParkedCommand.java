@@ -1,50 +1,139 @@
 package io.fencepost.cli;
 
+import com.google.common.base.CharMatcher;
 import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.protocol.GiveUp;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.ParkedPage;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "parked",
-    description = "Lists entities whose updates are held back from a database, and why.",
-    footerHeading = "%nExample:%n",
-    footer = "  fencepost database parked pharmacy")
+    description = {
+      "Lists every entity whose updates are held back from a database, and why.",
+      "The messages are the database's own, and may quote patients' data. It exits with 1 if a shard has no leader, after listing what it has."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  fencepost database parked pharmacy",
+      "  fencepost database parked pharmacy --given-up --json"
+    })
 final class DatabaseParkedCommand implements Callable<Integer> {
+  /** A message must neither break the table nor steer the terminal. */
+  private static final CharMatcher UNPRINTABLE =
+      CharMatcher.javaIsoControl().or(CharMatcher.whitespace());
+
+  record Parked(String entity, String reason, long token, long databaseToken, String message) {}
+
+  record GivenUp(String entity, long token, String at, String by, String reason, String message) {}
+
   @Mixin private Endpoints endpoints;
 
   @Parameters(paramLabel = "NAME")
   private String name;
 
+  @Option(names = "--given-up", description = "Lists the updates that operators gave up instead.")
+  private boolean givenUp;
+
+  @Option(names = "--json", description = "Prints one JSON object on each line.")
+  private boolean json;
+
   @Override
   public Integer call() throws InterruptedException {
-    List<ClusterStatus.Database> databases = new StatusSource(endpoints).fetch().databases();
-    ClusterStatus.Database database =
-        databases.get(
-            QueueControls.indexOf(
-                name, databases.stream().map(ClusterStatus.Database::name).toList()));
-    TextTable table = new TextTable("ENTITY", "REASON", "TOKEN>", "DATABASE'S TOKEN>", "MESSAGE");
-    for (ClusterStatus.ParkedChain chain : database.parkedChains()) {
-      table.add(
-          chain.entity(),
-          chain.reason(),
-          Long.toString(chain.token()),
-          Long.toString(chain.databaseToken()),
-          chain.message());
-    }
-    System.out.print(table);
-    System.err.printf(
-        "%d of %d parked entities shown.%n", database.parkedChains().size(), database.parked());
-    if (database.parked() > 0) {
-      System.err.printf(
-          "Once the database is put right, run `fencepost database retry %s`.%n", name);
-    }
-    if (!database.complete()) {
-      throw new IllegalStateException("Some shards have no leader, so there may be more.");
+    ParkedPage.Builder all = ParkedPage.newBuilder();
+    try (ParkingCalls calls = new ParkingCalls(endpoints, name)) {
+      try {
+        calls.list(givenUp, all::mergeFrom);
+      } finally {
+        if (givenUp) {
+          printGivenUp(all.getGivenUpList());
+        } else {
+          printParked(all.getParkedList());
+        }
+      }
     }
     return ExitCode.OK;
+  }
+
+  private void printParked(List<ParkedChain> chains) {
+    List<Parked> rows =
+        chains.stream()
+            .map(
+                it ->
+                    new Parked(
+                        it.getEntity(),
+                        it.getReason().name(),
+                        it.getToken(),
+                        it.getDatabaseToken(),
+                        it.getMessage()))
+            .sorted(Comparator.comparing(Parked::entity))
+            .toList();
+    TextTable table = new TextTable("ENTITY", "REASON", "TOKEN>", "DATABASE'S TOKEN>", "MESSAGE");
+    for (Parked row : rows) {
+      table.add(
+          row.entity(),
+          row.reason(),
+          Long.toString(row.token()),
+          Long.toString(row.databaseToken()),
+          oneLine(row.message()));
+    }
+    print(rows, table);
+    System.err.printf("Parked entities: %d.%n", rows.size());
+    if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.DATABASE_BEHIND)) {
+      System.err.printf(
+          "For what the database has lost, run `fencepost database resync %s`.%n", name);
+    } else if (!rows.isEmpty()) {
+      System.err.printf(
+          "Once the database is put right, run `fencepost database retry %s`. For an update that it must never take, see `fencepost database give-up --help`.%n",
+          name);
+    }
+  }
+
+  private void printGivenUp(List<GiveUp> decisions) {
+    List<GivenUp> rows =
+        decisions.stream()
+            .sorted(Comparator.comparing(GiveUp::getAtMs))
+            .map(
+                it ->
+                    new GivenUp(
+                        it.getEntity(),
+                        it.getToken(),
+                        Instant.ofEpochMilli(it.getAtMs()).toString(),
+                        it.getBy(),
+                        it.getReason(),
+                        it.getMessage()))
+            .toList();
+    TextTable table = new TextTable("ENTITY", "TOKEN>", "WHEN", "WHO", "WHY", "MESSAGE");
+    for (GivenUp row : rows) {
+      table.add(
+          row.entity(),
+          Long.toString(row.token()),
+          row.at(),
+          oneLine(row.by()),
+          oneLine(row.reason()),
+          oneLine(row.message()));
+    }
+    print(rows, table);
+    System.err.printf("Updates given up: %d.%n", rows.size());
+  }
+
+  private void print(List<?> rows, TextTable table) {
+    if (json) {
+      rows.forEach(row -> System.out.print(ClusterStatus.toJson(row)));
+    } else {
+      System.out.print(table);
+    }
+  }
+
+  private static String oneLine(String text) {
+    return UNPRINTABLE.trimAndCollapseFrom(text, ' ');
   }
 }

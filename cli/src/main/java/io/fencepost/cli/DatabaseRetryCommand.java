@@ -2,6 +2,7 @@ package io.fencepost.cli;
 
 import io.fencepost.protocol.QueueControl;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -9,19 +10,35 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "retry",
-    description = "Offers a database its parked updates again.",
-    footerHeading = "%nExample:%n",
-    footer = "  fencepost database retry pharmacy")
+    description = {
+      "Offers a database its parked updates again.",
+      "One that it still refuses is parked again within seconds."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  fencepost database retry pharmacy",
+      "  fencepost database retry pharmacy patient-17"
+    })
 final class DatabaseRetryCommand implements Callable<Integer> {
   @Mixin private Endpoints endpoints;
 
-  @Parameters(paramLabel = "NAME")
+  @Parameters(index = "0", paramLabel = "NAME")
   private String name;
+
+  @Parameters(index = "1", arity = "0..1", paramLabel = "ENTITY", description = "Default: all.")
+  private @Nullable String entity;
 
   @Override
   public Integer call() throws InterruptedException {
-    QueueControls.send(endpoints, name, shard -> QueueControl.newBuilder().setRetryParked(true));
-    System.err.println("The parked updates of " + name + " are offered again.");
+    if (entity == null) {
+      QueueControls.send(endpoints, name, shard -> QueueControl.newBuilder().setRetryParked(true));
+      System.err.println("The parked updates of " + name + " are offered again.");
+    } else {
+      try (ParkingCalls calls = new ParkingCalls(endpoints, name)) {
+        calls.tellOwner(entity, QueueControl.newBuilder().setRetryEntity(entity));
+      }
+      System.err.printf("Whatever was parked of %s is offered to %s again.%n", entity, name);
+    }
     return ExitCode.OK;
   }
 }

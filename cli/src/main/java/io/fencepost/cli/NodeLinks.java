@@ -9,6 +9,7 @@ import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.ImportGrpc;
 import io.fencepost.protocol.Member;
+import io.fencepost.protocol.ParkingGrpc;
 import io.fencepost.protocol.PlacementGrpc;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -42,6 +43,12 @@ final class NodeLinks implements AutoCloseable {
   /** Good for one call. */
   AdminGrpc.AdminBlockingStub admin(String address) {
     return AdminGrpc.newBlockingStub(channel(address))
+        .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Good for one call. */
+  ParkingGrpc.ParkingBlockingStub parking(String address) {
+    return ParkingGrpc.newBlockingStub(channel(address))
         .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 

@@ -44,7 +44,7 @@ final class StatusText {
     for (ClusterStatus.Database database : status.databases()) {
       table.add(
           database.name(),
-          database.state().replace('_', ' '),
+          database.state().replace('_', ' ') + (database.wentBack() ? ", WENT BACK" : ""),
           String.format(Locale.ROOT, database.complete() ? "%,d" : ">= %,d", database.pending()),
           bytes(database.pendingBytes()),
           database.pending() == 0 ? "-" : duration(database.oldestMs()),

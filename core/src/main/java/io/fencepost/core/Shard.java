@@ -17,7 +17,9 @@ import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.LeaderReport;
+import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.ParkedPage;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.Split;
@@ -41,6 +43,7 @@ public final class Shard {
   /** A split reads the backlogs through, on every replica, and nothing is served meanwhile. */
   private static final long MAX_BACKLOG_TO_SPLIT = 200_000;
 
+  private static final int PARKED_PER_PAGE = 200;
   private static final long IDLE_NANOS = 1_000_000_000;
 
   private final HashRange range;
@@ -208,6 +211,22 @@ public final class Shard {
   /** Empty unless it serves. */
   public Optional<Expectations> expectations() {
     return Optional.ofNullable(reign).map(Reign::expectations);
+  }
+
+  /** Empty unless it serves, and has that database. */
+  public Optional<ParkedPage> listParked(ListParkedRequest request) {
+    ApplyQueue queue = state.queues().named(request.getDatabase());
+    if (reign == null || queue == null) {
+      return Optional.empty();
+    }
+    ParkedPage.Builder page = ParkedPage.newBuilder().setRange(state.range());
+    String after = request.getAfterEntity();
+    if (request.getGivenUp()) {
+      page.addAllGivenUp(queue.givenUp().after(after, request.getAfterToken(), PARKED_PER_PAGE));
+    } else {
+      page.addAllParked(queue.backlog().parkedChainsAfter(after, PARKED_PER_PAGE));
+    }
+    return Optional.of(page.build());
   }
 
   /** Does what is due. Returns the nanoseconds until it wants calling again, if nothing happens. */

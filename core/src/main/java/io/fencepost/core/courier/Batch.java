@@ -1,5 +1,6 @@
 package io.fencepost.core.courier;
 
+import io.fencepost.core.state.GivenUp;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
@@ -24,8 +25,11 @@ final class Batch {
     return items.size() >= MAX_ENTRIES || bytes >= FULL_BYTES;
   }
 
-  List<Write> writes() {
-    return items.stream().map(item -> item.entry().toWrite()).toList();
+  List<Write> writes(GivenUp givenUp) {
+    return items.stream()
+        .map(Item::entry)
+        .map(entry -> givenUp.isTokenOnly(entry) ? entry.toTokenOnlyWrite() : entry.toWrite())
+        .toList();
   }
 
   /** Whether the item is the last of its chain. */

@@ -4,6 +4,7 @@ import io.fencepost.core.Settings;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public final class Courier {
   private static final int MAX_BATCHES_IN_FLIGHT = 4;
   private static final long PROBE_NANOS = 250_000_000;
   private static final long PROGRESS_NANOS = 100_000_000;
+  private static final long LOOK_NANOS = 2_000_000_000L;
 
   /** Progress that writes to disk is logged in small pieces, so that no replay of it takes long. */
   private static final long BACKLOG_PROGRESS_NANOS = 10_000_000;
@@ -34,6 +36,7 @@ public final class Courier {
   private final Ports ports;
   private final ProgressLog log;
   private final Chains chains;
+  private final Lookout lookout;
   private final Ledger ledger;
   private final Verdicts verdicts;
   private final Pace pace;
@@ -43,6 +46,7 @@ public final class Courier {
   private int batchesInFlight;
   private long nextDeliveryNanos;
   private long nextProgressNanos;
+  private long nextLookNanos;
   private long latencyNanos;
   private long confirmed;
   private long peakPending;
@@ -56,7 +60,8 @@ public final class Courier {
     this.ports = ports;
     this.log = log;
     chains = new Chains(queue);
-    ledger = new Ledger(queue, chains, log);
+    lookout = new Lookout(queue, ports, log);
+    ledger = new Ledger(queue, chains, log, lookout);
     verdicts = new Verdicts(queue, chains, ledger);
     pace = new Pace(settings);
     catchUp = new CatchUp(queue, chains, pace, ports, this::sendIfUp);
@@ -75,6 +80,11 @@ public final class Courier {
     peakPending = queue.backlogCount() == 0 ? 0 : Math.max(peakPending, ledger.pendingEntries());
     if (outage != null || queue.backlogCount() == 0) {
       pace.observeUsual(log.latencyNanos());
+    }
+    // A paused database may be in the middle of a restore, and is left in peace.
+    if (nowNanos >= nextLookNanos && !queue.isPaused()) {
+      nextLookNanos = nextBeat(nowNanos, LOOK_NANOS);
+      lookout.look();
     }
     if (queue.count() == 0) {
       return;
@@ -95,20 +105,28 @@ public final class Courier {
   public QueueReport.Builder report() {
     long pending = ledger.pendingEntries();
     long nowMillis = log.queueTimeMillis();
-    return QueueReport.newBuilder()
+    QueueReport.Builder report = QueueReport.newBuilder();
+    queue.witnesses().alarm().ifPresent(report::setAlarm);
+    return report
         .setDatabase(queue.database().getName())
         .setState(state())
         .setPending(pending)
         .setPendingBytes(ledger.pendingBytes())
         .setOldestMs(pending == 0 ? 0 : nowMillis - queue.oldestMillis().orElse(nowMillis))
         .setParked(queue.parked())
-        .addAllParkedChains(
-            queue.parked() == 0 ? List.of() : queue.backlog().parkedChains(PARKED_CHAINS_SHOWN))
+        .addAllParkedChains(queue.parked() == 0 ? List.of() : firstParkedChains())
         .setDrainRate(departures.perSecond())
         .setArrivalRate(arrivals.perSecond())
         .setPeakPending(Math.max(peakPending, pending))
         .setCatchUpCap(queue.catchUpCap())
         .setLastError(outage == null ? "" : outage);
+  }
+
+  /** A database's message may quote data, so no report carries it. */
+  private List<ParkedChain> firstParkedChains() {
+    return queue.backlog().parkedChains(PARKED_CHAINS_SHOWN).stream()
+        .map(chain -> chain.toBuilder().clearMessage().build())
+        .toList();
   }
 
   private QueueReport.State state() {
@@ -159,7 +177,7 @@ public final class Courier {
             .databases()
             .offer(
                 queue.database(),
-                batch.writes(),
+                batch.writes(queue.givenUp()),
                 answers -> answered(batch, answers, sentNanos),
                 why -> failed(batch, why));
       }

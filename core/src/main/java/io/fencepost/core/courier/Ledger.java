@@ -9,6 +9,7 @@ import io.fencepost.protocol.Progress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes down what the database confirmed, and logs it now and then, which trims the queue on every
@@ -24,6 +25,7 @@ final class Ledger {
   private final ApplyQueue queue;
   private final Chains chains;
   private final ProgressLog log;
+  private final Lookout lookout;
   private final List<Long> positions = new ArrayList<>();
   private Progress.Builder draft = Progress.newBuilder();
   private List<Chain> named = new ArrayList<>();
@@ -31,15 +33,17 @@ final class Ledger {
   /** Entries below this position will have left the line before the draft is replayed. */
   private long shelvedBelow;
 
+  private @Nullable QueueEntry lastConfirmed;
   private long draftEntries;
   private long draftBytes;
   private long untrimmedEntries;
   private long untrimmedBytes;
 
-  Ledger(ApplyQueue queue, Chains chains, ProgressLog log) {
+  Ledger(ApplyQueue queue, Chains chains, ProgressLog log, Lookout lookout) {
     this.queue = queue;
     this.chains = chains;
     this.log = log;
+    this.lookout = lookout;
   }
 
   /** What the queue holds, less what is confirmed and only waits to be trimmed. */
@@ -68,10 +72,19 @@ final class Ledger {
               .setTimeMs(entry.timeMillis()));
       keepUntilReplayed(chain);
     }
+    lastConfirmed = entry;
     draftEntries++;
     draftBytes += entry.bytes();
     untrimmedEntries++;
     untrimmedBytes += entry.bytes();
+  }
+
+  /** All that one batch's answer confirmed has been written down. */
+  void endBatch() {
+    if (lastConfirmed != null) {
+      lookout.confirmed(lastConfirmed);
+      lastConfirmed = null;
+    }
   }
 
   void park(Chain chain, ParkedChain parked) {
@@ -94,6 +107,7 @@ final class Ledger {
       draft.setSweptTo(sweptTo);
     }
     addRanges();
+    lookout.addWitnessesTo(draft);
     List<Chain> kept = named;
     long entries = draftEntries;
     long bytes = draftBytes;

@@ -37,6 +37,7 @@ final class Verdicts {
       confirmed += stopped ? 0 : 1;
       stopped &= !batch.endsChain(i);
     }
+    ledger.endBatch();
     return confirmed;
   }
 

@@ -42,6 +42,7 @@ public final class Reign {
   private final Commits commits;
   private final Patches patches;
   private final Reads reads;
+  private final Controls controls;
   private final Intake intake;
   private final Imports imports;
   private final Expectations expectations;
@@ -71,6 +72,7 @@ public final class Reign {
             LeaderReport.newBuilder()
                 .setReign(state.reign())
                 .setDatabasesVersion(state.queues().version()));
+    controls = new Controls(context);
     grants = new Grants(context);
     commits = new Commits(context, grants);
     patches = new Patches(context);
@@ -108,16 +110,7 @@ public final class Reign {
   }
 
   public void control(QueueControl control, Consumer<Optional<Failure>> done) {
-    if (context.state().queues().named(control.getDatabase()) == null) {
-      done.accept(Optional.of(Failures.unknownDatabase(control.getDatabase())));
-      return;
-    }
-    context
-        .proposals()
-        .addOther(
-            entry -> entry.addControls(control),
-            () -> done.accept(Optional.empty()),
-            () -> done.accept(Optional.of(Failures.OUTCOME_UNKNOWN)));
+    controls.control(control, done);
   }
 
   public void adopt(AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {

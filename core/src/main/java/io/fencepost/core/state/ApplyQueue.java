@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BacklogEntryId;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.ImportBookmark;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -26,6 +28,8 @@ public final class ApplyQueue {
   private final Line line;
   private final Backlog backlog;
   private final Ages ages;
+  private final Witnesses witnesses;
+  private final GivenUp givenUp;
   private Database database;
   private long backlogBytes;
   private long parked;
@@ -43,6 +47,8 @@ public final class ApplyQueue {
             image.getLineList().stream().map(QueueEntry::from).toList(), image.getNextPosition());
     backlog = new Backlog(storage, database.getId());
     ages = new Ages(image.getBacklogFromMsMap());
+    witnesses = new Witnesses(image);
+    givenUp = new GivenUp(storage, image);
     backlogBytes = image.getBacklogBytes();
     parked = image.getParked();
     sweptTo = image.getSweptTo();
@@ -74,6 +80,14 @@ public final class ApplyQueue {
     return backlog;
   }
 
+  public Witnesses witnesses() {
+    return witnesses;
+  }
+
+  public GivenUp givenUp() {
+    return givenUp;
+  }
+
   public long backlogCount() {
     return ages.count();
   }
@@ -103,6 +117,13 @@ public final class ApplyQueue {
     return parked > 0 && backlog.isParked(entity);
   }
 
+  /** Empty unless that very update is parked because the database rejected it. */
+  public Optional<ParkedChain> rejection(String entity, long token) {
+    return backlog
+        .parkedChain(entity)
+        .filter(it -> it.getToken() == token && it.getReason() == ParkedChain.Reason.REJECTED);
+  }
+
   public String sweptTo() {
     return sweptTo;
   }
@@ -128,7 +149,7 @@ public final class ApplyQueue {
     for (int i = 0; i < progress.getConfirmedRangesCount(); i += 2) {
       long last = progress.getConfirmedRanges(i + 1);
       for (long position = progress.getConfirmedRanges(i); position <= last; position++) {
-        line.remove(position);
+        givenUp.trimmed(line.remove(position));
       }
     }
     progress.getConfirmedBacklogList().forEach(this::trim);
@@ -138,6 +159,7 @@ public final class ApplyQueue {
     if (progress.hasSweptTo()) {
       sweptTo = progress.getSweptTo();
     }
+    witnesses.replay(progress);
   }
 
   void replay(QueueControl control) {
@@ -154,6 +176,13 @@ public final class ApplyQueue {
       backlog.unparkAll();
       parked = 0;
     }
+    if (control.hasRetryEntity()) {
+      unpark(control.getRetryEntity());
+    }
+    if (control.hasGiveUp()) {
+      giveUp(control.getGiveUp());
+    }
+    witnesses.clearAlarm(control.getClearAlarmsList());
   }
 
   /** Forgets the entities that another shard delivers from now on. It reads the whole backlog. */
@@ -177,8 +206,9 @@ public final class ApplyQueue {
           });
     }
     if (parked > 0) {
-      parked -= backlog.unpark(givenAway);
+      parked -= backlog.unparkEach(givenAway);
     }
+    givenUp.drop(givenAway);
   }
 
   /** The same database, at another address or with other options. */
@@ -189,6 +219,7 @@ public final class ApplyQueue {
   /** Its database has been removed. */
   void discard() {
     backlog.clear();
+    givenUp.drop(entity -> true);
   }
 
   Supplier<QueueImage> image() {
@@ -204,6 +235,8 @@ public final class ApplyQueue {
             .setSweptTo(sweptTo)
             .setPaused(paused)
             .setCatchUpCap(catchUpCap);
+    witnesses.addTo(image);
+    givenUp.addTo(image);
     List<QueueEntry> entries = line.between(0, line.end());
     return () -> image.addAllLine(entries.stream().map(QueueEntry::toStored).toList()).build();
   }
@@ -221,6 +254,7 @@ public final class ApplyQueue {
 
   private void trim(String entity, long token, long timeMillis, int bytes) {
     backlog.remove(entity, token);
+    givenUp.trimmed(entity, token);
     ages.remove(timeMillis);
     backlogBytes -= bytes;
   }
@@ -230,5 +264,20 @@ public final class ApplyQueue {
       parked++;
     }
     backlog.park(chain);
+  }
+
+  private void unpark(String entity) {
+    if (isParked(entity)) {
+      backlog.unpark(entity);
+      parked--;
+    }
+  }
+
+  /** A retry may have come between the leader's look and this record. */
+  private void giveUp(GiveUp giveUp) {
+    if (rejection(giveUp.getEntity(), giveUp.getToken()).isPresent()) {
+      givenUp.add(giveUp);
+      unpark(giveUp.getEntity());
+    }
   }
 }

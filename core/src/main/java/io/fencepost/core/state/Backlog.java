@@ -54,10 +54,15 @@ public final class Backlog {
   }
 
   public List<ParkedChain> parkedChains(int most) {
+    return parkedChainsAfter("", most);
+  }
+
+  /** From the first, if the entity is empty. */
+  public List<ParkedChain> parkedChainsAfter(String entity, int most) {
     List<ParkedChain> chains = new ArrayList<>();
     storage.scan(
         Table.PARKED,
-        prefix(database),
+        entity.isEmpty() ? prefix(database) : key(entity, 1),
         prefix(database + 1),
         (key, value) -> {
           chains.add(Stored.parse(ParkedChain.parser(), value));
@@ -83,14 +88,18 @@ public final class Backlog {
     storage.put(Table.PARKED, key(chain.getEntity(), 0), chain.toByteArray());
   }
 
+  void unpark(String entity) {
+    storage.delete(Table.PARKED, key(entity, 0));
+  }
+
   /** Returns how many there were. */
-  int unpark(Predicate<String> entities) {
+  int unparkEach(Predicate<String> entities) {
     List<String> chosen =
         parkedChains(Integer.MAX_VALUE).stream()
             .map(ParkedChain::getEntity)
             .filter(entities)
             .toList();
-    chosen.forEach(entity -> storage.delete(Table.PARKED, key(entity, 0)));
+    chosen.forEach(this::unpark);
     return chosen.size();
   }
 
@@ -120,6 +129,10 @@ public final class Backlog {
   }
 
   private byte[] key(String entity, long token) {
+    return key(database, entity, token);
+  }
+
+  static byte[] key(int database, String entity, long token) {
     byte[] name = entity.getBytes(UTF_8);
     return ByteBuffer.allocate(FRAME_BYTES + name.length)
         .putInt(database)
@@ -129,7 +142,7 @@ public final class Backlog {
         .array();
   }
 
-  private static byte[] prefix(int database) {
+  static byte[] prefix(int database) {
     return ByteBuffer.allocate(Integer.BYTES).putInt(database).array();
   }
 }

@@ -75,7 +75,7 @@ public final class Line {
   }
 
   /** Leaves a hole until the next {@link #closeUp}. */
-  void remove(long position) {
+  QueueEntry remove(long position) {
     QueueEntry entry = get(position);
     if (entry == null) {
       throw new IllegalStateException("Position " + position + " left the line twice");
@@ -83,6 +83,7 @@ public final class Line {
     slots.set((int) (position - start), null);
     count--;
     bytes -= entry.bytes();
+    return entry;
   }
 
   void closeUp() {

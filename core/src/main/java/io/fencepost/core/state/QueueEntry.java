@@ -43,6 +43,10 @@ public record QueueEntry(
         .build();
   }
 
+  public Write toTokenOnlyWrite() {
+    return toWrite().toBuilder().clearValue().setKind(Write.Kind.TOKEN_ONLY).build();
+  }
+
   /** All but the position, the entity and the token. */
   StoredQueueEntry.Builder content() {
     return StoredQueueEntry.newBuilder()

@@ -64,6 +64,7 @@ public final class ApiServer implements AutoCloseable {
             .addService(new PlacementService(host))
             .addService(new ImportService(host))
             .addService(new ComparisonService(host))
+            .addService(new ParkingService(host))
             .addService(new DatabaseCheckService())
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)

@@ -96,6 +96,7 @@ final class Metrics {
     database.gauge("queue.budget.bytes", queue.getBudgetBytes());
     database.gauge("queue.oldest.seconds", queue.getOldestMs() / 1000.0);
     database.gauge("queue.parked", queue.getParked());
+    database.gauge("queue.restore.alarm", queue.hasAlarm() ? 1 : 0);
   }
 
   private record Series(PrometheusMeterRegistry registry, Tags tags) {

@@ -16,7 +16,9 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.ParkedPage;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReplicaReport.Role;
@@ -207,6 +209,10 @@ final class Replica implements LogListener {
 
   Leader asLeader() {
     return new Leader(shard, thread, node::target);
+  }
+
+  CompletableFuture<Optional<ParkedPage>> listParked(ListParkedRequest request) {
+    return CompletableFuture.supplyAsync(() -> shard.listParked(request), thread);
   }
 
   CompletableFuture<ReplicaReport> report() {

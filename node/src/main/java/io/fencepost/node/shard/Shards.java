@@ -14,8 +14,10 @@ import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.OverrideGuardRequest;
+import io.fencepost.protocol.ParkedPage;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.Request;
@@ -186,6 +188,14 @@ public final class Shards implements AutoCloseable {
   /** Empty if no replica here has that key hash. One that does not lead refuses each question. */
   public Optional<Leader> leaderOf(long keyHash) {
     return Optional.ofNullable(holdings.ownerOf(keyHash)).map(Replica::asLeader);
+  }
+
+  /** Empty unless this node leads that shard. */
+  public CompletableFuture<Optional<ParkedPage>> listParked(ListParkedRequest request) {
+    return holdings
+        .withId(request.getShard())
+        .map(replica -> replica.listParked(request))
+        .orElse(CompletableFuture.completedFuture(Optional.empty()));
   }
 
   /** Returns the shards whose replicas no longer wait. */

@@ -113,6 +113,7 @@ public record ClusterStatus(
    * One database's apply queues, summed over the shards.
    *
    * @param state up, catching_up, down, paused, or unknown if it looks up but is not complete
+   * @param restoreAlarms one from each shard that has seen it go back in time
    * @param secondsToGo absent unless the backlog shrinks
    * @param progress how much of the backlog's peak has been delivered, from 0 to 1
    * @param budgetUsed of the fullest shard, from 0 to 1, since that one refuses first
@@ -127,6 +128,7 @@ public record ClusterStatus(
       long oldestMs,
       long parked,
       List<ParkedChain> parkedChains,
+      List<RestoreAlarm> restoreAlarms,
       double drainRate,
       double arrivalRate,
       @Nullable Long secondsToGo,
@@ -134,10 +136,25 @@ public record ClusterStatus(
       long budgetBytes,
       double budgetUsed,
       long catchUpCap,
-      @Nullable String lastError) {}
+      @Nullable String lastError) {
 
-  public record ParkedChain(
-      String entity, long token, String reason, long databaseToken, String message) {}
+    /** Whether a witness, or a write that met a gap, says that it lacks what it once confirmed. */
+    public boolean wentBack() {
+      return !restoreAlarms.isEmpty()
+          || parkedChains.stream().anyMatch(chain -> chain.reason().equals("DATABASE_BEHIND"));
+    }
+  }
+
+  public record ParkedChain(String entity, long token, String reason, long databaseToken) {}
+
+  /**
+   * The database once confirmed {@code token} for the entity, and later held a lower one.
+   *
+   * @param slot of the witness, needed only to clear the alarm
+   * @param noticedMs since 1970, by the leader's wall clock
+   */
+  public record RestoreAlarm(
+      String entity, long token, long slot, long databaseToken, long noticedMs) {}
 
   public record BusyEntity(String entity, int shard, String holder, long token, long waiters) {}
 

@@ -31,6 +31,7 @@ final class Findings {
     for (ClusterStatus.Database database : databases) {
       checkState(database);
       checkBudget(database);
+      checkRestored(database);
       checkParked(database);
     }
   }
@@ -160,14 +161,16 @@ final class Findings {
     }
   }
 
+  private void checkRestored(ClusterStatus.Database database) {
+    if (database.wentBack()) {
+      alarms.add(
+          "%1$s went back in time: it lacks updates that it once confirmed, as after a restore from a backup. `fencepost database verify %1$s` shows what is missing, and `fencepost database resync %1$s` puts it right."
+              .formatted(database.name()));
+    }
+  }
+
   private void checkParked(ClusterStatus.Database database) {
     String advice = " See `fencepost database parked %s`.".formatted(database.name());
-    if (hasChain(database, ParkedChain.Reason.DATABASE_BEHIND)) {
-      alarms.add(
-          database.name()
-              + " went back in time: it lacks updates that it once confirmed."
-              + advice);
-    }
     if (hasChain(database, ParkedChain.Reason.DATABASE_AHEAD)) {
       alarms.add(
           database.name()

@@ -29,6 +29,7 @@ record QueueSum(List<QueueReport> queues) {
         queues.stream().mapToLong(QueueReport::getOldestMs).max().orElse(0),
         sum(QueueReport::getParked),
         parkedChains(),
+        restoreAlarms(),
         Math.round(drainRate * 10) / 10.0,
         Math.round(arrivalRate * 10) / 10.0,
         complete ? secondsToGo(pending, drainRate - arrivalRate) : null,
@@ -63,8 +64,24 @@ record QueueSum(List<QueueReport> queues) {
                     chain.getEntity(),
                     chain.getToken(),
                     chain.getReason().name(),
-                    chain.getDatabaseToken(),
-                    chain.getMessage()))
+                    chain.getDatabaseToken()))
+        .toList();
+  }
+
+  /** Both sides of a split inherit the same alarm. */
+  private List<ClusterStatus.RestoreAlarm> restoreAlarms() {
+    return queues.stream()
+        .filter(QueueReport::hasAlarm)
+        .map(QueueReport::getAlarm)
+        .distinct()
+        .map(
+            alarm ->
+                new ClusterStatus.RestoreAlarm(
+                    alarm.getLost().getEntity(),
+                    alarm.getLost().getToken(),
+                    alarm.getLost().getSlot(),
+                    alarm.getDatabaseToken(),
+                    alarm.getNoticedMs()))
         .toList();
   }
 

@@ -1,0 +1,101 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.Failures;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.GiveUp;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.QueueControl;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Logs operators' wishes for apply queues. Each calls back with why it failed, if it did. */
+final class Controls {
+  private static final int MAX_STATEMENT_CHARS = 1_000;
+
+  private final Context context;
+
+  Controls(Context context) {
+    this.context = context;
+  }
+
+  void control(QueueControl control, Consumer<Optional<Failure>> done) {
+    ApplyQueue queue = context.state().queues().named(control.getDatabase());
+    if (queue == null) {
+      done.accept(Optional.of(Failures.unknownDatabase(control.getDatabase())));
+    } else if (!ownsEntityOf(control)) {
+      done.accept(refusal(Code.NOT_LEADER, "Another shard owns this entity."));
+    } else if (control.hasGiveUp()) {
+      giveUp(queue, control.getGiveUp(), done);
+    } else {
+      propose(control, () -> done.accept(Optional.empty()), done);
+    }
+  }
+
+  private boolean ownsEntityOf(QueueControl control) {
+    String entity =
+        control.hasGiveUp() ? control.getGiveUp().getEntity() : control.getRetryEntity();
+    return entity.isEmpty() || KeyHash.contains(context.state().range(), KeyHash.of(entity));
+  }
+
+  /**
+   * Even a refusal goes through the log, since a deposed leader may not know that the update has
+   * been given up. The same wish again succeeds, and changes nothing.
+   */
+  private void giveUp(ApplyQueue queue, GiveUp wish, Consumer<Optional<Failure>> done) {
+    if (!isStated(wish.getBy()) || !isStated(wish.getReason())) {
+      String why = "Say who gives the update up, and why, in at most %d characters each.";
+      done.accept(refusal(Code.INVALID, why.formatted(MAX_STATEMENT_CHARS)));
+    } else {
+      QueueControl.Builder control =
+          QueueControl.newBuilder().setDatabase(queue.database().getName());
+      long nowMillis = context.ports().wallClock().getAsLong();
+      queue
+          .rejection(wish.getEntity(), wish.getToken())
+          .map(chain -> wish.toBuilder().setAtMs(nowMillis).setMessage(chain.getMessage()))
+          .ifPresent(control::setGiveUp);
+      propose(control.build(), () -> done.accept(outcomeOf(wish, queue)), done);
+    }
+  }
+
+  private static Optional<Failure> outcomeOf(GiveUp wish, ApplyQueue queue) {
+    if (queue.givenUp().contains(wish.getEntity(), wish.getToken())) {
+      return Optional.empty();
+    }
+    String why =
+        queue
+            .backlog()
+            .parkedChain(wish.getEntity())
+            .map(Controls::describe)
+            .orElse("that entity is not parked");
+    return refusal(
+        Code.INVALID,
+        "Nothing was given up: %s. See `fencepost database parked %s`."
+            .formatted(why, queue.database().getName()));
+  }
+
+  private static String describe(ParkedChain chain) {
+    return chain.getReason() == ParkedChain.Reason.REJECTED
+        ? "the rejected update of that entity has token " + chain.getToken()
+        : "that entity is parked as " + chain.getReason() + ", and not for a rejection";
+  }
+
+  private void propose(QueueControl control, Runnable replayed, Consumer<Optional<Failure>> done) {
+    context
+        .proposals()
+        .addOther(
+            entry -> entry.addControls(control),
+            replayed,
+            () -> done.accept(Optional.of(Failures.OUTCOME_UNKNOWN)));
+  }
+
+  private static boolean isStated(String text) {
+    return !text.isBlank() && text.length() <= MAX_STATEMENT_CHARS;
+  }
+
+  private static Optional<Failure> refusal(Code code, String why) {
+    return Optional.of(Failures.ofThisCopy(code, why));
+  }
+}

@@ -1,0 +1,88 @@
+package io.fencepost.core.state;
+
+import io.fencepost.core.port.Storage;
+import io.fencepost.core.port.Storage.Table;
+import io.fencepost.protocol.GiveUp;
+import io.fencepost.protocol.QueueImage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The updates that operators have given up for one database. The list of them is kept for as long
+ * as the database is, in the table of parked chains, under the database's id with its top bit set.
+ */
+public final class GivenUp {
+  private final Storage storage;
+  private final int section;
+
+  /** Those still in the queue. An entity's next rejection comes after its last has been trimmed. */
+  private final Map<String, Long> undelivered;
+
+  GivenUp(Storage storage, QueueImage image) {
+    this.storage = storage;
+    section = image.getDatabase().getId() | Integer.MIN_VALUE;
+    undelivered = new HashMap<>(image.getTokenOnlyMap());
+  }
+
+  /** Workers may ask. */
+  public boolean contains(String entity, long token) {
+    return storage.get(Table.PARKED, Backlog.key(section, entity, token)) != null;
+  }
+
+  /** Those after that update, or from the first if the entity is empty. */
+  public List<GiveUp> after(String entity, long token, int most) {
+    List<GiveUp> found = new ArrayList<>();
+    storage.scan(
+        Table.PARKED,
+        entity.isEmpty() ? Backlog.prefix(section) : Backlog.key(section, entity, token + 1),
+        Backlog.prefix(section + 1),
+        (key, value) -> {
+          found.add(Stored.parse(GiveUp.parser(), value));
+          return found.size() < most;
+        });
+    return found;
+  }
+
+  /** Whether that entry of the queue is to be delivered without its data. It reads no disk. */
+  public boolean isTokenOnly(QueueEntry entry) {
+    return !undelivered.isEmpty() && undelivered.getOrDefault(entry.entity(), 0L) == entry.token();
+  }
+
+  /** The first record of a decision stands. */
+  void add(GiveUp giveUp) {
+    if (!contains(giveUp.getEntity(), giveUp.getToken())) {
+      storage.put(Table.PARKED, key(giveUp), giveUp.toByteArray());
+    }
+    undelivered.put(giveUp.getEntity(), giveUp.getToken());
+  }
+
+  void trimmed(QueueEntry entry) {
+    trimmed(entry.entity(), entry.token());
+  }
+
+  void trimmed(String entity, long token) {
+    if (!undelivered.isEmpty()) {
+      undelivered.remove(entity, token);
+    }
+  }
+
+  void drop(Predicate<String> givenAway) {
+    undelivered.keySet().removeIf(givenAway);
+    for (GiveUp giveUp : after("", 0, Integer.MAX_VALUE)) {
+      if (givenAway.test(giveUp.getEntity())) {
+        storage.delete(Table.PARKED, key(giveUp));
+      }
+    }
+  }
+
+  void addTo(QueueImage.Builder image) {
+    image.putAllTokenOnly(undelivered);
+  }
+
+  private byte[] key(GiveUp giveUp) {
+    return Backlog.key(section, giveUp.getEntity(), giveUp.getToken());
+  }
+}

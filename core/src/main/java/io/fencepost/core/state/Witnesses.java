@@ -1,0 +1,65 @@
+package io.fencepost.core.state;
+
+import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.QueueImage;
+import io.fencepost.protocol.RestoreAlarm;
+import io.fencepost.protocol.Witness;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A few writes that one database has confirmed, and the alarm if it has since lost one. They come
+ * in the record that trims them from the queue, so they outlast any leader.
+ *
+ * <p>Both sides of a split keep them all. What a witness says is true whoever owns its entity.
+ */
+public final class Witnesses {
+  /** Reached only if the database takes writes but fails every read. */
+  private static final int MAX_WITNESSES = 64;
+
+  private final TreeMap<Long, Witness> bySlot = new TreeMap<>();
+  private @Nullable RestoreAlarm alarm;
+
+  Witnesses(QueueImage image) {
+    image.getWitnessesList().forEach(this::add);
+    alarm = image.hasAlarm() ? image.getAlarm() : null;
+  }
+
+  public List<Witness> oldestFirst() {
+    return List.copyOf(bySlot.values());
+  }
+
+  public Optional<RestoreAlarm> alarm() {
+    return Optional.ofNullable(alarm);
+  }
+
+  void replay(Progress progress) {
+    progress.getWitnessesList().forEach(this::add);
+    progress.getDismissedSlotsList().forEach(bySlot::remove);
+    if (progress.hasAlarm()) {
+      alarm = progress.getAlarm();
+    }
+  }
+
+  /** The lost write is a witness again, so the alarm returns unless it has really been repaired. */
+  void clearAlarm(List<RestoreAlarm> dealtWith) {
+    if (alarm != null && dealtWith.contains(alarm)) {
+      add(alarm.getLost());
+      alarm = null;
+    }
+  }
+
+  void addTo(QueueImage.Builder image) {
+    image.addAllWitnesses(bySlot.values());
+    alarm().ifPresent(image::setAlarm);
+  }
+
+  private void add(Witness witness) {
+    if (bySlot.size() >= MAX_WITNESSES) {
+      bySlot.pollLastEntry();
+    }
+    bySlot.put(witness.getSlot(), witness);
+  }
+}
