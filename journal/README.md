@@ -31,6 +31,7 @@ that it is arithmetic or somebody else's.
 | [The simulator](simulator.md) | The production core under seeded faults, a thousand runs a second, and planted defects to show that the checks can fail |
 | [Fault injection](fault-injection.md) | A preloaded library that really loses unsynced writes, and relays for the network. No root, and no switches in the product |
 | [Overload](overload.md) | Begun work goes first, and clients send what a shard serves. Refusing at the node alone was not enough. Behind a full network they send paced volleys, which beat a write tick |
+| [The first measurement of growth](first-growth.md) | With 6,000 clients, 24 nodes collapsed under what 34 clients sent with ease |
 | [Shared grants](shared-grants.md) | A client runs its waiting callers under one grant: five times the updates on one entity, with the lock still held until they are durable |
 | [Receipts](receipts.md) | Keys that begin with their age, so that 24 million expire by three deletions and no clock |
 | [The baseline](baseline.md) | Commit `311a27f` held half the peak, and collapsed under the whole |
