@@ -43,7 +43,7 @@ record Checkup(Dialect dialect, Way way, Function<SQLException, String> words) {
   private List<Finding> checkFence(Connection connection) throws SQLException {
     String name = way.fence().name();
     boolean exists = hasFence(connection);
-    for (String statement : exists ? way.fence().statements() : way.definition()) {
+    for (String statement : exists ? way.ownStatements() : way.definition()) {
       dialect.inspector().vet(connection, statement);
     }
     if (!exists) {

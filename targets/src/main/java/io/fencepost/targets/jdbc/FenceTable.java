@@ -42,10 +42,10 @@ interface FenceTable {
   List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
       throws SQLException;
 
-  /** Null for a deletion. "", which is no JSON, tells an update to keep the value it finds. */
+  /** Null for a deletion. "-", which is no JSON, tells an update to keep the value it finds. */
   static @Nullable String valueOf(Write write, boolean isFirstRow) {
     if (write.getKind() == Write.Kind.TOKEN_ONLY) {
-      return isFirstRow ? null : "";
+      return isFirstRow ? null : "-";
     }
     return write.getValue().isEmpty() ? null : write.getValue().toStringUtf8();
   }

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +18,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -55,14 +58,25 @@ final class Fields {
   }
 
   /** An absent field is null. */
-  static JsonNode at(JsonNode part, JsonPointer field) {
+  static JsonNode at(JsonNode part, JsonPointer field) throws Unfit {
     JsonNode found = part.at(field);
-    return found.isMissingNode() ? NullNode.getInstance() : found;
+    if (found.isMissingNode()) {
+      return NullNode.getInstance();
+    }
+    // A driver would send a question mark in place of half a surrogate pair.
+    if (!UTF_8.newEncoder().canEncode(Objects.toString(text(found)))) {
+      throw new Unfit("The field '" + field + "' is not valid Unicode.");
+    }
+    return found;
   }
 
   static List<JsonNode> split(ByteString part, List<JsonPointer> fields) throws Unfit {
     JsonNode whole = parse(part.toStringUtf8());
-    return fields.stream().map(field -> at(whole, field)).toList();
+    List<JsonNode> values = new ArrayList<>();
+    for (JsonPointer field : fields) {
+      values.add(at(whole, field));
+    }
+    return values;
   }
 
   /** Where one field lies within another, the outer one wins. */

@@ -70,6 +70,12 @@ final class MappedTable implements Way {
   }
 
   @Override
+  public List<String> ownStatements() {
+    String copy = "INSERT INTO %1$s SELECT * FROM %1$s".formatted(layout.deleted());
+    return Stream.concat(Stream.of(copy), fence.statements().stream()).toList();
+  }
+
+  @Override
   public void write(Connection connection, List<Write> writes) throws SQLException {
     if (writes.isEmpty()) {
       return;

@@ -132,7 +132,7 @@ final class MariaDbFence implements FenceTable {
   private String upsert(int rows) {
     return insert(rows)
         + " ON DUPLICATE KEY UPDATE token = VALUES(token)"
-        + (keepsValues ? ", value = IF(LENGTH(VALUES(value)) = 0, value, VALUES(value))" : "");
+        + (keepsValues ? ", value = IF(VALUES(value) = '-', value, VALUES(value))" : "");
   }
 
   private String sync() {

@@ -34,7 +34,7 @@ final class PostgresFence implements FenceTable {
         (keepsValues
                 ? """
                 UPDATE %s AS f SET token = w.token,
-                  value = (CASE w.value WHEN '' THEN f.value::text ELSE w.value END)::json
+                  value = (CASE w.value WHEN '-' THEN f.value::text ELSE w.value END)::json
                 FROM unnest(?::text[], ?::bigint[], ?::text[]) AS w(entity, token, value)
                 WHERE f.entity = w.entity"""
                 : """

@@ -17,6 +17,11 @@ interface Way {
     return fence().definition();
   }
 
+  /** The statements on those tables that a delivery needs the rights for. */
+  default List<String> ownStatements() {
+    return fence().statements();
+  }
+
   /**
    * Changes the data for writes that have passed the fence, each entity's in order. None is
    * TOKEN_ONLY.

@@ -82,6 +82,27 @@ class MappingTest extends OnEachServer {
   }
 
   @Test
+  void halfASurrogatePairIsRejectedAndNotAltered() {
+    assertThat(verdicts(connect(PATIENTS), write("patient/1", 1, 0, json("{'notes':['\\ud800']}"))))
+        .containsExactly(REJECTED);
+  }
+
+  @Test
+  void uuidsAndPaddedTextServeAsKeys() {
+    for (String type : List.of("uuid", "char(40)")) {
+      String key = "123e4567-e89b-12d3-a456-426614174000";
+      server.empty();
+      server.execute("CREATE TABLE visits (id " + type + " PRIMARY KEY, n int)");
+      Target target = connect("{columns: {table: visits, key_column: id, fields: {n: ''}}}");
+      assertThat(verdicts(target, write(key, 1, 0), write(key, 2, 1), write(key + " ", 3, 0)))
+          .containsExactly(APPLIED, APPLIED, REJECTED);
+      assertThat(verdicts(target, write(key, 3, 2, ""), write(key, 4, 3))).containsOnly(APPLIED);
+      assertThat(target.page("", 9, true).join()).map(HeldRow::getEntity).containsExactly(key);
+      assertThat(target.page(key, 9, true).join()).isEmpty();
+    }
+  }
+
+  @Test
   void textThatIsTooLongIsRejectedUntilTheColumnIsWidened() {
     Target target = connect(PATIENTS);
     Write write = write("patient/1", 1, 0, json("{'name':'Maximiliane'}"));
