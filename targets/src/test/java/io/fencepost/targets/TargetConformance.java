@@ -271,6 +271,17 @@ public abstract class TargetConformance {
   }
 
   @Test
+  void losingTheRaceForAnEntitysFirstRowIsStaleAndNoRejection() {
+    for (int entity = 0; entity < ENTITIES; entity++) {
+      List<Write> first = List.of(write("e" + entity, 1, 0));
+      var calls = Stream.generate(() -> target.apply(first)).limit(3).toList();
+      assertThat(calls)
+          .map(call -> call.join().get(0))
+          .containsExactlyInAnyOrder(answer(APPLIED, 1), answer(STALE, 1), answer(STALE, 1));
+    }
+  }
+
+  @Test
   void ofRivalSuccessorsInFlightTogetherExactlyOneIsApplied() {
     List<CompletableFuture<List<Answer>>> calls =
         IntStream.rangeClosed(1, 100)
