@@ -4,6 +4,7 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.RestoreAlarm;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,12 +37,15 @@ final class DatabaseModel {
   /** What it should come to hold. */
   final Deliveries expected;
 
+  final Rejections rejections = new Rejections();
+
   private final World world;
   private final Database listing;
   private final Map<String, Long> tokens = new HashMap<>();
   private final List<Offer> inFlight = new ArrayList<>();
   private final Set<Long> rejected = new HashSet<>();
   private final Set<String> tamperedWith = new HashSet<>();
+  private final Set<String> wentBack = new HashSet<>();
   private Health health = Health.UP;
   private boolean picky;
 
@@ -77,6 +81,16 @@ final class DatabaseModel {
     }
   }
 
+  Map<String, Long> backUp() {
+    return Map.copyOf(tokens);
+  }
+
+  /** Back to one moment. */
+  void restore(Map<String, Long> backup) {
+    world.tell(() -> name() + " is restored from a backup");
+    expected.entities().forEach(entity -> setToken(entity, backup.getOrDefault(entity, 0L)));
+  }
+
   /** With a token that the shard never committed: just above the present one, or far above. */
   void takeStrangersWrite(String entity) {
     world.tell(() -> "a stranger writes " + entity + " in " + name());
@@ -95,6 +109,10 @@ final class DatabaseModel {
     return chain.getReason() == ParkedChain.Reason.REJECTED
         ? rejected.contains(chain.getToken())
         : tamperedWith.contains(chain.getEntity());
+  }
+
+  boolean gaveCauseFor(RestoreAlarm alarm) {
+    return wentBack.contains(alarm.getLost().getEntity());
   }
 
   void offer(Node node, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
@@ -132,7 +150,8 @@ final class DatabaseModel {
       rows.add(
           HeldRow.newBuilder().setEntity(entity).setToken(tokens.getOrDefault(entity, 0L)).build());
     }
-    node.later(world.delay(2 * World.MILLISECOND), () -> done.accept(rows));
+    long usualMicros = (health == Health.SLOW ? 150 : 2) * World.MILLISECOND;
+    node.later(world.delay(usualMicros), () -> done.accept(rows));
   }
 
   private void applyUnheard(Node node, List<Write> writes, long afterMicros) {
@@ -145,7 +164,7 @@ final class DatabaseModel {
   }
 
   private void admit(Offer offer, Node node) {
-    offer.writes().forEach(expected::checkCommitted);
+    offer.writes().forEach(it -> expected.checkCommitted(it, rejections.isGivenUp(it, node)));
     if (!node.wasSupportedSince(world.nowMicros())) {
       world.saw(Sighting.DELIVERY_BY_DEPOSED_LEADER);
     }
@@ -212,7 +231,9 @@ final class DatabaseModel {
       world.saw(Sighting.ANSWER_GAP);
       return Answer.Verdict.GAP;
     }
-    if (picky && Values.countOf(write.getValue()) % 7 == 3) {
+    if (picky
+        && write.getKind() == Write.Kind.UPDATE
+        && Values.countOf(write.getValue()) % 7 == 3) {
       rejected.add(write.getToken());
       return Answer.Verdict.REJECTED;
     }
@@ -222,6 +243,9 @@ final class DatabaseModel {
   }
 
   private void setToken(String entity, long token) {
+    if (token < expected.appliedToken(entity, 0)) {
+      wentBack.add(entity);
+    }
     if (token != tokens.getOrDefault(entity, 0L)) {
       tamperedWith.add(entity);
       tokens.put(entity, token);

@@ -61,9 +61,11 @@ final class Deliveries {
     inLogOrder.add(due);
   }
 
-  void checkCommitted(Write write) {
+  void checkCommitted(Write write, boolean givenUp) {
+    Write due = dueFor(write).write();
     Rule.ORDER.require(
-        dueFor(write).write().equals(write),
+        write.equals(
+            givenUp ? due.toBuilder().clearValue().setKind(Write.Kind.TOKEN_ONLY).build() : due),
         "%s was offered update %d with the wrong value or predecessor",
         database,
         write.getToken());

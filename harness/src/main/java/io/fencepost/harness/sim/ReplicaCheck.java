@@ -76,7 +76,11 @@ final class ReplicaCheck {
           database);
       backlogs += backlogCount(queue);
     }
-    int parked = node.storage().rows(Storage.Table.PARKED).size();
+    // Keys with the top bit set are of updates that were given up.
+    long parked =
+        node.storage().rows(Storage.Table.PARKED).keySet().stream()
+            .filter(key -> key[0] >= 0)
+            .count();
     Rule.PARKING.require(
         parked == image.getQueuesList().stream().mapToLong(QueueImage::getParked).sum(),
         "%d parked chains are miscounted",

@@ -14,6 +14,7 @@ import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Saved;
@@ -113,7 +114,7 @@ final class Truth {
       entry.getProgressList().forEach(this::take);
       sawIf(entry.getReserveTokens() > 0, Sighting.TOKEN_BLOCK_RESERVED);
       sawIf(entry.hasHorizon(), Sighting.HORIZON_MOVED);
-      entry.getControlsList().forEach(c -> sawIf(c.getRetryParked(), Sighting.PARKED_RETRIED));
+      entry.getControlsList().forEach(this::take);
     }
   }
 
@@ -253,7 +254,23 @@ final class Truth {
           database.name(),
           Values.describe(chain));
       world.saw(Sighting.valueOf("PARKED_" + chain.getReason()));
+      database.rejections.parked(chain);
     }
+    if (progress.hasAlarm()) {
+      Rule.PARKING.require(
+          database.gaveCauseFor(progress.getAlarm()),
+          "false alarm about %s: %s",
+          database.name(),
+          Values.describe(progress.getAlarm()));
+      world.saw(Sighting.RESTORE_NOTICED);
+    }
+  }
+
+  private void take(QueueControl control) {
+    sawIf(control.getRetryParked(), Sighting.PARKED_RETRIED);
+    databases.stream()
+        .filter(database -> database.name().equals(control.getDatabase()))
+        .forEach(database -> database.rejections.wished(control, range, logSize));
   }
 
   private void sawIf(boolean happened, Sighting sighting) {
