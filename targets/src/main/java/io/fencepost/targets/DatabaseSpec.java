@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -84,6 +85,12 @@ public final class DatabaseSpec {
           "The URL of %s holds a password, and URLs are logged and shown. Take it out, and give"
               + " the option password_file or password_env, which each node reads for itself.",
           name);
+      Optional<String> unsafe = JdbcAddress.unsafeParameter(database.getAddress());
+      checkArgument(
+          unsafe.isEmpty(),
+          "The URL of %s sets %s, with which the driver would load code or share files. Take it out.",
+          name,
+          unsafe.orElse(""));
       checkOptions(database.getJdbc());
       // It connects to nothing yet. Were it to throw once listed, it would stop every node.
       Targets.connect(database).close();

@@ -9,6 +9,7 @@ import java.net.URLDecoder;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,6 +22,14 @@ public final class JdbcAddress {
   /** Also {@code sslpassword} and the like, and {@code user:password@host}. */
   private static final Pattern SECRET =
       Pattern.compile("(?i)(password\\d?|pwd|passphrase|secret\\w*)\\s*=|//[^/?]*@");
+
+  /**
+   * Parameters with which a driver loads a class by name, writes a file, or lets the server read
+   * one.
+   */
+  private static final Pattern UNSAFE =
+      Pattern.compile(
+          "(?i)(?<=[?&(])\\s*\\w*(factory|classname|verifier|callback|loggerfile|localinfile|credentialtype|sockettype)\\w*");
 
   private static final String PASSWORD = "password=";
 
@@ -49,6 +58,11 @@ public final class JdbcAddress {
 
   static boolean hasSecret(String url) {
     return SECRET.matcher(url).find();
+  }
+
+  /** The name of a parameter that would let whoever chose the URL act as the node. */
+  static Optional<String> unsafeParameter(String url) {
+    return UNSAFE.matcher(url).results().map(MatchResult::group).findFirst();
   }
 
   /** The parameter {@code password}, as its driver would read it. */

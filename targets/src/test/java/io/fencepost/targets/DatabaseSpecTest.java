@@ -50,6 +50,26 @@ class DatabaseSpecTest {
         .withMessageNotContaining("hunter2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "jdbc:postgresql://db/lab?socketFactory=a.B&socketFactoryArg=c",
+        "jdbc:postgresql://db/lab?user=me&sslhostnameverifier=a.B",
+        "jdbc:postgresql://db/lab?authenticationPluginClassName=a.B",
+        "jdbc:mariadb://db/lab?ALLOWLOCALINFILE",
+        "jdbc:mariadb://address=(host=db)(socketFactory=a.B)/lab"
+      })
+  void aUrlThatWouldLoadCodeOrShareFilesIsRefused(String url) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> DatabaseSpec.checked(DatabaseSpec.parse("lab=" + url)))
+        .withMessageContaining("load code or share files");
+  }
+
+  @Test
+  void aHostDatabaseOrUserMayBeCalledAnything() {
+    DatabaseSpec.checked(DatabaseSpec.parse("lab=jdbc:postgresql://factory/factory?user=factory"));
+  }
+
   @Test
   void optionsAreReadAsTheyArePrinted() {
     JdbcOptions options =
