@@ -67,6 +67,16 @@ class DeliveryTest extends OnEachServer {
   }
 
   @Test
+  void anAnswerThatChangesNothingStillWaitsForASyncOnMariaDb() {
+    Target target = connect("{}");
+    offer(target, write("a", 1, 0));
+    assertThat(verdicts(target, write("a", 1, 0))).containsExactly(STALE);
+    if (server == Server.MARIADB) {
+      assertThat(server.query("SELECT sum(syncs) FROM fencepost_parts_sync")).containsExactly("1");
+    }
+  }
+
+  @Test
   void aRejectionStopsOnlyItsOwnChainAndSaysWhy() {
     server.execute(
         "CREATE TABLE beds (id int PRIMARY KEY, bed int, CONSTRAINT real_bed CHECK (bed > 0))");
