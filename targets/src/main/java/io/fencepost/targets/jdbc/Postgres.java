@@ -20,6 +20,9 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** PostgreSQL 12 and later. */
 record Postgres(String url) implements Dialect {
+  static final String LOCK_FOR_CREATING =
+      "SELECT pg_advisory_xact_lock(hashtext('fencepost tables'))";
+
   /**
    * The classes of error that are about the server, the session or the schema. The others are about
    * the data, or were made up by a trigger.
@@ -114,7 +117,7 @@ record Postgres(String url) implements Dialect {
   /** IF NOT EXISTS does not see a rival's uncommitted table, so creators take turns. */
   @Override
   public void createTables(Connection connection, List<String> definition) throws SQLException {
-    Sql.run(connection, "SELECT pg_advisory_xact_lock(hashtext('fencepost tables'))");
+    Sql.run(connection, LOCK_FOR_CREATING);
     for (String statement : definition) {
       Sql.run(connection, statement);
     }

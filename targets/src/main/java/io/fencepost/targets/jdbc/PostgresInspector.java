@@ -14,6 +14,8 @@ final class PostgresInspector implements Inspector {
   @Override
   public void vet(Connection connection, String sql) throws SQLException {
     if (sql.startsWith("CREATE")) {
+      // All nodes check at once, and one of them may be making the table for good.
+      Sql.run(connection, Postgres.LOCK_FOR_CREATING);
       Sql.run(connection, sql);
       return;
     }
