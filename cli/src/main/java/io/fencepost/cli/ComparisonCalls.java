@@ -14,6 +14,8 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import io.fencepost.protocol.RestoreAlarm;
+import io.fencepost.protocol.Witness;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -88,6 +90,17 @@ final class ComparisonCalls implements AutoCloseable {
     QueueControls.send(source, database, shard -> wish.toBuilder());
   }
 
+  /** Those that are raised just now, in every shard. */
+  List<RestoreAlarm> alarms(String database) throws InterruptedException {
+    refresh(status);
+    ClusterStatus whole = persist(this::completeStatus, trouble -> {});
+    return whole.databases().stream()
+        .filter(it -> it.name().equals(database))
+        .flatMap(it -> it.restoreAlarms().stream())
+        .map(ComparisonCalls::logged)
+        .toList();
+  }
+
   boolean isImporting(String database) {
     List<String> addresses = status.nodes().stream().map(ClusterStatus.Node::address).toList();
     return described(database, links.charter(addresses)).filter(Database::getImporting).isPresent();
@@ -96,6 +109,24 @@ final class ComparisonCalls implements AutoCloseable {
   @Override
   public void close() {
     links.close();
+  }
+
+  private ClusterStatus completeStatus() {
+    ClusterStatus latest = status;
+    if (!latest.complete()) {
+      throw leaderless();
+    }
+    return latest;
+  }
+
+  private static RestoreAlarm logged(ClusterStatus.RestoreAlarm shown) {
+    Witness.Builder lost =
+        Witness.newBuilder().setSlot(shown.slot()).setEntity(shown.entity()).setToken(shown.token());
+    return RestoreAlarm.newBuilder()
+        .setLost(lost)
+        .setDatabaseToken(shown.databaseToken())
+        .setNoticedMs(shown.noticedMs())
+        .build();
   }
 
   private String addressOfLeader(long keyHash) {

@@ -2,6 +2,9 @@ package io.fencepost.cli;
 
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.QueueControl;
+import java.util.List;
+import io.fencepost.protocol.RestoreAlarm;
+import io.fencepost.protocol.ComparedEntity.Standing;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
@@ -68,6 +71,8 @@ final class Verification {
       ComparisonCalls calls, Sweep sweep, @Nullable Tally restoring, boolean withMessages)
       throws InterruptedException, ExecutionException {
     boolean listsRows = !calls.isImporting(name);
+    // Only an alarm from before the comparison is answered by it.
+    List<RestoreAlarm> alarms = calls.alarms(name);
     Tally tally = new Tally(mostExamples);
     sweep.records(/* restore= */ false, tally);
     // A courier may have parked a chain just after the retry, for an answer from before the repair.
@@ -79,6 +84,11 @@ final class Verification {
     }
     ComparisonReport report = ComparisonReport.of(name, restoring, tally, listsRows, withMessages);
     System.out.print(json ? ClusterStatus.toJson(report) : report.toText());
+    boolean repaired = restoring != null && tally.count(Standing.BEHIND) == 0;
+    if (!alarms.isEmpty() && (repaired || !report.differs())) {
+      calls.control(name, QueueControl.newBuilder().addAllClearAlarms(alarms).build());
+      System.err.println("The alarm that " + name + " went back in time is cleared.");
+    }
     return report.differs() ? DIFFERS : ExitCode.OK;
   }
 }

@@ -69,6 +69,25 @@ class ResyncTest {
     }
     assertEveryRowIsCurrent("lab", postgres.url());
 
+    assertDamageIsToldApart();
+    assertAGivenUpUpdateIsLeftAlone();
+  }
+
+  private void assertAGivenUpUpdateIsLeftAlone() throws Exception {
+    String entity = PATIENTS.get(902);
+    client.update(entity, record -> Change.delete("lab"));
+    eventually().until(() -> cluster.statusOf("lab").parked() == 1);
+    String token = "--token=" + client.get(entity).version();
+    run("give-up", "lab", entity, token, "--reason=test", "--yes").assertSucceeded();
+    awaitDelivery("lab");
+    postgres.execute("ALTER TABLE fencepost_parts DROP CONSTRAINT kept");
+
+    assertThat(run("resync", "lab").out())
+        .containsPattern(entity + " +given_up")
+        .containsPattern("restored +1 ");
+  }
+
+  private void assertDamageIsToldApart() throws Exception {
     postgres.execute(
         "UPDATE fencepost_parts SET value = '7' WHERE entity IN ('patient/900', 'patient/200')",
         "UPDATE fencepost_parts SET token = 1000000000000 WHERE entity = 'patient/901'",
@@ -131,6 +150,25 @@ class ResyncTest {
     assertThat(cluster.store("records").get(entities.get(0)).getCount()).isEqualTo(3);
   }
 
+  @Test
+  void aDatabaseWithoutARestoreStatementCanBeVerifiedButNotResynced() throws Exception {
+    postgres.execute("CREATE TABLE charges (entity text, charge text)");
+    Path options =
+        Files.writeString(
+            folder.resolve("billing.json"),
+            """
+            {"fence_table": "billing_fence",
+             "statements": {"write": "INSERT INTO charges VALUES (:entity, :value)"}}
+            """);
+    run("add", "billing", postgres.url(), "--options=" + options).assertSucceeded();
+    put("billing", patients(3), "1");
+
+    assertThat(run("verify", "billing").assertSucceeded().out()).contains("Only tokens");
+    CommandRun resync = run("resync", "billing");
+    assertThat(resync.exitCode()).isEqualTo(1);
+    assertThat(resync.err()).contains("billing cannot be resynced");
+  }
+
   private Writers busyWriters(String database) {
     return new Writers(new Audit(), BUSY, List.of(database)).add(2, client);
   }
@@ -145,12 +183,13 @@ class ResyncTest {
   }
 
   private void assertFoundBehind(String database) throws Exception {
-    eventually().until(() -> cluster.statusOf(database).parked() > 0);
+    eventually().until(() -> cluster.statusOf(database), it -> it.parked() > 0 && !it.restoreAlarms().isEmpty());
     CommandRun verify = run("verify", database, "--json");
     assertThat(verify.exitCode()).as(verify.err()).isEqualTo(DIFFERS);
     assertThat(count(verify, "behind")).isGreaterThan(DELETED.size() + CHANGED.size() + NEW.size());
     assertThat(count(verify, "ahead") + count(verify, "different") + count(verify, "unknown"))
         .isZero();
+    assertThat(cluster.statusOf(database).restoreAlarms()).isNotEmpty();
   }
 
   /** The command knows only of the node that is killed. */

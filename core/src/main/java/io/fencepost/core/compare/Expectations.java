@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import io.fencepost.core.state.GivenUp;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -34,6 +36,11 @@ public final class Expectations {
    * @param records how many were read, with a part for the database or without
    */
   public record Page(Database database, List<Expected> expected, int records, RecordCursor next) {}
+
+  /**
+   * @param givenUp whether the database was meant to get this token without its data
+   */
+  public record Latest(long token, boolean givenUp) {}
 
   private static final class Parts {
     final Map<String, StoredPart> byEntity = new LinkedHashMap<>();
@@ -78,15 +85,13 @@ public final class Expectations {
    * The token of each entity's part, if it has one. A majority confirms this leader first, so no
    * token that any courier had delivered before this call is above these.
    */
-  public CompletableFuture<Map<String, Long>> tokens(String database, List<String> entities) {
-    int id = queue(database).database().getId();
+  public CompletableFuture<Map<String, Latest>> latest(String database, List<String> entities) {
+    ApplyQueue queue = queue(database);
+    int id = queue.database().getId();
     entities.forEach(entity -> requireOwned(KeyHash.of(entity)));
-    CompletableFuture<Map<String, Long>> answer = promise();
-    ports
-        .log()
-        .confirm(
-            term,
-            () -> ports.fetchers().run(() -> readTokens(id, entities), it -> fulfil(answer, it)));
+    CompletableFuture<Map<String, Latest>> answer = promise();
+    Supplier<Map<String, Latest>> read = () -> readLatest(id, queue.givenUp(), entities);
+    ports.log().confirm(term, () -> ports.fetchers().run(read, it -> fulfil(answer, it)));
     return answer;
   }
 
@@ -162,13 +167,14 @@ public final class Expectations {
         queued.entity(), (entity, token) -> Math.min(token, queued.previous()));
   }
 
-  private Map<String, Long> readTokens(int database, List<String> entities) {
-    Map<String, Long> tokens = new HashMap<>();
+  private Map<String, Latest> readLatest(int database, GivenUp givenUp, List<String> entities) {
+    Map<String, Latest> latest = new HashMap<>();
     for (String entity : entities) {
       partOf(state.records().read(entity), database)
-          .ifPresent(part -> tokens.put(entity, part.getToken()));
+          .map(part -> new Latest(part.getToken(), givenUp.contains(entity, part.getToken())))
+          .ifPresent(found -> latest.put(entity, found));
     }
-    return tokens;
+    return latest;
   }
 
   private static Optional<StoredPart> partOf(StoredRecord record, int database) {

@@ -19,8 +19,8 @@ public record Expected(
     String entity, long token, ByteString value, long confirmed, Optional<ParkedChain> parked) {
 
   /**
-   * Judges a row that was read after this was made. {@code AHEAD} of the part is only a suspicion,
-   * since the entity may have been updated in between.
+   * Judges a row that was read after this was made. {@code AHEAD} of the part and {@code DIFFERENT}
+   * are only suspicions, since the entity may have been updated, or its update given up, in between.
    */
   public Standing standingOf(HeldRow row, BiPredicate<ByteString, ByteString> matches) {
     long held = row.getToken();

@@ -3,7 +3,9 @@ package io.fencepost.node.compare;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
+import io.fencepost.core.compare.Expectations.Latest;
 import com.google.common.primitives.Ints;
 import io.fencepost.core.compare.Expectations.Page;
 import io.fencepost.core.compare.Expected;
@@ -26,7 +28,7 @@ import java.util.concurrent.Executor;
 
 /**
  * Compares one page of a shard with a database: first what the database must hold, then what it
- * does hold, and then a second look at whatever seems ahead. In any other order an update that
+ * does hold, and then a second look at whatever seems ahead or different. In any other order an update that
  * passes meanwhile would look like damage (journal/resync.md).
  *
  * <p>It writes only committed parts, under their own tokens, which a database takes only if it has
@@ -53,6 +55,22 @@ public final class Comparer {
     boolean is(Standing standing) {
       return result.getStanding() == standing;
     }
+
+    boolean isSuspect() {
+      return result.getDatabaseToken() > expected.token() || is(Standing.DIFFERENT);
+    }
+
+    void settle(Latest latest) {
+      long held = result.getDatabaseToken();
+      result.setToken(latest.token());
+      if (held < latest.token()) {
+        result.setStanding(Standing.LAGGING);
+      } else if (held == latest.token() && latest.givenUp()) {
+        result.setStanding(Standing.GIVEN_UP);
+      } else if (held == latest.token() && is(Standing.AHEAD)) {
+        result.setStanding(Standing.IN_STEP);
+      }
+    }
   }
 
   private final Leader leader;
@@ -77,12 +95,12 @@ public final class Comparer {
   public CompletableFuture<HeldRows> findUnknown(FindUnknownRequest request) {
     List<String> entities = request.getRowsList().stream().map(HeldRow::getEntity).toList();
     return leader
-        .ask(it -> it.tokens(request.getDatabase(), entities))
+        .ask(it -> it.latest(request.getDatabase(), entities))
         .thenApplyAsync(
-            tokens -> {
+            known -> {
               HeldRows.Builder unknown = HeldRows.newBuilder();
               request.getRowsList().stream()
-                  .filter(row -> !tokens.containsKey(row.getEntity()))
+                  .filter(row -> !known.containsKey(row.getEntity()))
                   .forEach(unknown::addRows);
               return unknown.build();
             },
@@ -127,19 +145,13 @@ public final class Comparer {
 
   /** It asks even about none, so that a deposed leader's page is never taken for the whole. */
   private CompletableFuture<Void> lookAgain(Database database, List<Pair> pairs) {
-    List<Pair> beyond =
-        pairs.stream().filter(it -> it.result.getDatabaseToken() > it.expected.token()).toList();
-    List<String> entities = beyond.stream().map(it -> it.expected.entity()).toList();
+    List<Pair> suspects = pairs.stream().filter(Pair::isSuspect).toList();
+    List<String> entities = suspects.stream().map(it -> it.expected.entity()).toList();
     return leader
-        .ask(it -> it.tokens(database.getName(), entities))
-        .thenAcceptAsync(tokens -> beyond.forEach(it -> lookAgain(it.result, tokens)), worker);
-  }
-
-  private static void lookAgain(ComparedEntity.Builder result, Map<String, Long> tokens) {
-    result.setToken(tokens.getOrDefault(result.getEntity(), 0L));
-    if (result.getDatabaseToken() <= result.getToken()) {
-      result.setStanding(Standing.IN_STEP);
-    }
+        .ask(it -> it.latest(database.getName(), entities))
+        .thenAcceptAsync(
+            latest -> suspects.forEach(it -> it.settle(requireNonNull(latest.get(it.expected.entity())))),
+            worker);
   }
 
   private static CompletableFuture<Void> restore(List<Pair> pairs, Target target) {
