@@ -9,13 +9,13 @@ import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.ListRowsRequest;
 import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.RestoreAlarm;
+import io.fencepost.protocol.Witness;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import io.fencepost.protocol.RestoreAlarm;
-import io.fencepost.protocol.Witness;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -121,7 +121,10 @@ final class ComparisonCalls implements AutoCloseable {
 
   private static RestoreAlarm logged(ClusterStatus.RestoreAlarm shown) {
     Witness.Builder lost =
-        Witness.newBuilder().setSlot(shown.slot()).setEntity(shown.entity()).setToken(shown.token());
+        Witness.newBuilder()
+            .setSlot(shown.slot())
+            .setEntity(shown.entity())
+            .setToken(shown.token());
     return RestoreAlarm.newBuilder()
         .setLost(lost)
         .setDatabaseToken(shown.databaseToken())

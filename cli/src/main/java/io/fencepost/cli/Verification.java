@@ -1,10 +1,10 @@
 package io.fencepost.cli;
 
 import io.fencepost.node.status.ClusterStatus;
-import io.fencepost.protocol.QueueControl;
-import java.util.List;
-import io.fencepost.protocol.RestoreAlarm;
 import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.RestoreAlarm;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;

@@ -183,7 +183,10 @@ class ResyncTest {
   }
 
   private void assertFoundBehind(String database) throws Exception {
-    eventually().until(() -> cluster.statusOf(database), it -> it.parked() > 0 && !it.restoreAlarms().isEmpty());
+    eventually()
+        .until(
+            () -> cluster.statusOf(database),
+            it -> it.parked() > 0 && !it.restoreAlarms().isEmpty());
     CommandRun verify = run("verify", database, "--json");
     assertThat(verify.exitCode()).as(verify.err()).isEqualTo(DIFFERS);
     assertThat(count(verify, "behind")).isGreaterThan(DELETED.size() + CHANGED.size() + NEW.size());

@@ -3,6 +3,7 @@ package io.fencepost.core.compare;
 import io.fencepost.core.Failures;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.GivenUp;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Database;
@@ -19,9 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
-import io.fencepost.core.state.GivenUp;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Says what databases should hold, for one reign. The shard's thread calls it and completes its

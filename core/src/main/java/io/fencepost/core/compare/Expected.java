@@ -20,7 +20,8 @@ public record Expected(
 
   /**
    * Judges a row that was read after this was made. {@code AHEAD} of the part and {@code DIFFERENT}
-   * are only suspicions, since the entity may have been updated, or its update given up, in between.
+   * are only suspicions, since the entity may have been updated, or its update given up, in
+   * between.
    */
   public Standing standingOf(HeldRow row, BiPredicate<ByteString, ByteString> matches) {
     long held = row.getToken();

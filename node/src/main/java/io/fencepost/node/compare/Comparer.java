@@ -1,12 +1,12 @@
 package io.fencepost.node.compare;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
-import io.fencepost.core.compare.Expectations.Latest;
 import com.google.common.primitives.Ints;
+import io.fencepost.core.compare.Expectations.Latest;
 import io.fencepost.core.compare.Expectations.Page;
 import io.fencepost.core.compare.Expected;
 import io.fencepost.protocol.Answer;
@@ -22,14 +22,13 @@ import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.Target;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
  * Compares one page of a shard with a database: first what the database must hold, then what it
- * does hold, and then a second look at whatever seems ahead or different. In any other order an update that
- * passes meanwhile would look like damage (journal/resync.md).
+ * does hold, and then a second look at whatever seems ahead or different. In any other order an
+ * update that passes meanwhile would look like damage (journal/resync.md).
  *
  * <p>It writes only committed parts, under their own tokens, which a database takes only if it has
  * nothing newer. So a page may be repeated, also at the same time or by a deposed leader.
@@ -150,7 +149,8 @@ public final class Comparer {
     return leader
         .ask(it -> it.latest(database.getName(), entities))
         .thenAcceptAsync(
-            latest -> suspects.forEach(it -> it.settle(requireNonNull(latest.get(it.expected.entity())))),
+            latest ->
+                suspects.forEach(it -> it.settle(requireNonNull(latest.get(it.expected.entity())))),
             worker);
   }
 
