@@ -461,3 +461,11 @@ An engineer who wrote none of it read every change to an existing test, mutant a
 - **Found by:** a cold review, and then the test below.
 - **Fix:** an override that goes on without a voter makes terms leap, as it does tokens.
 - **Kept found by:** `RestartTest.twoOldDisksThatAreOverriddenDoNotReuseATermOfTheSilentThird`.
+
+## A sound PostgreSQL failed its check
+
+- **What:** `database add` was refused with a duplicate key in PostgreSQL's catalog. The check tries out `CREATE TABLE IF NOT EXISTS` and rolls it
+  back, and did not take the lock by which real creators take turns. So it collided with a node that created the table just then.
+- **Found by:** `ResyncTest`, which adds databases to three real nodes.
+- **Fix:** the trial takes that lock too.
+- **Kept found by:** `MappingTest.aCheckDoesNotTripOverAnotherNodeThatCreatesTheTable`.

@@ -183,6 +183,19 @@ class MappingTest extends OnEachServer {
   }
 
   @Test
+  void aCheckDoesNotTripOverAnotherNodeThatCreatesTheTable() {
+    for (int round = 0; round < 20; round++) {
+      String options = "{fence_table: raced_" + round + "}";
+      try (Target checking = connect(options);
+          Target creating = connect(options)) {
+        var created = creating.page("", 1, false);
+        assertThat(checking.check().join()).noneMatch(found -> found.getLevel() == Level.PROBLEM);
+        created.join();
+      }
+    }
+  }
+
+  @Test
   void aNameThatCouldCarrySqlAndAnUnknownParameterAreRefusedAtOnce() {
     for (String options :
         List.of(
