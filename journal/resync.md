@@ -23,7 +23,8 @@ Without the fifth step, an entity that is updated during the page looks ahead, a
 bypassing writer's. The confirmation is asked even if nothing seemed wrong, since a deposed leader does not know of the newest entities.
 A page fails if the reign ends while records are read, because a split takes records away under the reader.
 
-MUTATIONS
+`ComparerTest` runs real shards on a seeded clock, with splits, backlogs, and leaders that are deposed without knowing it. It passed at once, so
+each step was taken out in turn. Of its 60 runs, 20 failed without the line, 20 without the backlog, 20 without the second look, and 14 without the confirmation.
 
 One blind spot is left. An update that was confirmed in the last tenth of a second is still in the queue, so if the database loses it within
 that time, it passes for lagging. No restore is that quick, and the verify that ends a resync looks again.
@@ -50,4 +51,14 @@ Rows that the coordinator does not know are found the other way round. The datab
 
 ## Measured
 
-MEASURED
+Two million entities with two parts of about 190 bytes, three nodes, PostgreSQL and a stand-in, under 5,000 updates a second of which a tenth were
+deletions. All ran on one 32-core machine that was busy with other work (load average 30). One run each, in entities a second:
+
+| | restoring | comparing | unknown rows | whole command |
+| --- | --- | --- | --- | --- |
+| `verify`, stand-in | | 205,000 | 347,000 | 17 s |
+| `verify`, PostgreSQL | | 246,000 | 365,000 | 16 s |
+| `resync`, PostgreSQL after `TRUNCATE` | 90,000 | 282,000 | 455,000 | 35 s |
+
+No update failed, and none of the three found anything but a few hundred lagging entities. At that pace 9 million would take under three minutes, but that
+was not run, and the records were all in the page cache. What a sweep costs the latency of updates was not measured; `--rate` is there for that.
