@@ -64,7 +64,7 @@ public final class Main {
     System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
   }
 
-  static CommandLine commandLine() {
+  public static CommandLine commandLine() {
     return new CommandLine(new Main())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
