@@ -19,6 +19,7 @@
     <module>harness</module>
     <module>cli</module>
     <module>peers</module>
+    <module>examples</module>
   </modules>
 
   <properties>

@@ -25,6 +25,7 @@ that it is arithmetic or somebody else's.
 | [Following shards](following.md) | A map that only grows, and clients that need the charter only for addresses |
 | [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |
 | [Writing to SQL databases](jdbc.md) | Lock, judge, write: slower than one conditional statement, but right for first rows. MariaDB shows a commit before it is synced |
+| [The example](example.md) | How a repeat is known, why a table cannot have both locks, and what `verify` misses |
 | [Real processes](real-processes.md) | Tests kill what operators run, and the obvious test of the main rule would have proved nothing |
 | [The history checker](history-checker.md) | Tokens give the order and the databases settle unknown writes, so tens of millions of operations need no search |
 | [Measuring across machines](measuring-across-machines.md) | Merged histories on followed clocks, a rate search that first measured the warm-up, and what the generator costs |
