@@ -47,6 +47,7 @@ that it is arithmetic or somebody else's.
 | [Finding the stalls](quiet-disk.md) | Deleted files and bursts of writing held up the log, and two API loops were too few |
 | [The convoy](convoy.md) | 5,000 writers go eight times as fast as ten, but a hand-over beside the peak is still too slow |
 | [The backlog](backlog.md) | By entity, not a single line: fresh updates arrive in a tenth of a second instead of seconds, at a price |
+| [Witnesses, and giving up](witness.md) | One remembered write misses a restore under traffic. The last of each quarter second, kept until it is read back, does not |
 | [The independent check](independent-check.md) | A checker written from the documents alone, on separate machines, and what it found |
 | [Bugs](bugs.md) | Each one that a fault test found: how, its fix, and what keeps it found |
 

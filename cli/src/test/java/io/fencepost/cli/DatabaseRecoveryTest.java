@@ -31,6 +31,8 @@ class DatabaseRecoveryTest {
     long parked = save("a", "3");
     long latest = save("a", "4");
     awaitAlarm("pharmacy went back in time");
+    eventually().until(() -> cluster.statusOf("pharmacy").parked() == 1);
+    eventually().until(() -> !cluster.statusOf("pharmacy").restoreAlarms().isEmpty());
     long bystander = save("bystander", "1");
     eventually().until(() -> cluster.store("pharmacy").get("bystander").getToken() == bystander);
     assertThat(run("database", "parked", "pharmacy").out())
@@ -38,6 +40,9 @@ class DatabaseRecoveryTest {
 
     writeBehindTheClustersBack("a", parked, kept);
     run("database", "retry", "pharmacy");
+    eventually().until(() -> cluster.statusOf("pharmacy").pending() == 0);
+    awaitAlarm("pharmacy went back in time");
+    run("database", "verify", "pharmacy");
     awaitAllClear();
     assertThat(cluster.store("pharmacy").get("a").getToken()).isEqualTo(latest);
   }
