@@ -22,6 +22,7 @@ that it is arithmetic or somebody else's.
 | [Placement](placement.md) | The charter is the whole state, and the planner a function of it. It waits for the best move, and so copies only what new nodes hold |
 | [The list of databases](database-list.md) | A new list is a new reign, so nothing changes under a leader. Removal closes first, because an empty queue can fill again |
 | [Verify and resync](resync.md) | The queue tells behind from lagging exactly, if things are read in the order in which an update passes them. The command keeps the place |
+| [Importing](import.md) | A row is current for as long as its record has no part, so requests wait in front of the locks. Nine million rows in half a minute |
 | [Following shards](following.md) | A map that only grows, and clients that need the charter only for addresses |
 | [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |
 | [Writing to SQL databases](jdbc.md) | Lock, judge, write: slower than one conditional statement, but right for first rows. MariaDB shows a commit before it is synced |

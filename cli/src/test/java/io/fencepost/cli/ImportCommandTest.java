@@ -105,6 +105,7 @@ final class ImportCommandTest {
     assertThat(first.out()).isEqualTo("bad\tIts value is not JSON in UTF-8.\n");
     assertThat(first.err()).contains("has not ended").doesNotContain("secret");
     assertThat(isImporting("records")).isTrue();
+    assertThat(cluster.status().warnings()).anyMatch(it -> it.startsWith("records is importing"));
 
     store.apply(List.of(write("bad", 6, 5, "{}"))).get();
     run("import", "records").assertSucceeded();

@@ -66,6 +66,11 @@ final class Findings {
   }
 
   void checkListing(Database database) {
+    if (database.getImporting()) {
+      warnings.add(
+          "%1$s is importing, so entities that have no part for it are refused whenever it is away. Unless it is running now, run `fencepost import %1$s`."
+              .formatted(database.getName()));
+    }
     if (database.getClosed()) {
       warnings.add(
           "%1$s is being removed, so updates that name it are refused. If that was cut short, run `fencepost database remove %1$s` again, or `fencepost database set %1$s --reopen`."
