@@ -25,6 +25,7 @@ A page fails if the reign ends while records are read, because a split takes rec
 
 `ComparerTest` runs real shards on a seeded clock, with splits, backlogs, and leaders that are deposed without knowing it. It passed at once, so
 each step was taken out in turn. Of its 60 runs, 20 failed without the line, 20 without the backlog, 20 without the second look, and 14 without the confirmation.
+The first of those stays as the mutant `resync-skips-lagging-steps`. With nothing taken out, 500 seeds passed.
 
 One blind spot is left. An update that was confirmed in the last tenth of a second is still in the queue, so if the database loses it within
 that time, it passes for lagging. No restore is that quick, and the verify that ends a resync looks again.
@@ -62,3 +63,7 @@ deletions. All ran on one 32-core machine that was busy with other work (load av
 
 No update failed, and none of the three found anything but a few hundred lagging entities. At that pace 9 million would take under three minutes, but that
 was not run, and the records were all in the page cache. What a sweep costs the latency of updates was not measured; `--rate` is there for that.
+
+Under the same traffic, the table was then replaced by an older copy of half its rows. One resync was killed after 4 s, and two more were run at once
+while a shard split and a leader was frozen for 6 s. Both ended with exit code 0 and cleared the alarm. A separate program then read all two million rows, 74,196 of them
+deleted, and found each with the coordinator's token and value. Each restored at only 37,000 a second, with the machine's load average reaching 110.
