@@ -460,7 +460,9 @@ An engineer who wrote none of it read every change to an existing test, mutant a
   When it returned, its entries had the same terms and places as the new ones, so Raft took them for the same, and the replicas differed for good.
 - **Found by:** a cold review, and then the test below.
 - **Fix:** an override that goes on without a voter makes terms leap, as it does tokens.
-- **Kept found by:** `RestartTest.twoOldDisksThatAreOverriddenDoNotReuseATermOfTheSilentThird`.
+- **The first fix could stop elections.** Only the guard's floor leapt. If the one electable replica had leapt furthest, nothing told it of that term, and it
+  would have crept there one election at a time. `anOverrideLetsTwoGoOnWithoutTheThird` timed out once. The replica now takes the term itself.
+- **Kept found by:** `RestartTest.twoOldDisksThatAreOverriddenDoNotReuseATermOfTheSilentThird` and `anOverriddenReplicaThatAloneHasTheLatestEntryIsElected`.
 
 ## A sound PostgreSQL failed its check
 

@@ -85,6 +85,23 @@ final class GuardedNode extends NodeImpl {
         });
   }
 
+  /**
+   * For a floor that has leapt, which a replica would otherwise near by one term for each election
+   * that its own guard turns down. It asks itself for a vote that no log can deserve.
+   */
+  void raiseTermTo(long term) {
+    super.handleRequestVoteRequest(
+        RequestVoteRequest.newBuilder()
+            .setGroupId(group.id())
+            .setServerId(group.self())
+            .setPeerId(group.self())
+            .setPreVote(false)
+            .setTerm(term)
+            .setLastLogTerm(-1)
+            .setLastLogIndex(-1)
+            .build());
+  }
+
   /** JRaft's own figure moves only at the end of a run of entries, however long that is. */
   void followReplay(LongSupplier passedIndex) {
     this.passedIndex = passedIndex;

@@ -276,8 +276,13 @@ final class Replica implements ReplicatedLog {
   }
 
   boolean overrideGuard(List<String> unprepared) {
-    return guard.override(
-        unprepared.stream().map(group.roster()::addressOf).flatMap(Optional::stream).toList());
+    boolean goesOn =
+        guard.override(
+            unprepared.stream().map(group.roster()::addressOf).flatMap(Optional::stream).toList());
+    if (goesOn) {
+      node.raiseTermTo(guard.floor().term());
+    }
+    return goesOn;
   }
 
   /** Stops seeking to lead. Says whether it began to hand leadership over. */

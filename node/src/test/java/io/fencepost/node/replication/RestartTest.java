@@ -204,6 +204,23 @@ class RestartTest {
   }
 
   @Test
+  void anOverriddenReplicaThatAloneHasTheLatestEntryIsElected() {
+    commitXOnAAndBAndStopAll();
+    b.start();
+    c.start();
+    await().until(() -> waitsOnlyForA(b) && waitsOnlyForA(c));
+    for (Site site : List.of(b, c)) {
+      long term = site.report().getTerm();
+      site.replication().overrideGuard(List.of("a"));
+      // Had its peer leapt less far, nobody else would tell it of its own floor's term.
+      assertThat(site.report().getTerm()).isGreaterThan(term + 1_000);
+    }
+    sites.write("second");
+    a.start();
+    sites.awaitEverywhere("first", "x", "second");
+  }
+
+  @Test
   void twoOldDisksThatAreOverriddenDoNotReuseATermOfTheSilentThird() throws IOException {
     sites.awaitEverywhere("first");
     sites.all.forEach(Site::stop);
