@@ -471,3 +471,11 @@ An engineer who wrote none of it read every change to an existing test, mutant a
 - **Found by:** `ResyncTest`, which adds databases to three real nodes.
 - **Fix:** the trial takes that lock too.
 - **Kept found by:** `MappingTest.aCheckDoesNotTripOverAnotherNodeThatCreatesTheTable`.
+
+## Reads of a large record ran a node out of memory
+
+- **What:** a client asked for a record of 1 MB ten thousand times, and a node with 256 MiB of heap stopped. Each round of confirmation read up to 16 MiB
+  ahead, and on a busy machine nothing bounded the rounds that had been read but not yet answered. That is the cause by reading; no heap dump was kept.
+- **Found by:** `GrpcStreamLimitsTest.aClientThatAsksForGigabytesAndReadsNothingLosesItsStream`, once, on an overloaded machine.
+- **Fix:** the 16 MiB are for all of a shard's rounds together.
+- **Kept found by:** `RoundsTest.recordsAreReadAheadWithinOneBoundForAllRounds`.

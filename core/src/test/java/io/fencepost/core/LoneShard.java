@@ -29,13 +29,22 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A leader whose log commits at once, on a hand-driven clock. Only "records" is reachable. */
 final class LoneShard implements Log, Databases, Workers, Caller {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> unsynced = new ArrayList<>();
   private final Map<Long, Response> responses = new HashMap<>();
-  private final MemoryTables tables = new MemoryTables();
+  private int recordsRead;
+  private final MemoryTables tables =
+      new MemoryTables() {
+        @Override
+        public byte @Nullable [] get(Table table, byte[] key) {
+          recordsRead += table == Table.RECORDS ? 1 : 0;
+          return super.get(table, key);
+        }
+      };
   private final Supplier<Shard> newShard;
   private Shard shard;
   private long nowNanos;
@@ -169,6 +178,10 @@ final class LoneShard implements Log, Databases, Workers, Caller {
 
   LeaderReport report() {
     return shard.report().orElseThrow();
+  }
+
+  int recordsRead() {
+    return recordsRead;
   }
 
   int backlogRows() {

@@ -8,7 +8,11 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Read;
 import io.fencepost.protocol.Request;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +34,31 @@ class RoundsTest {
     shard.resume();
     assertThat(shard.answerTo(waiter).hasGranted()).isTrue();
     assertThat(shard.ownRounds()).isEqualTo(roundsBefore);
+  }
+
+  @Test
+  void recordsAreReadAheadWithinOneBoundForAllRounds() {
+    String megabyte = '"' + "x".repeat(1_000_000) + '"';
+    long token = shard.ask(lock(OTHER)).getGranted().getToken();
+    shard.ask(commit(token, part("records", megabyte)).setEntity(OTHER));
+    Request.Builder read = Request.newBuilder().setEntity(OTHER).setRead(Read.getDefaultInstance());
+    List<Request.Builder[]> rounds = new ArrayList<>();
+    for (String entity : List.of("a", "b", "c")) {
+      Request.Builder[] round = new Request.Builder[20];
+      Arrays.fill(round, read);
+      round[0] =
+          commit(shard.ask(lock(entity)).getGranted().getToken(), part("records", "{}"))
+              .setEntity(entity);
+      rounds.add(round);
+    }
+    int before = shard.recordsRead();
+    shard.stallSyncs();
+
+    long last = rounds.stream().mapToLong(shard::send).max().orElseThrow();
+    assertThat(shard.recordsRead() - before).isBetween(1, 17);
+
+    shard.resume();
+    assertThat(shard.answerTo(last).getRecord().getVersion()).isEqualTo(token);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.fencepost.core.state.Records;
 import io.fencepost.protocol.StoredRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -27,7 +28,10 @@ final class Confirmations {
   /** An own round goes at least this often, so that its time stays known. */
   private static final long OWN_ROUND_NANOS = 50_000_000;
 
-  /** Further records are read one by one as they are answered, so that few are in memory. */
+  /**
+   * Over all rounds. Further records are read one by one as they are answered, so that few are in
+   * memory.
+   */
   private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
 
   private record Held<T>(Call call, T confirmed) {}
@@ -48,6 +52,10 @@ final class Confirmations {
   private final long term;
   private final Proposals proposals;
   private final List<Round> inFlight = new ArrayList<>();
+
+  /** Workers add to it. */
+  private final AtomicLong readAheadBytes = new AtomicLong();
+
   private Round next = new Round();
   private long nextStartNanos;
   private int ownRoundsInFlight;
@@ -152,10 +160,10 @@ final class Confirmations {
 
   private List<StoredRecord> readAhead(List<Held<Consumer<StoredRecord>>> wanted) {
     List<StoredRecord> read = new ArrayList<>(wanted.size());
-    for (long bytes = 0; read.size() < wanted.size() && bytes < MAX_READ_AHEAD_BYTES; ) {
+    while (read.size() < wanted.size() && readAheadBytes.get() < MAX_READ_AHEAD_BYTES) {
       StoredRecord record = records.read(wanted.get(read.size()).call().entity());
       read.add(record);
-      bytes += record.getSerializedSize();
+      readAheadBytes.addAndGet(record.getSerializedSize());
     }
     return read;
   }
@@ -172,6 +180,8 @@ final class Confirmations {
           .accept(
               i < round.records.size() ? round.records.get(i) : records.read(held.call().entity()));
     }
+    readAheadBytes.addAndGet(
+        -round.records.stream().mapToLong(StoredRecord::getSerializedSize).sum());
     round.plain.forEach(held -> held.confirmed().run());
   }
 }
