@@ -105,4 +105,4 @@ replica that starts with nothing and one that goes. Who votes meanwhile is the b
 
 The first design made a split an ordinary record that ends the reign when it is replayed. But followers may replay it first and
 serve the child, while a majority still confirms the parent's leader, which would then show an old record. We saw that while writing it, and
-now end the reign *before* proposing. With the first design planted again, seed 1336 shows the old record. 40,000 seeds of the present one are clean.
+now end the reign *before* proposing. With the first design planted again, seed 1336 showed the old record (seed 2293 does, since couriers read witnesses). 40,000 seeds of the present one are clean.

@@ -58,3 +58,9 @@ The list is on disk beside the parked chains. Only the decisions that are still 
 `GivingUpTest` has a hasty operator give updates up amid the simulator's faults, and a model that reads only the log says which writes may lack their data.
 
 Status used to carry the database's messages. They can quote a row, and status gets pasted into tickets, so now only `database parked` has them.
+
+## Under faults
+
+Status was read from every node about once a second through two 45 s runs of `./fencepost torture --seed 7`, one with `--real-databases`. None of the 184 answers had this alarm.
+
+The new reads shifted every simulated run, and the seed that pinned the mutant `serves-while-splitting` no longer reached its case. Only running the mutant showed that.

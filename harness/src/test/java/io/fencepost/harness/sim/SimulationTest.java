@@ -38,11 +38,13 @@ class SimulationTest {
   }
 
   /**
-   * With this seed, the child saves an update before the parent's leader has replayed the split.
+   * With the second seed, the child saves an update before the parent's leader has replayed the
+   * split. The first did the same until couriers began to read witnesses back.
    */
   @Test
   void aLeaderThatHasProposedASplitShowsNoOldRecord() {
     Simulation.run(1_336, true, null);
+    Simulation.run(2_293, true, null);
   }
 
   @Test
