@@ -99,7 +99,7 @@ class RealDatabaseRunsTest {
         CommandRun.of(
             "torture",
             "--real-databases",
-            "--seed=1",
+            "--seed=2",
             "--seconds=20",
             "--rate=300",
             "--dir",

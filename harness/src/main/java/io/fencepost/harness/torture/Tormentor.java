@@ -19,6 +19,10 @@ import java.util.stream.Stream;
 final class Tormentor {
   private static final String SNAPSHOT_UNDER_WAY = "*/snapshots/temp*";
   private static final double GRANT_SECONDS = 0.2;
+
+  /** By then every node has a delivery in a trap, and not only the first to come. */
+  private static final double COURIER_SECONDS = 0.5;
+
   private static final double TRANSFER_SECONDS = 15;
   private static final double POLL_SECONDS = 0.3;
 
@@ -100,6 +104,7 @@ final class Tormentor {
         case POWER_LOSS_IN_TRANSACTION -> losePower(List.of(name), random);
         case PAUSE_IN_TRANSACTION -> rigged.machine(name).pause();
         default -> {
+          timeline.pass(COURIER_SECONDS);
           Undo heal = rigged.isolate(step.peer(), /* oneWay= */ false);
           timeline.reach(step.atSeconds() + step.forSeconds());
           yield heal;
