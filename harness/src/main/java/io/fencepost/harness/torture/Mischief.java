@@ -46,7 +46,7 @@ enum Mischief {
   POWER_LOSS_IN_TRANSACTION(Victim.DATABASE, 0),
   PAUSE_IN_TRANSACTION(Victim.DATABASE, 0),
   /** A node is cut off while its transactions stay open, so that its successor's meet them. */
-  RIVAL_COURIERS(Victim.DATABASE, 0);
+  RIVAL_COURIERS(Victim.NODE, 0);
 
   enum Victim {
     NODE,
@@ -84,7 +84,6 @@ enum Mischief {
   boolean hitsAPair() {
     return this == CUT_PAIR
         || this == CUT_PAIR_ONE_WAY
-        || this == RIVAL_COURIERS
         || this == KILL_PLACEMENT
         || this == PAUSE_PLACEMENT;
   }

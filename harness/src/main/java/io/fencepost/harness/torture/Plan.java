@@ -84,14 +84,10 @@ record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent, List<Refor
     for (double at = between(0, 2, random); at < seconds; at += between(3, 9, random)) {
       Mischief mischief = pick(IN_TRANSACTION, random);
       double forSeconds = between(mischief == Mischief.RIVAL_COURIERS ? 3 : 0, 6, random);
-      all.add(
-          new Step(
-              at,
-              forSeconds,
-              mischief,
-              pick(databases, random),
-              pick(NODES, random),
-              random.nextLong()));
+      String database = pick(databases, random);
+      String node = pick(NODES, random);
+      String victim = mischief.victim == Mischief.Victim.NODE ? node : database;
+      all.add(new Step(at, forSeconds, mischief, victim, node, random.nextLong()));
     }
     all.sort(Comparator.comparingDouble(Step::atSeconds));
     return new Plan(List.copyOf(all), clockSpeedPercent, reforms);

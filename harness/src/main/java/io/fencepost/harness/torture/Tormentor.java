@@ -1,6 +1,7 @@
 package io.fencepost.harness.torture;
 
 import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.cluster.Roster;
 import io.fencepost.harness.fault.Machine;
 import io.fencepost.harness.fault.Machine.Tampering;
@@ -20,11 +21,15 @@ final class Tormentor {
   private static final String SNAPSHOT_UNDER_WAY = "*/snapshots/temp*";
   private static final double GRANT_SECONDS = 0.2;
 
-  /** By then every node has a delivery in a trap, and not only the first to come. */
+  /** By then every node has a delivery in a trap. */
   private static final double COURIER_SECONDS = 0.5;
 
   private static final double TRANSFER_SECONDS = 15;
   private static final double POLL_SECONDS = 0.3;
+
+  private interface Blow {
+    Undo strike() throws IOException;
+  }
 
   private final RiggedCluster rigged;
   private final Cast cast;
@@ -73,8 +78,10 @@ final class Tormentor {
       case POWER_LOSS, POWER_LOSS_AT_DATABASE -> losePower(List.of(name), random);
       case POWER_LOSS_EVERYWHERE -> losePower(random.nextBoolean() ? cast.nodes() : all(), random);
       case PAUSE, PAUSE_DATABASE -> rigged.machine(name).pause();
-      case KILL_IN_TRANSACTION, POWER_LOSS_IN_TRANSACTION, PAUSE_IN_TRANSACTION, RIVAL_COURIERS ->
-          strikeInTransaction(step, random);
+      case KILL_IN_TRANSACTION -> inTransaction(name, () -> rigged.machine(name).kill());
+      case PAUSE_IN_TRANSACTION -> inTransaction(name, () -> rigged.machine(name).pause());
+      case POWER_LOSS_IN_TRANSACTION -> inTransaction(name, () -> losePower(List.of(name), random));
+      case RIVAL_COURIERS -> isolateInTransaction(step);
       case KILL_PLACEMENT -> rigged.killTogether(List.of(name, step.peer()));
       case PAUSE_PLACEMENT ->
           Undo.all(List.of(rigged.machine(name).pause(), rigged.machine(step.peer()).pause()));
@@ -93,23 +100,30 @@ final class Tormentor {
     };
   }
 
-  private Undo strikeInTransaction(Step step, Random random)
-      throws IOException, InterruptedException {
-    String name = step.victim();
-    try (Trap trap = new Trap(rigged.cluster().addressOf(name))) {
-      findings.note(
-          name + (trap.catchDelivery() ? " is in mid-transaction" : " has no delivery to catch"));
-      return switch (step.mischief()) {
-        case KILL_IN_TRANSACTION -> rigged.machine(name).kill();
-        case POWER_LOSS_IN_TRANSACTION -> losePower(List.of(name), random);
-        case PAUSE_IN_TRANSACTION -> rigged.machine(name).pause();
-        default -> {
-          timeline.pass(COURIER_SECONDS);
-          Undo heal = rigged.isolate(step.peer(), /* oneWay= */ false);
-          timeline.reach(step.atSeconds() + step.forSeconds());
-          yield heal;
-        }
-      };
+  private Undo inTransaction(String database, Blow blow) throws IOException {
+    try (Trap trap = new Trap(rigged.cluster().addressOf(database))) {
+      boolean caught = trap.set() && trap.awaitDelivery();
+      findings.note(database + (caught ? " is in mid-transaction" : " has no delivery to catch"));
+      return blow.strike();
+    }
+  }
+
+  private Undo isolateInTransaction(Step step) throws InterruptedException {
+    LocalCluster cluster = rigged.cluster();
+    List<Trap> traps =
+        cluster.databases().stream()
+            .map(ClusterProcess::name)
+            .filter(cluster::isRealServer)
+            .map(name -> new Trap(cluster.addressOf(name)))
+            .toList();
+    try {
+      traps.parallelStream().forEach(Trap::set);
+      timeline.pass(COURIER_SECONDS);
+      Undo heal = rigged.isolate(step.victim(), /* oneWay= */ false);
+      timeline.reach(step.atSeconds() + step.forSeconds());
+      return heal;
+    } finally {
+      traps.forEach(Trap::close);
     }
   }
 

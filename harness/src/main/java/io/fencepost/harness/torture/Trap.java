@@ -1,5 +1,7 @@
 package io.fencepost.harness.torture;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fencepost.harness.check.AuditTable;
 import io.fencepost.harness.cluster.Polling;
 import java.sql.Connection;
@@ -42,17 +44,21 @@ final class Trap implements AutoCloseable {
     this.dialect = AuditTable.isPostgres(url) ? POSTGRES : MARIADB;
   }
 
-  /** False if other faults keep the database from answering, or the couriers from coming. */
-  boolean catchDelivery() {
+  /** False if other faults keep the database from answering. */
+  boolean set() {
     try {
       connection = DriverManager.getConnection(url + dialect.timeouts());
       connection.setAutoCommit(false);
-      Statement statement = connection.createStatement();
-      statement.execute(dialect.lock());
-      return Polling.until(PATIENCE, () -> hasWaiters(statement));
+      connection.createStatement().execute(dialect.lock());
+      return true;
     } catch (SQLException unreachable) {
       return false;
     }
+  }
+
+  /** False if other faults keep the couriers from coming. */
+  boolean awaitDelivery() {
+    return Polling.until(PATIENCE, this::hasWaiters);
   }
 
   /** Does not wait for the database, which may be frozen. */
@@ -67,8 +73,9 @@ final class Trap implements AutoCloseable {
     }
   }
 
-  private boolean hasWaiters(Statement statement) {
-    try (ResultSet rows = statement.executeQuery(dialect.countWaiters())) {
+  private boolean hasWaiters() {
+    try (Statement statement = requireNonNull(connection).createStatement();
+        ResultSet rows = statement.executeQuery(dialect.countWaiters())) {
       return rows.next() && rows.getLong("value") > 0;
     } catch (SQLException unreachable) {
       return false;
