@@ -34,6 +34,7 @@ that it is arithmetic or somebody else's.
 | [The alternatives](peers.md) | PostgreSQL, ZooKeeper and etcd on the same workload, each in two round trips, with doubts settled in their favour |
 | [The simulator](simulator.md) | The production core under seeded faults, a thousand runs a second, and planted defects to show that the checks can fail |
 | [Fault injection](fault-injection.md) | A preloaded library that really loses unsynced writes, and relays for the network. No root, and no switches in the product |
+| [Judging real databases](audit-table.md) | A trigger keeps the history, and a lock on its table holds deliveries in mid-transaction. The first rival couriers proved nothing |
 | [Overload](overload.md) | Begun work goes first, and clients send what a shard serves. Refusing at the node alone was not enough. Behind a full network they send paced volleys, which beat a write tick |
 | [The first measurement of growth](first-growth.md) | With 6,000 clients, 24 nodes collapsed under what 34 clients sent with ease |
 | [Shared grants](shared-grants.md) | A client runs its waiting callers under one grant: five times the updates on one entity, with the lock still held until they are durable |

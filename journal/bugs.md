@@ -479,3 +479,13 @@ An engineer who wrote none of it read every change to an existing test, mutant a
 - **Found by:** `GrpcStreamLimitsTest.aClientThatAsksForGigabytesAndReadsNothingLosesItsStream`, once, on an overloaded machine.
 - **Fix:** the 16 MiB are for all of a shard's rounds together.
 - **Kept found by:** `RoundsTest.recordsAreReadAheadWithinOneBoundForAllRounds`.
+
+## MariaDB did not survive a torn page
+
+- **What:** after a power loss that kept a random share of 4 KiB blocks, MariaDB 10.11.19 would not start. The first page of a growing table was
+  half old and half new, and its doublewrite buffer held no copy. Fencepost had no part in it.
+- **Found by:** `torture --real-databases --seed 11 --seconds 120`. We then traced a plain MariaDB's writes and syncs, without our fault library, with each sync 8 ms longer. In 2 of
+  95 batches it reused that buffer while a write of that page had no sync after it; in one of them the page had been written during another thread's sync.
+- **Fix:** none is ours to make. The fault asked more than MariaDB gives, so a power loss now keeps or loses each 16 KiB page of its tables whole.
+  As much is lost as before, and its log and all of PostgreSQL's files are still torn at 4 KiB.
+- **Kept found by:** nothing. With whole pages the same seed is clean.

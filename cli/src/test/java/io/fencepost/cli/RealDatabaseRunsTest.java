@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -107,6 +108,16 @@ class RealDatabaseRunsTest {
 
     assertThat(run.assertSucceeded().out()).contains("is in mid-transaction", "Verdict: clean");
     assertThat(folder).isEmptyDirectory();
+  }
+
+  /** Run by {@code ./fencepost test -Dtorture=all}. Rivals meet on existing rows, so it is long. */
+  @EnabledIfSystemProperty(named = "torture", matches = "all")
+  @Test
+  void neitherDoRivalCouriers() throws Exception {
+    CommandRun run =
+        CommandRun.of("torture", "--real-databases", "--seed=12", "--seconds=120", "--dir", folder);
+
+    assertThat(run.assertSucceeded().out()).contains("Verdict: clean");
   }
 
   private Path workload(int seconds, String faults) throws Exception {
