@@ -19,9 +19,6 @@ final class UndoJournal implements AutoCloseable {
   private static final int HEADER_BYTES = 4 * Long.BYTES;
   private static final int BLOCK_BYTES = 4096;
 
-  /** MariaDB cannot always repair a torn page, so its pages go whole. See journal/bugs.md. */
-  private static final int INNODB_PAGE_BYTES = 16_384;
-
   /** Before it, the file had {@code oldSize}, and held the journal's bytes at {@code offset}. */
   private record Change(long journalOffset, long oldSize, long offset, long length) {}
 
@@ -66,12 +63,7 @@ final class UndoJournal implements AutoCloseable {
       // What a truncation removed is no longer there to be kept.
       double share = onlyGrew(size) ? keptShare : 0;
       long salt = random.nextLong();
-      int together =
-          path.toString().endsWith(".ibd") || path.endsWith("ibdata1")
-              ? INNODB_PAGE_BYTES / BLOCK_BYTES
-              : 1;
-      LongPredicate lost =
-          block -> new SplittableRandom(salt + block / together).nextDouble() >= share;
+      LongPredicate lost = block -> new SplittableRandom(salt + block).nextDouble() >= share;
       for (int i = unsynced.size() - 1; i >= 0; i--) {
         restore(file, unsynced.get(i), lost);
       }
