@@ -79,6 +79,8 @@ final class Hospital {
   }
 
   private void cleanUp(List<CompletableFuture<DatabaseServer>> servers) {
+    // After Ctrl-C the tour goes on, and would complain of all that is taken from it.
+    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {});
     LocalCluster.killAllBeforeExit();
     // A server that failed to start has nothing to close.
     servers.forEach(it -> it.thenAccept(DatabaseServer::close).exceptionally(e -> null).join());
