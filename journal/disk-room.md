@@ -58,6 +58,18 @@ The first row equals what whole records had measured (11.5 / 34.9, in 20.5 GB). 
 **The price** is paid only on a tight disk, and is a shorter log: it fell from 2.2 GB a node to under 0.7. A replica that is away for more than
 some seconds may then have to copy its shard. Give a node three times the size of its records, and none of this begins.
 
+## It fits, but not at speed
+
+`6acc9c2` then ran once on a 32-core machine with nothing else on it and 79 GiB free, of which 6.2 were left at the least. The verdict was
+not clean: 9,702 of 24.0 million updates failed (9,039 lock timeouts, 369 `BUSY`, 294 unknown outcomes). Nothing acknowledged was lost.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99 of the median 100 ms window, ms | 12 | 12 | 15 | 37 | 3,686 | 1,966 | 2,474 | 10,813 | 13,631 | 9,961 |
+
+The nodes took 9.7 cores, against 12 in a short run, so they were waiting for something. We guess that it is the one disk, on which nine replicas
+clean and take snapshots at once. That was not measured, and neither was the same commit on a roomy disk.
+
 ## Wrong guesses
 
 - That the cleaner could not keep up. It had hardly started.
