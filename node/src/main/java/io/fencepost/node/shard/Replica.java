@@ -31,12 +31,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,8 +49,6 @@ final class Replica implements LogListener {
 
   /** The log takes an entry that it has passed on for replayed, so that must be nearly true. */
   private static final int MAX_UNREPLAYED_BYTES = 2 << 20;
-
-  private static final long SCRUB_EVERY_HOURS = 6;
 
   /** Who opens and deletes replicas. */
   interface Owner {
@@ -72,12 +67,11 @@ final class Replica implements LogListener {
   private final ShardFolder folder;
   private final StateStore store;
   private final TokenSkip tokenSkip;
-  private final SnapshotPace snapshotPace;
   private final ShardThread thread;
   private final Shard shard;
   private final Claims claims;
   private final Inbox inbox;
-  private final ScheduledFuture<?> scrubs;
+  private final Housekeeping housekeeping;
   private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
   private final CompletableFuture<Void> led = new CompletableFuture<>();
   private final Semaphore roomForEntries = new Semaphore(MAX_UNREPLAYED_BYTES);
@@ -88,7 +82,6 @@ final class Replica implements LogListener {
   private volatile boolean leading;
   private volatile long replayedIndex;
   private long replayingIndex;
-  private CompletableFuture<Void> childrenFounded = CompletableFuture.completedFuture(null);
 
   /**
    * @param layout its range, which may be missing, counts only until the replica has replayed one
@@ -107,7 +100,6 @@ final class Replica implements LogListener {
     id = layout.getId();
     range = layout.getRange();
     tokenSkip = new TokenSkip(folder);
-    snapshotPace = new SnapshotPace(node.settings.snapshotBytes(), store::recordBytes);
     thread = new ShardThread("shard-" + id, this::tick, this::crash);
     shard =
         new Shard(
@@ -117,9 +109,7 @@ final class Replica implements LogListener {
             RealPorts.of(log::join, store, node, this::divide, thread, this::crash));
     claims = new Claims(shard, tokenSkip, node.borders, node.gaps);
     inbox = new Inbox(thread, shard::handle);
-    scrubs =
-        node.scrubber.scheduleWithFixedDelay(
-            this::scrub, SCRUB_EVERY_HOURS, SCRUB_EVERY_HOURS, TimeUnit.HOURS);
+    housekeeping = new Housekeeping(store, node, log, this::crash);
   }
 
   void start(Supplier<ReplicatedLog> opening) {
@@ -249,7 +239,7 @@ final class Replica implements LogListener {
 
   /** Once the log has been closed. */
   void close() {
-    scrubs.cancel(false);
+    housekeeping.close();
     inbox.close();
     thread.execute(shard::stoppedLeading);
     thread.stop();
@@ -301,13 +291,7 @@ final class Replica implements LogListener {
   @Override
   public CompletableFuture<Void> saveSnapshot(Path folder) {
     CompletableFuture<Void> saved = new CompletableFuture<>();
-    thread.execute(
-        () -> {
-          snapshotPace.restart();
-          Runnable rest = store.beginSnapshot(shard.image(), folder);
-          CompletableFuture<Void> founded = childrenFounded;
-          node.disk.execute(() -> finishSnapshot(founded, rest, saved));
-        });
+    thread.execute(() -> housekeeping.saveSnapshot(shard.image(), folder, saved));
     return saved;
   }
 
@@ -351,8 +335,7 @@ final class Replica implements LogListener {
   }
 
   private void divide(Split split, ShardImage child) {
-    CompletableFuture<Void> founded = owner.found(this, replayingIndex, split, child);
-    childrenFounded = CompletableFuture.allOf(childrenFounded, founded);
+    housekeeping.holdSnapshotsFor(owner.found(this, replayingIndex, split, child));
     range = shard.range().toBuilder().setUntil(split.getAt()).build();
   }
 
@@ -370,14 +353,12 @@ final class Replica implements LogListener {
       range = shard.range();
       hasState = true;
       databases = shard.databases();
-      store.takeCompaction().ifPresent(work -> node.disk.execute(() -> freeDisk(work)));
+      housekeeping.freeDiskOfDroppedBacklogs();
       if (shard.isServing() && !claims.claimAtNextBorder()) {
         beganServing(entry);
       }
     }
-    if ((snapshotPace.isDueAfter(bytes) || store.wantsSnapshot()) && log.isDone()) {
-      log.join().snapshot();
-    }
+    housekeeping.snapshotIfDueAfter(bytes);
   }
 
   private void beganServing(LogEntry entry) {
@@ -396,38 +377,6 @@ final class Replica implements LogListener {
             .setNode(node.nodeName)
             .setTerm(term)
             .build());
-  }
-
-  private void finishSnapshot(
-      CompletableFuture<Void> founded, Runnable rest, CompletableFuture<Void> saved) {
-    try {
-      rest.run();
-      if (founded.handle((done, failure) -> failure != null).join()) {
-        throw new CancellationException("A split's child has not been founded");
-      }
-      saved.complete(null);
-    } catch (CancellationException overtaken) {
-      saved.completeExceptionally(overtaken);
-    } catch (RuntimeException | Error thrown) {
-      crash(thrown);
-    }
-  }
-
-  private void freeDisk(Runnable compaction) {
-    try {
-      compaction.run();
-      log.thenAccept(ReplicatedLog::snapshot);
-    } catch (RuntimeException thrown) {
-      crash(thrown);
-    }
-  }
-
-  private void scrub() {
-    try {
-      store.scrub();
-    } catch (RuntimeException thrown) {
-      crash(thrown);
-    }
   }
 
   private void crash(Throwable thrown) {

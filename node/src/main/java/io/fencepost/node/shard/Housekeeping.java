@@ -1,0 +1,102 @@
+package io.fencepost.node.shard;
+
+import io.fencepost.node.replication.ReplicatedLog;
+import io.fencepost.node.storage.StateStore;
+import io.fencepost.protocol.ShardImage;
+import java.nio.file.Path;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Looks after one replica's files: snapshots, compaction and scrubbing. The shard's thread calls
+ * it, and the node's other threads do the work.
+ */
+final class Housekeeping {
+  private static final long SCRUB_EVERY_HOURS = 6;
+
+  private final StateStore store;
+  private final Surroundings node;
+  private final CompletableFuture<ReplicatedLog> log;
+  private final Consumer<Throwable> crash;
+  private final SnapshotPace pace;
+  private final ScheduledFuture<?> scrubs;
+  private CompletableFuture<Void> childrenFounded = CompletableFuture.completedFuture(null);
+
+  Housekeeping(
+      StateStore store,
+      Surroundings node,
+      CompletableFuture<ReplicatedLog> log,
+      Consumer<Throwable> crash) {
+    this.store = store;
+    this.node = node;
+    this.log = log;
+    this.crash = crash;
+    pace = new SnapshotPace(node.settings.snapshotBytes(), store::recordBytes);
+    scrubs =
+        node.scrubber.scheduleWithFixedDelay(
+            this::scrub, SCRUB_EVERY_HOURS, SCRUB_EVERY_HOURS, TimeUnit.HOURS);
+  }
+
+  /** No later snapshot counts until that child of a split has been founded. */
+  void holdSnapshotsFor(CompletableFuture<Void> founded) {
+    childrenFounded = CompletableFuture.allOf(childrenFounded, founded);
+  }
+
+  void snapshotIfDueAfter(int replayedBytes) {
+    if ((pace.isDueAfter(replayedBytes) || store.wantsSnapshot()) && log.isDone()) {
+      log.join().snapshot();
+    }
+  }
+
+  void saveSnapshot(Supplier<ShardImage> image, Path folder, CompletableFuture<Void> saved) {
+    pace.restart();
+    Runnable rest = store.beginSnapshot(image, folder);
+    CompletableFuture<Void> founded = childrenFounded;
+    node.disk.execute(() -> finishSnapshot(founded, rest, saved));
+  }
+
+  void freeDiskOfDroppedBacklogs() {
+    store.takeCompaction().ifPresent(work -> node.disk.execute(() -> freeDisk(work)));
+  }
+
+  /** Any thread may call it. */
+  void close() {
+    scrubs.cancel(false);
+  }
+
+  private void finishSnapshot(
+      CompletableFuture<Void> founded, Runnable rest, CompletableFuture<Void> saved) {
+    try {
+      rest.run();
+      if (founded.handle((done, failure) -> failure != null).join()) {
+        throw new CancellationException("A split's child has not been founded");
+      }
+      saved.complete(null);
+    } catch (CancellationException overtaken) {
+      saved.completeExceptionally(overtaken);
+    } catch (RuntimeException | Error thrown) {
+      crash.accept(thrown);
+    }
+  }
+
+  private void freeDisk(Runnable compaction) {
+    try {
+      compaction.run();
+      log.thenAccept(ReplicatedLog::snapshot);
+    } catch (RuntimeException thrown) {
+      crash.accept(thrown);
+    }
+  }
+
+  private void scrub() {
+    try {
+      store.scrub();
+    } catch (RuntimeException thrown) {
+      crash.accept(thrown);
+    }
+  }
+}
