@@ -6,6 +6,7 @@ import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.reign.Reign;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.core.state.ShardState.Replayed;
 import io.fencepost.protocol.AdoptRequest;
@@ -278,11 +279,10 @@ public final class Shard {
         .log()
         .propose(
             claim.getTerm(),
-            LogEntry.newBuilder()
-                .setFormat(ShardState.FORMAT)
-                .setWallMs(ports.wallClock().getAsLong())
-                .setBeginReign(claim)
-                .build());
+            Formats.stamp(
+                LogEntry.newBuilder()
+                    .setWallMs(ports.wallClock().getAsLong())
+                    .setBeginReign(claim)));
   }
 
   private void endClaim(Optional<Failure> failure) {

@@ -24,8 +24,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -46,7 +48,9 @@ final class LoneShard implements Log, Databases, Workers, Caller {
         }
       };
   private final Supplier<Shard> newShard;
+  private final Set<Integer> loggedFormats = new HashSet<>();
   private Shard shard;
+  private String troublesome = "";
   private long nowNanos;
   private long wallErrorMillis;
   private long lastId;
@@ -196,12 +200,26 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     pharmacyUp = true;
   }
 
+  /** Its writes get no answer, and a batch of nothing else fails. */
+  void troubleOnly(String entity) {
+    troublesome = entity;
+  }
+
+  Set<Integer> loggedFormats() {
+    return loggedFormats;
+  }
+
+  int imageFormat() {
+    return shard.image().get().getFormat();
+  }
+
   int receipts() {
     return tables.rows(Storage.Table.RECEIPTS).size();
   }
 
   @Override
   public void propose(long term, LogEntry entry) {
+    loggedFormats.add(entry.getFormat());
     (syncsStalled ? unsynced : tasks).add(() -> shard.replay(entry));
   }
 
@@ -215,9 +233,18 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   public void offer(
       Database database, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
     Answer.Builder applied = Answer.newBuilder().setVerdict(Answer.Verdict.APPLIED);
+    Answer none = Answer.newBuilder().setMessage("A row is locked").build();
     List<Answer> answers =
-        writes.stream().map(w -> applied.setToken(w.getToken()).build()).toList();
-    boolean up = pharmacyUp || database.getName().equals("records");
+        writes.stream()
+            .map(
+                w ->
+                    w.getEntity().equals(troublesome)
+                        ? none
+                        : applied.setToken(w.getToken()).build())
+            .toList();
+    boolean up =
+        (pharmacyUp || database.getName().equals("records"))
+            && !answers.stream().allMatch(none::equals);
     tasks.add(up ? () -> done.accept(answers) : () -> failed.accept("It is down"));
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.fencepost.core.courier.ProgressLog;
 import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Intent;
@@ -192,7 +193,6 @@ final class Proposals implements ProgressLog {
   private void propose(Batch batch, long nowNanos) {
     batch
         .entry
-        .setFormat(ShardState.FORMAT)
         .setReign(reign)
         .setSequence(nextSequence++)
         .setTimeMs(timeMillis())
@@ -200,6 +200,6 @@ final class Proposals implements ProgressLog {
     batch.proposedNanos = nowNanos;
     lastProposedNanos = nowNanos;
     inFlight.add(batch);
-    ports.log().propose(term, batch.entry.build());
+    ports.log().propose(term, Formats.stamp(batch.entry));
   }
 }

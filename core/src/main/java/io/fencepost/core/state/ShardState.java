@@ -25,9 +25,6 @@ import java.util.function.Supplier;
  * clock and no setting, so leader, follower and a restarted replica all come to the same state.
  */
 public final class ShardState {
-  /** Of log entries and images. */
-  public static final int FORMAT = 4;
-
   /** How long after a leader's last entry a replica may still take it for the leader. */
   private static final long LEADER_MISSED_WITHIN_MILLIS = 2_000;
 
@@ -52,9 +49,12 @@ public final class ShardState {
   private long wallMillis;
   private long leaderlessMillis;
 
+  /** The newest of any entry so far, which is what an image needs of its reader. */
+  private int format;
+
   /** The storage must be as it was when the image was taken; both are empty for a new replica. */
   public ShardState(Storage storage, ShardImage image) {
-    checkFormat(image.getFormat());
+    format = Math.max(Formats.USUAL, Formats.checked(image.getFormat()));
     queues = new ApplyQueues(storage, image);
     records = new Records(storage, queues::isListed);
     receipts = new Receipts(storage, image.getReceipts());
@@ -113,7 +113,7 @@ public final class ShardState {
   }
 
   public Replayed replay(LogEntry entry, Splits splits) {
-    checkFormat(entry.getFormat());
+    format = Math.max(format, Formats.checked(entry.getFormat()));
     if (entry.hasBeginReign()) {
       leaderlessMillis += reign == 0 ? 0 : gapBefore(entry);
       wallMillis = entry.getWallMs();
@@ -150,7 +150,7 @@ public final class ShardState {
   public Supplier<ShardImage> image() {
     ShardImage.Builder image =
         ShardImage.newBuilder()
-            .setFormat(FORMAT)
+            .setFormat(format)
             .setRange(range)
             .setReign(reign)
             .setNextSequence(nextSequence)
@@ -254,14 +254,5 @@ public final class ShardState {
     if (queue != null) {
       queue.replay(control);
     }
-  }
-
-  private static void checkFormat(int format) {
-    checkState(
-        format <= FORMAT,
-        "The shard's data has format %s, but this version of Fencepost reads only up to %s."
-            + " Upgrade this node.",
-        format,
-        FORMAT);
   }
 }
