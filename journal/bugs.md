@@ -491,3 +491,34 @@ An engineer who wrote none of it read every change to an existing test, mutant a
 - **Fix:** the fault asked more than MariaDB gives, so a power loss now spares its tables' files. Its log still loses all that was not synced, and the log
   alone decides which commits survive, so Fencepost is tested as hard as before. All of PostgreSQL's files are still torn at 4 KiB.
 - **Kept found by:** nothing, since it is not ours.
+
+## A rolling upgrade stopped the cluster
+
+- **What:** a leader stamped every entry with its newest format. As soon as the first upgraded node led a shard, both old nodes stopped, and all updates failed.
+- **Found by:** a cold review, which upgraded three nodes from f9d7c31 one at a time, under traffic.
+- **Fix:** an entry or image carries the oldest format that can replay it (`Formats`).
+- **Kept found by:** `DatabaseListTest.nothingNeedsTheNewerFormatUntilTheListChanges` in core. No test runs two versions side by side.
+
+## One entity could hold up a whole database for good
+
+- **What:** a row kept locked, or a trigger that raised a lost connection, a deadlock or a missing right for one entity, failed each batch that had it.
+  The courier then probed with that same batch, and took up nothing else.
+- **Found by:** a cold review, on real servers.
+- **Fix:** [such entities go last](jdbc.md#an-outage-of-one-entity), and a probe takes up other chains while it has few.
+- **Kept found by:** `TroublesomeEntityTest` and `FalseOutageTest`.
+
+## PostgreSQL could drop a write that counted as delivered
+
+- **What:** a `BEFORE` trigger that returns NULL skips the row without an error. And a commit whose wait for a synchronous standby is cancelled succeeds with
+  a mere warning, though a fail-over would lose it. Both were answered as applied.
+- **Found by:** a cold review, on a real server.
+- **Fix:** rows are counted, and a dropped one is a rejection. That warning fails the call.
+- **Kept found by:** `TroublesomeEntityTest.aRowThatATriggerDropsIsRejectedUnlessItWasRightAlready` and `SynchronousStandbyTest`.
+
+## A part's value could show in status
+
+- **What:** the first line of an error that was taken for an outage was shown as it came. A trigger may put a value there, and MariaDB did so itself for a field that
+  `STR_TO_DATE` could not read, which also should have been a rejection.
+- **Found by:** a cold review, on real servers.
+- **Fix:** what a trigger raises is shown by its code alone, and MariaDB's catch-all errors without what they quote. A MariaDB trigger that borrows a real error's number is still believed.
+- **Kept found by:** `TroublesomeEntityTest`.

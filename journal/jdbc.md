@@ -63,6 +63,13 @@ and transactions shrink when they are slow.
 A PostgreSQL trigger may make up its own error code, so there we list the classes that are *not* about data. MariaDB puts most errors in one class,
 so there we list the ones that are.
 
+## An outage of one entity
+
+A locked row, a row-level policy, or a trigger that raises a deadlock fails every batch that has that entity, and may not park it. At first that held up the whole database.
+Halving the batch within the call, as for a rejection, does not do here: each step costs a 3 s lock wait, or the connection. So the target remembers whose transaction failed,
+and on later calls takes those entities last, in eight groups, of which the one that fails is divided again. What passed before it is answered.
+The price is that after a true outage up to 4,096 entities go in small transactions, once. We have not measured that.
+
 ## A frozen node
 
 `idle_in_transaction_session_timeout` is not enough. A node that freezes half-way through sending a pipelined batch leaves PostgreSQL

@@ -47,6 +47,10 @@ final class Chains {
     return !readyFresh.isEmpty() || !readyOld.isEmpty();
   }
 
+  int ready() {
+    return readyFresh.size() + readyOld.size();
+  }
+
   boolean isFetching() {
     return fetching;
   }

@@ -29,6 +29,10 @@ public final class Courier {
   /** Its multiples spread evenly, however many there are. */
   private static final double GOLDEN_RATIO = 0.618_034;
 
+  /** What looks like an outage may be about the very entities that are in hand. */
+  private static final int LEAST_CHAINS_TO_PROBE_WITH = 256;
+
+  private static final long HITCH_SHOWN_NANOS = 30_000_000_000L;
   private static final int PARKED_CHAINS_SHOWN = 20;
 
   private final ApplyQueue queue;
@@ -53,6 +57,11 @@ public final class Courier {
 
   /** Why the last batch failed, until one succeeds. */
   private @Nullable String outage;
+
+  /** Why some writes were lately left unanswered while others passed. */
+  private String hitch = "";
+
+  private long hitchNanos;
 
   public Courier(ApplyQueue queue, Settings settings, Ports ports, ProgressLog log) {
     this.queue = queue;
@@ -119,7 +128,13 @@ public final class Courier {
         .setArrivalRate(arrivals.perSecond())
         .setPeakPending(Math.max(peakPending, pending))
         .setCatchUpCap(queue.catchUpCap())
-        .setLastError(outage == null ? "" : outage);
+        .setLastError(outage == null ? recentHitch(pending) : outage);
+  }
+
+  private String recentHitch(long pending) {
+    return pending > 0 && ports.nanoClock().getAsLong() - hitchNanos < HITCH_SHOWN_NANOS
+        ? hitch
+        : "";
   }
 
   /** A database's message may quote data, so no report carries it. */
@@ -153,7 +168,7 @@ public final class Courier {
   private void probe(long nowNanos) {
     if (nowNanos >= nextDeliveryNanos && batchesInFlight == 0) {
       nextDeliveryNanos = nowNanos + PROBE_NANOS;
-      if (!chains.hasReady()) {
+      if (chains.ready() < LEAST_CHAINS_TO_PROBE_WITH) {
         chains.takeUpLine();
         catchUp.fetchIfDue(nowNanos);
       }
@@ -191,6 +206,13 @@ public final class Courier {
     }
     outage = null;
     latencyNanos = ports.nanoClock().getAsLong() - sentNanos;
+    for (Answer answer : answers) {
+      if (answer.getVerdict() == Answer.Verdict.VERDICT_UNSPECIFIED
+          && !answer.getMessage().isEmpty()) {
+        hitch = answer.getMessage();
+        hitchNanos = sentNanos + latencyNanos;
+      }
+    }
     int newlyConfirmed = verdicts.judge(batch, answers);
     confirmed += newlyConfirmed;
     finish(batch);

@@ -154,6 +154,10 @@ final class Findings {
       warnings.add(
           "%1$s is paused. Go on with `fencepost database resume %1$s`."
               .formatted(database.name()));
+    } else if (database.lastError() != null) {
+      warnings.add(
+          "%s lately failed to take some updates, which are kept for it: %s"
+              .formatted(database.name(), database.lastError()));
     }
   }
 

@@ -51,7 +51,7 @@ final class Attempt {
     if (tokens.equals(locked)) {
       fence.syncAtCommit(connection);
     }
-    connection.commit();
+    fence.commit(connection);
     return answers;
   }
 

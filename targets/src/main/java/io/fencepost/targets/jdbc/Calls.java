@@ -65,7 +65,7 @@ final class Calls implements AutoCloseable {
     if (failure instanceof TimeoutException) {
       return "The database did not answer within " + DEADLINE_SECONDS + " s.";
     }
-    if (!(failure instanceof SQLException)) {
+    if (!(failure instanceof SQLException sql)) {
       return failure.getClass().getName()
           + " at "
           + Arrays.stream(failure.getStackTrace())
@@ -77,6 +77,7 @@ final class Calls implements AutoCloseable {
       return describe(failure.getCause());
     }
     String line = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+    line = dialect.withoutData(sql, line);
     return connections.withoutPassword(line.replaceFirst("^\\(conn=\\d+\\) ", ""));
   }
 

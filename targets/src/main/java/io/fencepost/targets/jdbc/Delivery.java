@@ -10,10 +10,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Answers one batch, in one transaction if all goes well. If the database rejects it, each half is
  * tried in a transaction of its own, which also finds a constraint that fails only at commit.
+ * {@link Suspects} take their turns afterwards, and get no answer if they fail again.
  */
 final class Delivery {
   /** Well within MariaDB's and MySQL's default packet. */
@@ -22,38 +24,88 @@ final class Delivery {
   /** After this long, what is settled is reported, or a slow batch might fail for ever. */
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(Calls.DEADLINE_SECONDS) / 2;
 
+  /** A conflict that comes this often is no accident. */
+  private static final int MAX_CONFLICTS = 20;
+
   private final Dialect dialect;
   private final Way way;
   private final Stride stride;
+  private final Suspects suspects;
+  private final Function<SQLException, String> words;
+
+  /** For each of {@link #writes}, its place in the batch. */
+  private final List<Integer> places = new ArrayList<>();
+
+  /** Where each turn ends in {@link #writes}. */
+  private final List<Integer> turnEnds = new ArrayList<>();
+
+  /** In the order of their turns. */
   private final List<Write> writes;
+
+  private final int batchSize;
   private final List<Answer> answers = new ArrayList<>();
   private final long startNanos = System.nanoTime();
-  private boolean endedInRollback;
 
-  Delivery(Dialect dialect, Way way, Stride stride, List<Write> writes) {
+  /** The answers beyond these rest on a transaction that was rolled back, and so never synced. */
+  private int durableAnswers;
+
+  private int turn;
+  private int conflicts;
+
+  Delivery(
+      Dialect dialect,
+      Way way,
+      Stride stride,
+      Suspects suspects,
+      Function<SQLException, String> words,
+      List<Write> batch) {
     this.dialect = dialect;
     this.way = way;
     this.stride = stride;
-    this.writes = writes;
+    this.suspects = suspects;
+    this.words = words;
+    for (List<Integer> each : suspects.turnsFor(batch)) {
+      places.addAll(each);
+      turnEnds.add(places.size());
+    }
+    writes = places.stream().map(batch::get).toList();
+    batchSize = batch.size();
   }
 
   /** Run again after a failure, it goes on from the first write that has no answer. */
   List<Answer> run(Connection connection) throws SQLException {
-    while (answers.size() < writes.size() && !shouldReport()) {
+    Answer.Builder none = Answer.newBuilder();
+    try {
+      for (; turn < turnEnds.size(); turn++) {
+        takeTurn(connection);
+      }
+    } catch (SQLException failure) {
+      if (durableAnswers == 0 || (turn == 0 && !isLate())) {
+        throw failure;
+      }
+      none.setMessage(words.apply(failure));
+    }
+    List<Answer> all = new ArrayList<>(Collections.nCopies(batchSize, none.build()));
+    for (int i = 0; i < durableAnswers; i++) {
+      all.set(places.get(i), answers.get(i));
+    }
+    return all;
+  }
+
+  private void takeTurn(Connection connection) throws SQLException {
+    while (answers.size() < turnEnds.get(turn) && !shouldReport()) {
       settle(connection, nextWrites());
     }
-    if (endedInRollback) {
+    if (durableAnswers < answers.size()) {
       way.fence().syncAtCommit(connection);
-      connection.commit();
+      way.fence().commit(connection);
+      durableAnswers = answers.size();
     }
-    List<Answer> all = new ArrayList<>(answers);
-    all.addAll(Collections.nCopies(writes.size() - answers.size(), Answer.getDefaultInstance()));
-    return all;
   }
 
   private List<Write> nextWrites() {
     int from = answers.size();
-    int most = Math.min(writes.size(), from + stride.writes());
+    int most = Math.min(turnEnds.get(turn), from + stride.writes());
     int until = from;
     for (long bytes = 0; until < most && bytes < FULL_BYTES; until++) {
       bytes += writes.get(until).getValue().size();
@@ -67,7 +119,8 @@ final class Delivery {
       Attempt attempt = new Attempt(way, some);
       try {
         answers.addAll(stride.time(some.size(), attempt::commit, connection));
-        endedInRollback = false;
+        durableAnswers = answers.size();
+        suspects.acquit(some);
         isSettled = true;
       } catch (SQLException failure) {
         isSettled = recover(connection, some, attempt, failure);
@@ -81,7 +134,7 @@ final class Delivery {
       throws SQLException {
     Trouble trouble = failure instanceof Unfit ? Trouble.REJECTION : dialect.troubleOf(failure);
     if (Set.of(Trouble.OUTAGE, Trouble.LOST_CONNECTION, Trouble.MISSING_TABLE).contains(trouble)) {
-      throw failure;
+      throw blame(some, failure);
     }
     connection.rollback();
     if (trouble == Trouble.LOCK_TIMEOUT) {
@@ -91,10 +144,17 @@ final class Delivery {
       isolate(connection, some, attempt, failure);
       return true;
     }
-    if (isLate() && answers.isEmpty()) {
-      throw failure;
+    if (isLate()
+        || (trouble == Trouble.LOCK_TIMEOUT && turn > 0)
+        || (trouble == Trouble.CONFLICT && ++conflicts > MAX_CONFLICTS)) {
+      throw blame(some, failure);
     }
     return false;
+  }
+
+  private SQLException blame(List<Write> some, SQLException failure) {
+    suspects.blame(some, Math.min(System.nanoTime() - startNanos, 2 * PATIENCE_NANOS));
+    return failure;
   }
 
   private void isolate(
@@ -105,7 +165,7 @@ final class Delivery {
       settle(connection, some.subList(some.size() / 2, some.size()));
       return;
     }
-    endedInRollback = true;
+    suspects.acquit(some);
     answers.add(
         Answer.newBuilder()
             .setVerdict(Verdict.REJECTED)

@@ -53,6 +53,14 @@ interface Dialect {
   /** All that the server said of a rejection, which may quote data. */
   String wordsOf(SQLException rejection);
 
+  /** The first line of what was said of any other failure, without what may be data. */
+  String withoutData(SQLException failure, String line);
+
+  static String raisedByDepartment(SQLException failure) {
+    return "A trigger or procedure raised SQLSTATE %s. Its words are not shown, since they may quote data."
+        .formatted(failure.getSQLState());
+  }
+
   /** Begins a transaction whose reads all see one moment of the primary. */
   void beginSnapshot(Connection connection) throws SQLException;
 

@@ -35,6 +35,11 @@ interface FenceTable {
   /** Makes the commit of a transaction that advanced no token wait until what it saw is durable. */
   void syncAtCommit(Connection connection) throws SQLException;
 
+  /** Fails unless the commit is as durable as the server is set to make it. */
+  default void commit(Connection connection) throws SQLException {
+    connection.commit();
+  }
+
   /** The rows that exist, in any order. */
   List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException;

@@ -26,6 +26,7 @@ public final class JdbcTarget implements Target {
   private final Way way;
   private final Calls calls;
   private final Stride stride = new Stride();
+  private final Suspects suspects = new Suspects();
 
   /**
    * Starts no thread and opens no connection until the first call.
@@ -43,7 +44,7 @@ public final class JdbcTarget implements Target {
     if (writes.isEmpty()) {
       return call(this::touch);
     }
-    return call(new Delivery(dialect, way, stride, writes)::run);
+    return call(new Delivery(dialect, way, stride, suspects, calls::describe, writes)::run);
   }
 
   @Override

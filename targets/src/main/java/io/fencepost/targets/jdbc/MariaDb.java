@@ -20,6 +20,7 @@ record MariaDb(String url) implements Dialect {
   private static final int DUPLICATE_ENTRY = 1062;
   private static final int NO_SUCH_TABLE = 1146;
   private static final int LOCK_WAIT_TIMEOUT = 1205;
+  private static final int SIGNALLED = 1644;
 
   /** Bad data, a broken constraint, a view's check, and what a trigger usually signals. */
   private static final Set<String> REJECTING_CLASSES = Set.of("22", "23", "44", "45");
@@ -32,6 +33,7 @@ record MariaDb(String url) implements Dialect {
           1267, // The column's character set lacks a character of the key, as do 1270 and 1271.
           1270, 1271, 1364, // A column has no default.
           1366, // A wrong value, in MySQL.
+          1411, // A function got a wrong value.
           1526, // No partition takes the value.
           1643, 1644, // A SIGNAL.
           3819); // A check, in MySQL.
@@ -145,6 +147,15 @@ record MariaDb(String url) implements Dialect {
   @Override
   public String wordsOf(SQLException rejection) {
     return String.valueOf(firstOf(rejection).getMessage()).replaceFirst("^\\(conn=\\d+\\) ", "");
+  }
+
+  /** The catch-all state has errors that quote a value. */
+  @Override
+  public String withoutData(SQLException failure, String line) {
+    if (failure.getErrorCode() == SIGNALLED) {
+      return Dialect.raisedByDepartment(failure);
+    }
+    return "HY000".equals(failure.getSQLState()) ? line.replaceFirst("'(.*'|.*)", "'...'") : line;
   }
 
   @Override

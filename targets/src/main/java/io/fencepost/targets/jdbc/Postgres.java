@@ -52,6 +52,7 @@ record Postgres(String url) implements Dialect {
     return """
         SET idle_in_transaction_session_timeout = '%ss'; SET lock_timeout = '%ss';
         SET statement_timeout = '%ss'; SET jit = off; SET random_page_cost = 1.1;
+        SET client_min_messages = warning;
         SELECT set_config('synchronous_commit', 'on', false)
         WHERE current_setting('synchronous_commit') = 'off'"""
         .formatted(IDLE_SECONDS, LOCK_WAIT_SECONDS, Calls.DEADLINE_SECONDS);
@@ -147,6 +148,17 @@ record Postgres(String url) implements Dialect {
   public String wordsOf(SQLException rejection) {
     ServerErrorMessage said = requireNonNull(serverMessageOf(rejection));
     return said.getMessage() + (said.getDetail() == null ? "" : ". " + said.getDetail());
+  }
+
+  /** Class 38 is for the errors of procedures in other languages. */
+  @Override
+  public String withoutData(SQLException failure, String line) {
+    ServerErrorMessage said = serverMessageOf(failure);
+    boolean isRaised =
+        said != null
+            && ("exec_stmt_raise".equals(said.getRoutine())
+                || Objects.toString(said.getSQLState()).startsWith("38"));
+    return isRaised ? Dialect.raisedByDepartment(failure) : line;
   }
 
   @Override

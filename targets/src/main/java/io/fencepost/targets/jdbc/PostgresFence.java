@@ -5,11 +5,13 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.postgresql.util.PSQLWarning;
 
 /** Each statement takes its rows as arrays. */
 final class PostgresFence implements FenceTable {
@@ -79,18 +81,38 @@ final class PostgresFence implements FenceTable {
   @Override
   public void insert(Connection connection, List<Write> writes) throws SQLException {
     if (!writes.isEmpty()) {
-      Sql.update(connection, insert, arrays(writes, true));
+      expect(writes, Sql.update(connection, insert, arrays(writes, true)));
     }
   }
 
   @Override
   public void update(Connection connection, List<List<Write>> rounds) throws SQLException {
-    Sql.updateEach(connection, update, Lists.transform(rounds, round -> arrays(round, false)));
+    int[] changed =
+        Sql.updateEach(connection, update, Lists.transform(rounds, round -> arrays(round, false)));
+    for (int i = 0; i < changed.length; i++) {
+      expect(rounds.get(i), changed[i]);
+    }
   }
 
   /** PostgreSQL shows a commit to others only once it is durable. */
   @Override
   public void syncAtCommit(Connection connection) {}
+
+  /**
+   * A cancelled wait for a synchronous standby is only a warning. When the write is offered again,
+   * locking its row makes that commit wait in turn.
+   */
+  @Override
+  public void commit(Connection connection) throws SQLException {
+    connection.clearWarnings();
+    connection.commit();
+    for (SQLWarning it = connection.getWarnings(); it != null; it = it.getNextWarning()) {
+      if (it instanceof PSQLWarning warning
+          && "SyncRepWaitForLSN".equals(warning.getServerErrorMessage().getRoutine())) {
+        throw new SQLException("A commit's wait for the synchronous standby was cancelled.");
+      }
+    }
+  }
 
   @Override
   public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
@@ -106,6 +128,13 @@ final class PostgresFence implements FenceTable {
         "%s WHERE entity > ? AND (token > 0%s) ORDER BY entity LIMIT ?"
             .formatted(select(withValues), keepsValues ? " OR value IS NOT NULL" : "");
     return rows(connection, sql, List.of(keyOf(after), mostRows), withValues);
+  }
+
+  private void expect(List<Write> writes, int changedRows) throws Unfit {
+    if (changedRows < writes.size()) {
+      throw new Unfit(
+          "A trigger, rule or policy on " + name + " dropped the row without an error.");
+    }
   }
 
   private String select(boolean withValues) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.collect.Streams;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -69,12 +70,12 @@ final class PostgresRows implements Rows {
 
   @Override
   public void insert(List<Row> rows) throws SQLException {
-    Sql.update(connection, insertSql(), List.of(json(rows)));
+    write(insertSql(), rows);
   }
 
   @Override
   public void update(List<Row> rows) throws SQLException {
-    Sql.update(connection, updateSql(), List.of(json(rows)));
+    write(updateSql(), rows);
   }
 
   @Override
@@ -91,6 +92,26 @@ final class PostgresRows implements Rows {
   @Override
   public List<String> statements() {
     return List.of(findSql(), readSql(), insertSql(), updateSql(), "DELETE" + fromKeys());
+  }
+
+  /** A trigger may skip a row for a good reason: it is right already, or went to a partition. */
+  private void write(String sql, List<Row> rows) throws SQLException {
+    if (Sql.update(connection, sql, List.of(json(rows))) >= rows.size()) {
+      return;
+    }
+    Map<String, List<JsonNode>> found = new HashMap<>();
+    read(rows.stream().map(Row::key).toList()).forEach(row -> found.put(row.key(), row.values()));
+    for (Row row : rows) {
+      List<JsonNode> held = found.get(row.key());
+      if (held == null
+          || !Streams.zip(row.values().stream(), held.stream(), Fields::same)
+              .allMatch(same -> same)) {
+        throw new Unfit(
+            "A trigger, rule or policy on "
+                + layout.table()
+                + " dropped the row without an error.");
+      }
+    }
   }
 
   private String findSql() {

@@ -27,25 +27,26 @@ final class Sql {
     }
   }
 
-  static void update(Connection connection, String sql, List<?> parameters) throws SQLException {
+  /** Returns how many rows it changed. */
+  static int update(Connection connection, String sql, List<?> parameters) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       bind(statement, parameters);
-      statement.executeUpdate();
+      return statement.executeUpdate();
     }
   }
 
   /** Runs it once for each list of parameters, in order, without waiting in between. */
-  static void updateEach(Connection connection, String sql, List<? extends List<?>> runs)
+  static int[] updateEach(Connection connection, String sql, List<? extends List<?>> runs)
       throws SQLException {
     if (runs.isEmpty()) {
-      return;
+      return new int[0];
     }
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (List<?> parameters : runs) {
         bind(statement, parameters);
         statement.addBatch();
       }
-      statement.executeBatch();
+      return statement.executeBatch();
     }
   }
 

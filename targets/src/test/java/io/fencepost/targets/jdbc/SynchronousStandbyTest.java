@@ -1,0 +1,47 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.protocol.Answer.Verdict.STALE;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fencepost.targets.Target;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SynchronousStandbyTest extends OnEachServer {
+  private static final String CANCEL_WAITS =
+      "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+  SynchronousStandbyTest() {
+    super(Server.POSTGRES);
+  }
+
+  /** The server calls such a commit a success, though a fail-over would lose it. */
+  @Test
+  void aCommitWhoseWaitForTheStandbyIsCancelledConfirmsNothing() throws SQLException {
+    Target target = connect("{connections: 1}");
+    offer(target, write("a", 1, 0));
+    requireStandby("absent");
+    try {
+      for (String offer : List.of("the write", "its repeat, which changes nothing")) {
+        var call = target.apply(List.of(write("a", 2, 1)));
+        await().until(() -> !server.query(CANCEL_WAITS).isEmpty());
+        assertThatThrownBy(call::join, offer).hasMessageContaining("standby");
+      }
+    } finally {
+      requireStandby("");
+    }
+    assertThat(verdicts(target, write("a", 2, 1))).containsExactly(STALE);
+  }
+
+  /** The setting counts only once the checkpointer has read it, which a restart makes sure of. */
+  private void requireStandby(String name) throws SQLException {
+    server.executeAsAdmin("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
+    server.process().kill();
+    server.start();
+    server.executeAsAdmin("CHECKPOINT");
+  }
+}
