@@ -26,9 +26,12 @@ A delivery takes milliseconds, so a fault at a random time mostly misses it. Tor
 trigger, with rows changed and nothing committed, and the fault strikes once the database shows a waiter.
 
 **The first rival couriers proved little.** We planted a fence that is read without a lock (`fence-not-locked`), and cut a node off while its transaction
-was held. Runs of 20 s caught the defect in 2 of 9 tries. The likely reason is that most early batches make some entity's first row, whose primary key sends
-the rival back to read the tokens again. Torture now holds all real databases at once, and the mutant is checked with a run of 120 s.
-Seed 12 caught it and seed 13 did not, so this remains a matter of timing.
+was held. Runs of 20 s caught the defect in 2 of 9 tries, five of which held all real databases at once, as torture now does. The likely reason is that most early batches make some entity's first row, whose primary key sends
+the rival back to read the tokens again. So the mutant is checked with a run of 120 s.
+Seed 12 caught it twice in two tries and seed 13 did not, so this remains a matter of timing.
+
+Without the defect, seeds 11 to 16 are clean at 120 s each, the last with `--growth`: 340 faults, 52 of them with a delivery seen in
+mid-transaction, and 429,000 updates checked.
 
 ## Servers
 
