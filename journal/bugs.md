@@ -522,3 +522,12 @@ An engineer who wrote none of it read every change to an existing test, mutant a
 - **Found by:** a cold review, on real servers.
 - **Fix:** what a trigger raises is shown by its code alone, and MariaDB's catch-all errors without what they quote. A MariaDB trigger that borrows a real error's number is still believed.
 - **Kept found by:** `TroublesomeEntityTest`.
+
+## An import went on past adoptions that an override had lost
+
+- **What:** an override of the restart guard can take the end off a shard's log. A running `fencepost import` then handed that shard its own, later bookmark,
+  and ended. The lost rows were never adopted, so their entities' next updates would start from empty records and overwrite them.
+- **Found by:** reading, and then the test below. It stages the leap of tokens, not the loss of disks.
+- **Fix:** a reign that skips tokens voids the bookmarks, and the shard refuses every page of a run that began before it. Voiding alone would not do, since the
+  command carries its place. A run asks every shard once more at its end. An override after that is still not noticed, and the documents say what to do.
+- **Kept found by:** `ImportTest.aRunFromBeforeAnOverrideCannotGoOnPastWhatItMayHaveLost`.

@@ -16,7 +16,7 @@ record still has no part under the entity's lock. Likewise "adopted" and "has no
 | Who reads the values? | The command, which sends them to the shards; or each leader | The leader. The command only lists keys, so bulk and on-demand adoption are the same code, no patient data crosses the operator's machine, and a rerun reads no value twice. It costs an index look-up for each row |
 | What about grants from before? | Check at the commit; or void them | Void. The flag is part of the list of databases, and a new list is a new reign |
 | Remember that an entity has no row? | A log entry; a cache; or nothing | Nothing. An entry would let any reader fill the log. A cache would hide a row that an old writer still inserts, and that is the mistake most likely to be made |
-| Where is the bookmark? | A file beside the command; the charter; or the shards' logs | The logs. A file could be of another cluster, and then skips rows. Each change of the charter's list voids all grants. A run resumes from the earliest of the shards' bookmarks, which never pass an unfit row and hold for one description of the database |
+| Where is the bookmark? | A file beside the command; the charter; or the shards' logs | The logs. A file could be of another cluster, and then skips rows. Each change of the charter's list voids all grants. A run resumes from the earliest of the shards' bookmarks, which never pass an unfit row, and hold for one description of the database and until the guard is overridden |
 | A row with another cluster's token? | Reset the database's token; or follow it | Follow. A token that goes back would let that cluster's couriers in. The part keeps the row's token, so `previous` fits, and the shard reserves tokens beyond it before it logs the adoption. Tokens from 2^52 on are unfit, or one row could use up a shard's |
 | How is a request refused? | For good; or this copy | This copy, with `BUSY`. A final refusal of a patch would have to be logged, and would use up its key because a database was away. A copy of a patch that has a receipt is answered before any of this |
 

@@ -13,6 +13,7 @@ import io.fencepost.protocol.ListRowsRequest;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -87,13 +88,33 @@ final class ImportCalls implements AutoCloseable {
           sent.keys().forEach(left::remove);
         } catch (ExecutionException failed) {
           trouble = explain(failed);
+          stopIfAborted(failed);
         }
       }
       if (left.isEmpty() && bookmarks.size() == round.size()) {
-        bookmarks.sort(Comparator.comparingLong(ImportBookmark::getRows));
-        return sum.setBookmark(bookmarks.get(0)).build();
+        return sum.setBookmark(earliestOf(bookmarks)).build();
       }
       pause(sinceNanos, trouble);
+    }
+  }
+
+  /** Throws unless the bookmark still holds for every shard, also for one that is new. */
+  void confirm(ImportBookmark bookmark) throws InterruptedException {
+    leaders = List.of();
+    adopt(List.of(), bookmark);
+  }
+
+  private static ImportBookmark.Builder earliestOf(List<ImportBookmark> bookmarks) {
+    return Collections.min(bookmarks, Comparator.comparingLong(ImportBookmark::getRows)).toBuilder()
+        .clearLeaps()
+        .addAllLeaps(bookmarks.stream().flatMap(it -> it.getLeapsList().stream()).toList());
+  }
+
+  private void stopIfAborted(ExecutionException failed) {
+    if (Status.fromThrowable(failed).getCode() == Status.Code.ABORTED) {
+      throw new IllegalStateException(
+          "The import of %s has not ended. %s Run this again."
+              .formatted(database.getName(), explain(failed)));
     }
   }
 

@@ -50,6 +50,7 @@ final class ImportRun {
       while (!inFlight.isEmpty()) {
         finishOldest();
       }
+      calls.confirm(bookmark);
     } finally {
       senders.shutdownNow();
     }

@@ -208,6 +208,34 @@ final class ImportTest {
         .isZero();
   }
 
+  @Test
+  void aRunFromBeforeAnOverrideCannotGoOnPastWhatItMayHaveLost() {
+    ImportBookmark before = ImportBookmark.newBuilder().setAfter(PATIENT).setRows(1).build();
+    AdoptRequest.Builder page = AdoptRequest.newBuilder().setDatabase(RECORDS);
+    adopt(page.setBookmark(before));
+
+    for (int overrides = 0; overrides < 2; overrides++) {
+      world.pass(20);
+      world.leaderOf(PATIENT).beganLeading(1, Shard.FORGOTTEN_TOKENS);
+      world.pass(20);
+      world.splitSomewhere();
+      world.pass(200);
+      List<Object> answers = new ArrayList<>();
+      world.leaderOf(PATIENT).adopt(page.build(), answers::add, answers::add);
+      assertThat(answers)
+          .singleElement()
+          .isInstanceOfSatisfying(
+              Failure.class, it -> assertThat(it.getCode()).isEqualTo(Code.PRECONDITION_FAILED));
+
+      ImportBookmark start = adoptIn(world.leaderOf(PATIENT), page.clearBookmark()).getBookmark();
+      assertThat(start.getRows()).isZero();
+      ImportBookmark again = start.toBuilder().setAfter(PATIENT).setRows(1).build();
+      adoptIn(world.leaderOf(PATIENT), page.setBookmark(again));
+      world.pass(20);
+      assertThat(adoptIn(world.leaderOf(PATIENT), page).getBookmark()).isEqualTo(again);
+    }
+  }
+
   private static Request.Builder read(String entity) {
     return Request.newBuilder().setEntity(entity).setRead(Read.getDefaultInstance());
   }
@@ -225,9 +253,13 @@ final class ImportTest {
 
   /** In the youngest shard. */
   private AdoptResponse adopt(AdoptRequest.Builder request) {
-    List<Object> answers = new ArrayList<>();
     List<Shard> leaders = world.leaders();
-    leaders.get(leaders.size() - 1).adopt(request.build(), answers::add, answers::add);
+    return adoptIn(leaders.get(leaders.size() - 1), request);
+  }
+
+  private AdoptResponse adoptIn(Shard leader, AdoptRequest.Builder request) {
+    List<Object> answers = new ArrayList<>();
+    leader.adopt(request.build(), answers::add, answers::add);
     await(answers);
     assertThat(answers.get(0)).isInstanceOf(AdoptResponse.class);
     return (AdoptResponse) answers.get(0);

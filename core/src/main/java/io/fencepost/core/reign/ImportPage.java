@@ -93,10 +93,16 @@ final class ImportPage {
     response.addUnfit(UnfitRow.newBuilder().setEntity(entity).setReason(unfit.why()));
   }
 
+  private ImportBookmark.Builder ownBookmark() {
+    ImportBookmark.Builder bookmark = queue.importBookmark().toBuilder().clearLeaps();
+    long leap = reign.state().lastLeap();
+    return leap == 0 ? bookmark : bookmark.addLeaps(leap);
+  }
+
   private void answer() {
     if (trouble == null) {
       closed.accept(this);
-      done.accept(response.setBookmark(queue.importBookmark()).build());
+      done.accept(response.setBookmark(ownBookmark()).build());
     } else {
       fail(trouble);
     }

@@ -5,6 +5,7 @@ import io.fencepost.core.Failures;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
+import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Imports {
   private static final long LONGEST_WAIT_MILLIS = 2_000;
+  private static final String LEAPT =
+      "The restart guard was overridden meanwhile, so rows that were adopted may have been lost.";
 
   /** One entity's requests, in order of arrival, and the databases that they still wait for. */
   private static final class Held {
@@ -89,6 +92,8 @@ final class Imports {
             .orElse(null);
     if (adopter == null) {
       failed.accept(Failures.busy("The shard does not import that database as it is described."));
+    } else if (isFromBeforeALeap(request)) {
+      failed.accept(Failures.ofThisCopy(Code.PRECONDITION_FAILED, LEAPT));
     } else if (pages.size() >= ImportPage.MAX_OPEN) {
       failed.accept(Failures.busy("The shard has enough rows to adopt."));
     } else {
@@ -109,6 +114,14 @@ final class Imports {
           .forEach(call -> call.fail(Failures.NOT_LEADER));
     }
     List.copyOf(pages).forEach(page -> page.fail(Failures.NOT_LEADER));
+  }
+
+  /** A run's first request has no rows, and asks where to begin. */
+  private boolean isFromBeforeALeap(AdoptRequest request) {
+    long leap = reign.state().lastLeap();
+    return leap != 0
+        && (request.getEntitiesCount() > 0 || request.getBookmark().getRows() > 0)
+        && !request.getBookmark().getLeapsList().contains(leap);
   }
 
   /** A patch that has ended gets the same answer again, whatever state the database is in. */

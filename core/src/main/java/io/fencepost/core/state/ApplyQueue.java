@@ -216,6 +216,10 @@ public final class ApplyQueue {
     database = changed;
   }
 
+  void voidImportBookmark() {
+    bookmark = ImportBookmark.getDefaultInstance();
+  }
+
   /** Its database has been removed. */
   void discard() {
     backlog.clear();

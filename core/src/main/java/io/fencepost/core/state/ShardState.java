@@ -48,6 +48,7 @@ public final class ShardState {
   private long tokenCeiling;
   private long wallMillis;
   private long leaderlessMillis;
+  private long lastLeap;
 
   /** The newest of any entry so far, which is what an image needs of its reader. */
   private int format;
@@ -65,6 +66,7 @@ public final class ShardState {
     tokenCeiling = image.getTokenCeiling();
     wallMillis = image.getWallMs();
     leaderlessMillis = image.getLeaderlessMs();
+    lastLeap = image.getLastLeap();
     if (image.getInherited()) {
       keepOnly(range);
     }
@@ -112,11 +114,17 @@ public final class ShardState {
     return tokenCeiling;
   }
 
+  /** Changes whenever the log may have lost entries, and is 0 until then. */
+  public long lastLeap() {
+    return lastLeap;
+  }
+
   public Replayed replay(LogEntry entry, Splits splits) {
     format = Math.max(format, Formats.checked(entry.getFormat()));
     if (entry.hasBeginReign()) {
       leaderlessMillis += reign == 0 ? 0 : gapBefore(entry);
       wallMillis = entry.getWallMs();
+      noteLeap(entry.getBeginReign().getSkipTokens());
       if (entry.getBeginReign().hasSplit()) {
         divide(entry.getBeginReign(), splits);
       }
@@ -158,6 +166,7 @@ public final class ShardState {
             .setTokenCeiling(tokenCeiling)
             .setWallMs(wallMillis)
             .setLeaderlessMs(leaderlessMillis)
+            .setLastLeap(lastLeap)
             .setDatabasesVersion(queues.version())
             .setReceipts(receipts.image());
     List<Supplier<QueueImage>> queueImages = queues.all().stream().map(ApplyQueue::image).toList();
@@ -173,6 +182,14 @@ public final class ShardState {
     long least = entry.getBeginReign().getSinceLastLeaderMs();
     long most = least + LEADER_MISSED_WITHIN_MILLIS;
     return least <= byWallClocks && byWallClocks <= most ? byWallClocks : most;
+  }
+
+  /** The wall clock tells it from an earlier leap, from the same ceiling, that was lost in turn. */
+  private void noteLeap(long skippedTokens) {
+    if (skippedTokens > 0) {
+      lastLeap = tokenCeiling + skippedTokens + wallMillis;
+      queues.all().forEach(ApplyQueue::voidImportBookmark);
+    }
   }
 
   /** Both go on from the same token ceiling, receipts and log time, each in a reign of its own. */

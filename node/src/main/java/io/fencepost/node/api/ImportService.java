@@ -4,6 +4,8 @@ import com.google.common.base.Throwables;
 import io.fencepost.node.shard.Shards;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.ImportGrpc;
 import io.fencepost.protocol.ListRowsRequest;
@@ -12,7 +14,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 
-/** What {@code fencepost import} asks of this node. Whatever fails here may be tried again. */
+/** What {@code fencepost import} asks of this node. What is UNAVAILABLE may be tried again. */
 final class ImportService extends ImportGrpc.ImportImplBase {
   static final int PAGE_ROWS = 4_096;
 
@@ -45,14 +47,18 @@ final class ImportService extends ImportGrpc.ImportImplBase {
     CompletableFuture<AdoptResponse> answer = new CompletableFuture<>();
     shards()
         .adoptRows(
-            request,
-            answer::complete,
-            failure -> answer.completeExceptionally(unavailable(failure.getDetail())));
+            request, answer::complete, failure -> answer.completeExceptionally(statusOf(failure)));
     AdminService.reply(observer, answer);
   }
 
   private Shards shards() {
     return host.router().orElseThrow(() -> unavailable(Host.NOT_A_MEMBER)).shards();
+  }
+
+  private static StatusRuntimeException statusOf(Failure failure) {
+    return failure.getCode() == Code.PRECONDITION_FAILED
+        ? Status.ABORTED.withDescription(failure.getDetail()).asRuntimeException()
+        : unavailable(failure.getDetail());
   }
 
   private static StatusRuntimeException unavailable(String why) {
