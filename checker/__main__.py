@@ -1,4 +1,4 @@
-"""python3 -m checker record|follow|check|local|grow. See README.md."""
+"""python3 -m checker record|follow|check|local|grow|databases. See README.md."""
 
 import argparse
 import json
@@ -7,6 +7,9 @@ import sys
 import time
 from pathlib import Path
 
+from .databases import plans as database_plans
+from .databases.local import record_databases
+from .databases.verdict import check_databases
 from .growth.network import enter_own_network
 from .growth.plans import PLANS, record_plan
 from .growth.session import Session
@@ -28,6 +31,8 @@ def parse_options():
     local = commands.add_parser("local", help="start, load, break and check a local cluster")
     follow = commands.add_parser("follow", help="record while an operator changes the members")
     grow = commands.add_parser("grow", help="as local, while nodes come and go; needs root")
+    real = commands.add_parser("databases", help="as local, on real databases; needs root")
+    real.add_argument("--plan", choices=database_plans.PLANS, required=True)
     for command in (record, follow):
         for name in ("--nodes", "--databases"):
             command.add_argument(name, type=addresses, required=True, metavar="NAME=HOST:PORT,...")
@@ -37,19 +42,19 @@ def parse_options():
     follow.add_argument("--members", required=True, metavar="NAME,...", help="in the end")
     grow.add_argument("--plan", choices=PLANS, required=True)
     grow.add_argument("--zones", action="store_true", help="put the nodes in three zones")
-    for command, port in ((local, 0), (grow, 7400)):
+    for command, port in ((local, 0), (grow, 7400), (real, 7400)):
         command.add_argument("--dir", type=Path, required=True, help="a new folder for everything")
         command.add_argument("--port", type=int, default=port)
     for command in (record, follow, local):
         command.add_argument("--fencepost", default="./fencepost", help="how to run the command")
         command.add_argument("--seconds", type=float, default=90)
-    for command in (follow, grow):
+    for command in (follow, grow, real):
         command.add_argument("--jars", type=os.path.abspath, required=True, help="a build's folder")
         command.add_argument("--rest-ms", type=int, default=30, help="between a client's requests")
-    for command in (record, follow, local, grow):
+    for command in (record, follow, local, grow, real):
         command.add_argument("--clients", type=int, default=12, help="in each process")
         command.add_argument("--seed", type=int, default=1)
-    for command in (record, follow, check, local, grow):
+    for command in (record, follow, check, local, grow, real):
         command.add_argument("--processes", type=int, default=min(2, os.cpu_count()))
     return parser.parse_args()
 
@@ -67,17 +72,18 @@ def main():
     if options.command == "follow":
         Session(options, Clock()).record(lambda: wait_for_operator(options))
         return 0
-    if options.command == "grow":
+    if options.command in ("grow", "databases"):
         enter_own_network()
         options.record = options.dir / "record"
         options.faults = options.record / "faults.jsonl"
-        record_plan(options, Clock())
+        (record_plan if options.command == "grow" else record_databases)(options, Clock())
     if options.command == "local":
         options.record, options.faults = options.dir / "record", options.dir / "faults.jsonl"
         record_local_run(options, Clock())
     if not options.faults.exists():
         sys.exit(f"{options.faults} does not exist. For a run without faults, give an empty file.")
-    verdict = check_record(options.record, list(read_lines(options.faults)), options.processes)
+    check = check_databases if options.command == "databases" else check_record
+    verdict = check(options.record, list(read_lines(options.faults)), options.processes)
     print("{\n" + ",\n".join(f' "{k}": {json.dumps(v)}' for k, v in verdict.items()) + "\n}")
     return 0 if verdict["ok"] else 1
 

@@ -1,0 +1,160 @@
+"""Each test spoils a good run with a real database in one way, and expects the violation."""
+
+import tempfile
+import unittest
+from pathlib import Path
+
+from .databases import rules
+from .databases.expected import IMPORTED_COUNT, LEDGER, Facts
+from .databases.verdict import check_entity
+from .test_checker import Checks, commit, lock, part, request, row
+from .verdict import Findings
+
+UNKNOWN_DATABASE = {"code": "UNKNOWN_DATABASE", "outcome": "refused"}
+OLD = part(IMPORTED_COUNT + 1, "old")
+
+
+def write(token, value):
+    return {"database": "lab", "kind": "write", "token": token, "value": value, "at": 0}
+
+
+class AuditTest(unittest.TestCase):
+    def setUp(self):
+        self.facts = Facts("parts")
+        self.values = {n: part(n, by) for n, by in zip((2, 3, 4), "abc")}
+        self.requests, self.ledger = [], []
+        for token, value in self.values.items():
+            self.requests.append(commit(10 * token, token, value["by"], self.both(value)))
+            self.ledger.append(row(LEDGER, token, value))
+        self.writes = [write(*pair) for pair in self.values.items()]
+        self.value, self.token = self.values[4], 4
+
+    def both(self, value):
+        return {LEDGER: value, "lab": value}
+
+    def violations(self, **others):
+        held = [{"database": "lab", "kind": "value", "value": self.value}]
+        held += [{"database": "lab", "kind": "token", "token": self.token}]
+        self.findings, evidence = Findings(), self.writes + held
+        facts = {"lab": self.facts, **others}
+        check_entity("hot/1", self.requests, self.ledger, evidence, facts, self.findings)
+        return list(self.findings.violations)
+
+    def test_accepts_a_good_run(self):
+        self.assertEqual(self.violations(), [])
+
+    def test_rejects_a_repeat(self):
+        self.writes.insert(1, self.writes[0])
+        self.assertEqual(self.violations(), ["a database applied an update twice or out of order"])
+
+    def test_rejects_a_swap_in_a_table_without_tokens(self):
+        self.writes = [write(None, self.values[token]) for token in (3, 2, 4)]
+        self.assertIn("a database applied an update twice or out of order", self.violations())
+
+    def test_rejects_a_missed_update(self):
+        del self.writes[1]
+        self.assertEqual(self.violations(), ["a database missed an update"])
+
+    def test_rejects_a_write_from_nowhere(self):
+        self.writes.append(write(5, part(5, "x")))
+        self.assertEqual(self.violations(), ["a database applied what no saved update holds"])
+
+    def test_rejects_a_row_that_outlived_its_deletion(self):
+        self.requests[2]["body"]["parts"]["lab"] = self.writes[2]["value"] = None
+        self.assertEqual(self.violations(), ["a database ended with the wrong value"])
+
+    def test_notes_how_long_an_update_waited(self):
+        self.writes[2]["at"] = 60.25
+        self.violations()
+        self.assertEqual(self.findings.waits, {"lab": [(41, 60)]})
+
+    def test_giving_up_delivers_the_token_and_no_data(self):
+        self.facts = Facts("statements", given_up=[["hot/1", 4]])
+        self.assertIn("a database applied what no saved update holds", self.violations())
+        self.writes, self.value = self.writes[:2], self.values[3]
+        self.assertEqual(self.violations(), [])
+        self.token = 3
+        self.assertEqual(self.violations(), ["a database ended with the wrong token"])
+
+    def test_giving_up_leaves_the_value_in_the_ready_made_table(self):
+        self.facts.given_up = [["hot/1", 4]]
+        self.assertIn("a database applied what no saved update holds", self.violations())
+        self.writes[2]["value"] = self.value = self.values[3]
+        self.assertEqual(self.violations(), [])
+
+    def test_a_resync_may_skip_only_what_a_restore_left_behind(self):
+        del self.writes[1]
+        missed = ["a database missed an update"]
+        cases = (35, 2, 50, []), (25, 2, 50, missed), (35, 2, 29, missed), (45, 3, 50, missed)
+        for self.facts.restored, held, self.facts.resynced, found in cases:
+            self.facts.tokens_once_restored = {"hot/1": held}
+            self.assertEqual(self.violations(), found)
+
+    def test_a_grant_must_carry_the_row_to_import(self):
+        self.facts.imported = True
+        self.requests.append(lock(5, 2, 1, {"lab": OLD}))
+        self.assertEqual(self.violations(), [])
+        self.requests[-1] = lock(5, 2, 0, {})
+        self.assertEqual(self.violations(), ["an empty record hid a row to import"])
+
+    def test_rejects_an_adopted_row_that_came_back(self):
+        self.facts.imported = True
+        self.writes.insert(0, write(None, OLD))
+        self.assertEqual(self.violations(), ["an adopted row was delivered back"])
+
+    def test_rejects_a_wrong_part(self):
+        parts = {LEDGER: self.values[4], "lab": self.values[3]}
+        self.requests.append(request("read", 50, {"version": 4, "parts": parts}))
+        self.assertEqual(self.violations(), ["showed the wrong part"])
+
+    def test_rejects_a_part_of_a_removed_database(self):
+        self.facts.removed = (45, 46)
+        self.requests.append(request("read", 50, {"version": 4, "parts": self.both(self.value)}))
+        self.assertEqual(self.violations(), ["showed a part of a removed database"])
+
+    def test_a_later_database_of_the_same_name_starts_empty(self):
+        self.facts.removed = (45, 46)
+        self.requests.append(request("read", 50, {"version": 4, "parts": self.both(self.value)}))
+        again = Facts("parts", called="lab", added=(47, 48))
+        self.assertEqual(self.violations(again=again), ["showed the wrong part"])
+
+    def test_rejects_an_update_after_a_removal(self):
+        self.facts.removed = (35, 36)
+        self.assertEqual(self.violations(), ["saved an update for a removed database"])
+
+    def test_rejects_a_wrong_refusal(self):
+        self.requests.append({**self.requests[2], "sent": 50, "got": 51, "status": 400})
+        self.requests[-1]["answer"] = UNKNOWN_DATABASE
+        self.assertEqual(self.violations(), ["a listed database was called unknown"])
+        self.facts.removed = (45, 46)
+        self.assertEqual(self.violations(), ["a saved write was refused after a removal"])
+
+
+class OperatorTest(Checks):
+    def check_status(self, facts, **said):
+        said = {"name": "lab", "parked": 0, "restore_alarms": [], **said}
+        status = {"got": 10, "databases": [said]}
+        rules.check_status(status, {"lab": facts}, self.report)
+        return self.found
+
+    def test_only_a_rejection_or_a_restore_parks(self):
+        self.assertEqual(self.check_status(Facts("parts", rejecting=5), parked=1), [])
+        found = self.check_status(Facts("parts", rejecting=15), parked=1)
+        self.assertEqual(found, ["parked although nothing was rejected"])
+
+    def test_only_a_restore_raises_the_alarm(self):
+        self.assertEqual(self.check_status(Facts("parts", restored=5), restore_alarms=[1]), [])
+        found = self.check_status(Facts("parts", rejecting=5), restore_alarms=[1])
+        self.assertEqual(found, ["an alarm although no database went back in time"])
+
+    def test_rejects_what_an_operator_was_not_promised(self):
+        for seen in (0, 3):
+            rules.check_observation({"seen": seen, "promised": 0, "otherwise": seen}, self.report)
+        self.assertEqual(self.found, [3])
+
+    def test_finds_a_secret_in_a_binary_file(self):
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "log").write_bytes(b"\xff\0sesame\0")
+            for secret in ("sesame", "other"):
+                rules.check_secret(secret, Path(folder).glob("**/*"), self.report)
+        self.assertEqual(self.found, ["a secret was written down"])
