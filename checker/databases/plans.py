@@ -1,6 +1,7 @@
 """What is done to the cluster and its databases while the clients work."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from math import inf
 from time import sleep
@@ -57,6 +58,21 @@ def storm(session, faults, servers):
         with faults.server(server, faults.random.choice(("kill", "end sessions"))):
             sleep(0.2)
         sleep(2)
+    verify_all(session)
+
+
+def rivals(session, faults, servers):
+    """A deposed leader and its successor have the same updates in open transactions at once."""
+    start_all_six(session, servers)
+    split_if_seed_is_even(session, faults)
+    for turn in range(9):
+        with faults.noted("stall", list(session.facts)), ThreadPoolExecutor(6) as pool:
+            stalls = [pool.submit(d.stall, 3 + turn % 3) for d in session.departments.values()]
+            sleep(0.5)
+            with faults.node("pause" if turn % 4 == 3 else "cut"):
+                for stall in stalls:
+                    stall.result()
+        sleep(9)
     verify_all(session)
 
 
@@ -262,4 +278,4 @@ def remove_with_backlog(session, faults, server, name):
     session.facts[name].discarded = True
 
 
-PLANS = {plan.__name__: plan for plan in (storm, rejections, adoption, restores, listing)}
+PLANS = {plan.__name__: plan for plan in (storm, rivals, rejections, adoption, restores, listing)}

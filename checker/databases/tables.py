@@ -31,6 +31,7 @@ OPTIONS = {
 
 class PostgreSqlDialect:
     prologue = "SET ROLE fencepost;"
+    stall = "BEGIN; LOCK audit; SELECT pg_sleep({}); COMMIT;".format
     field = "{}->>'{}'".format
     numbers = "generate_series(0, {}) AS numbers(seq)".format
     procedure = f"""CREATE PROCEDURE put({PARAMETERS}) LANGUAGE sql AS $$
@@ -46,6 +47,7 @@ class PostgreSqlDialect:
 
 class MariaDbDialect:
     prologue = ""
+    stall = "LOCK TABLES audit WRITE; DO SLEEP({});".format
     field = "JSON_VALUE({}, '$.{}')".format
     numbers = "seq_0_to_{}".format
     procedure = f"""CREATE PROCEDURE put({PARAMETERS})
@@ -89,6 +91,10 @@ class Department:
         events = {"insert": self.cells("NEW"), "update": self.cells("NEW")}
         events["delete"] = "OLD.entity, NULL, NULL, NULL"
         self.sql("".join(self.dialect.trigger(self.table, *event) for event in events.items()))
+
+    def stall(self, seconds):
+        """Holds up every transaction after it has looked at the fence, and before it commits."""
+        self.sql(self.dialect.stall(seconds))
 
     def evidence(self):
         """Every write in the order applied, and then what the data and the fence hold now."""
