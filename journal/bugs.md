@@ -531,3 +531,11 @@ An engineer who wrote none of it read every change to an existing test, mutant a
 - **Fix:** a reign that skips tokens voids the bookmarks, and the shard refuses every page of a run that began before it. Voiding alone would not do, since the
   command carries its place. A run asks every shard once more at its end. An override after that is still not noticed, and the documents say what to do.
 - **Kept found by:** `ImportTest.aRunFromBeforeAnOverrideCannotGoOnPastWhatItMayHaveLost`.
+
+## A mended MariaDB stayed down
+
+- **What:** after a restart, MariaDB failed to load a trigger, by a fault of its own. Once that was cured, the sessions that had met the fault
+  went on failing, and the pool kept them. Nothing was lost.
+- **Found by:** the independent checker, once.
+- **Fix:** after any failed call, the pool's connections are replaced.
+- **Kept found by:** `OutageTest.aSessionThatHasFailedIsNotUsedAgain`, which imitates it with a trigger.

@@ -50,6 +50,10 @@ public final class DatabaseSpec {
     checkArgument(
         !PASSWORD_KEY.matcher(json).find(),
         "The options must not hold a password. Give \"password_file\" or \"password_env\" instead.");
+    // The parser would quote it, and it may be the password's file, named by mistake.
+    checkArgument(
+        json.strip().matches("(?s)\\{.*}"),
+        "The options must be a JSON object. docs/configuration.md lists them.");
     JdbcOptions.Builder options = JdbcOptions.newBuilder();
     try {
       JsonFormat.parser().merge(json, options);

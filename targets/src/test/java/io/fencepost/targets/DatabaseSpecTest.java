@@ -42,6 +42,7 @@ class DatabaseSpecTest {
         "{\"columns\": {\"table\": \"patients\"}}",
         "{\"statements\": {}}",
         "{\"fence_table\": \"a.b.c.d; drop\"}",
+        "hunter2",
         "[]"
       })
   void optionsThatCouldNotWorkAreRefused(String json) {

@@ -104,9 +104,10 @@ final class Calls implements AutoCloseable {
         abortIfLate(connection, call);
         result = work.run(connection);
       } catch (SQLException | RuntimeException failure) {
-        if (wasConnected && mayRetry && isLostConnection(failure)) {
+        if (wasConnected) {
           connections.distrust();
-        } else {
+        }
+        if (!(wasConnected && mayRetry && isLostConnection(failure))) {
           call.completeExceptionally(failure);
         }
         continue;

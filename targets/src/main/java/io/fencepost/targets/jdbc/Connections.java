@@ -42,7 +42,7 @@ final class Connections implements AutoCloseable {
     }
   }
 
-  /** When one connection is lost, the others probably are too. */
+  /** A session may stay broken after its server is mended, and the others probably are too. */
   synchronized void distrust() {
     if (pool != null) {
       pool.getHikariPoolMXBean().softEvictConnections();

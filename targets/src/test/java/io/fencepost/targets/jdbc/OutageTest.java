@@ -46,6 +46,27 @@ class OutageTest extends OnEachServer {
   }
 
   @Test
+  void aSessionThatHasFailedIsNotUsedAgain() {
+    server.execute("CREATE TABLE spent (id bigint)");
+    Target target = connect("{connections: 1}");
+    offer(target, write("a", 1, 0));
+    addTrigger(
+        "fencepost_parts",
+        "IF %1$s IN (SELECT id FROM spent) THEN %2$s; ELSE INSERT INTO spent VALUES (%1$s); END IF"
+            .formatted(
+                server.either("pg_backend_pid()", "CONNECTION_ID()"),
+                server.either(
+                    "RAISE EXCEPTION USING ERRCODE = '58030'",
+                    "SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1030")));
+    offer(target, write("a", 2, 1));
+
+    assertThatThrownBy(() -> offer(target, write("a", 3, 2)))
+        .hasCauseInstanceOf(SQLException.class);
+
+    assertThat(offer(target, write("a", 3, 2))).containsExactly(answer(APPLIED, 3));
+  }
+
+  @Test
   void aNodeThatFreezesWithLocksHeldDoesNotStopItsSuccessor() throws IOException {
     Target successor = connect("{}");
     offer(successor, write("idle", 1, 0), write("sending", 1, 0));
