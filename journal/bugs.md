@@ -539,3 +539,21 @@ An engineer who wrote none of it read every change to an existing test, mutant a
 - **Found by:** the independent checker, once.
 - **Fix:** after any failed call, the pool's connections are replaced.
 - **Kept found by:** `OutageTest.aSessionThatHasFailedIsNotUsedAgain`, which imitates it with a trigger.
+
+## A review of tests that changed with the work on real databases
+
+An engineer who wrote none of it read the changes, and drew the seeds' plans. No fault test was run for this.
+
+- **Sparing MariaDB's tables is sound.** A real power loss may keep every write to them, and no page is written before its log is synced. Keeping new files'
+  names hides only a server's own faults, and nodes still lose theirs. Why whole pages failed was never traced, so a fault in our own library is not ruled out.
+- **Torture can catch an answer that comes long before the commit is durable**, as from a server that syncs once a second. It is unlikely to catch one that is early by a single sync,
+  since it slows no database's syncs and its trap stops commits before the blow. No mutant shows either. Only `DeliveryTest` guards the extra sync on MariaDB, by counting it.
+- **The short torture went from seed 1 to 2** in the commit that planted `fence-not-locked` in PostgreSQL's fence, and no failure of seed 1 is recorded. Seed 2 has nine faults to its six,
+  and cuts MariaDB's power, which seed 1 never did. But it wipes no node, so it is no replacement, and seed 1 is back under `-Dtorture=all`. Neither cuts PostgreSQL's power; seed 12 and the benchmark's test do.
+- **`FullDiskTest`** had come to unmount lazily, which succeeds with a file open. It demands a plain unmount again. Nodes are killed first, so neither form sees a node's own leak.
+- **The checker's `Expected.delivered` and `tell_apart` mend real mistakes, and are as strict.** Deleting an absent row fires no trigger, and its token is still checked in the fence.
+  A write counts for a new database of an old name only if no earlier copy can have been saved.
+- **`were_lost_by_a_restore` is right to read the fence, but is looser than the promise.** It takes an update that was sent before the restore for one that was delivered, so it also excuses an entity that
+  merely lagged just then. And it excuses any of that entity's updates until the resync ends, not only one unbroken run. Order, repeats and the final value and token are still checked.
+- **The rule for a given-up update was not wrong: the document was.** On the ready-made table a trigger sees the previous value again, and the promise was narrowed to say so. The new rule demands exactly that row.
+- The fixes for troublesome entities, rolling upgrades and overridden imports only added tests and fixtures. No assertion, limit or seed changed.

@@ -43,7 +43,7 @@ class FullDiskTest {
   private final List<String> refused = new ArrayList<>();
 
   /** A mount would outlive a run that is interrupted. */
-  private final Thread atExit = new Thread(this::unmountAll);
+  private final Thread atExit = new Thread(this::unmountEvenIfInUse);
 
   @BeforeEach
   void unmountAtExit() {
@@ -53,8 +53,10 @@ class FullDiskTest {
   @AfterEach
   void unmount() {
     cluster.processes().kill(cluster.processes().nodes());
-    assertThat(unmountAll()).as("what is still mounted").isEmpty();
+    mounted.removeIf(folder -> succeeds("umount", folder));
+    unmountEvenIfInUse();
     Runtime.getRuntime().removeShutdownHook(atExit);
+    assertThat(mounted).as("what was still in use").isEmpty();
   }
 
   @Test
@@ -156,10 +158,8 @@ class FullDiskTest {
     cluster.processes().awaitCaughtUp();
   }
 
-  /** Returns those that it could not. */
-  private List<String> unmountAll() {
-    mounted.removeIf(folder -> succeeds("umount", "--lazy", folder));
-    return mounted;
+  private void unmountEvenIfInUse() {
+    mounted.forEach(folder -> succeeds("umount", "--lazy", folder));
   }
 
   private static boolean succeeds(String... command) {

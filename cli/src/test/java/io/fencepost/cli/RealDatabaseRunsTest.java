@@ -96,11 +96,22 @@ class RealDatabaseRunsTest {
 
   @Test
   void tortureInMidTransactionBreaksNoPromise() throws Exception {
+    tortureBriefly(2);
+  }
+
+  /** An odd seed swaps the two kinds of server. This one also wipes a node. */
+  @EnabledIfSystemProperty(named = "torture", matches = "all")
+  @Test
+  void norDoesItWithTheServersSwapped() throws Exception {
+    tortureBriefly(1);
+  }
+
+  private void tortureBriefly(int seed) throws Exception {
     CommandRun run =
         CommandRun.of(
             "torture",
             "--real-databases",
-            "--seed=2",
+            "--seed=" + seed,
             "--seconds=20",
             "--rate=300",
             "--dir",
