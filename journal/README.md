@@ -15,6 +15,7 @@ that it is arithmetic or somebody else's.
 | [The replication adapter](replication-adapter.md) | Where SOFAJRaft was not enough, and a deadlock that kept a woken node deaf for 15 s |
 | [The log's files](log-files.md) | Zeroed, recycled segments halve a sync, and recovery tells a torn tail from damage |
 | [Thread hops](thread-hops.md) | Plain sockets: a confirmation takes a fifth of the time and a commit half. A restarted node is still slow to lead |
+| [Round trips](round-trips.md) | A loaded round trip takes three times an idle one. A lock's hand-over is a tenth shorter, and the target is still missed |
 | [Coming back](lost-leader.md) | TCP's back-off cost a hand-back 5 s; wires now beat. A restarted node warms up before it leads. Where the time goes in a failover at the peak |
 | [The wire](wire.md) | gRPC for any language; plain frames and fewer threads save the Java client and the nodes two cores of seven |
 | [Founding](founding.md) | Two steps, so that an empty disk is never taken for a founder, nor a founder for an empty disk |
