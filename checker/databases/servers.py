@@ -113,13 +113,17 @@ class PostgreSql(Server):
 class MariaDb(Server):
     kind, owner = "mariadb", "mysql"
 
+    def folders(self):
+        """A server that starts deletes every temporary table that it finds, another's too."""
+        return [f"--datadir={self.data}", f"--tmpdir={self.data}"]
+
     def install(self):
-        self.launch(["mariadb-install-db", "--no-defaults", f"--datadir={self.data}"]).wait()
+        self.launch(["mariadb-install-db", "--no-defaults", *self.folders()]).wait()
         grant = "GRANT ALL ON *.* TO checker WITH GRANT OPTION;\n"
         (self.data / "first.sql").write_text(f"CREATE USER IF NOT EXISTS checker;\n{grant}")
 
     def command(self):
-        files = [f"--datadir={self.data}", f"--init-file={self.data}/first.sql", "--socket=socket"]
+        files = [*self.folders(), f"--init-file={self.data}/first.sql", "--socket=socket"]
         listen = [f"--bind-address={self.host}", f"--port={self.port}", "--skip-name-resolve"]
         more = ["--max-connections=400", "--character-set-server=utf8mb4"]
         return ["mariadbd", "--no-defaults", *files, *listen, *more]
