@@ -5,10 +5,11 @@ checker was written from the documents and `--help` alone: [checker/](../checker
 lists each promise and how it is checked. It was run on separate machines, with real power loss.
 
 **No update was lost, repeated, reordered or read stale, and no cut-off node granted, saved or read
-anything, in any of the four checks below.** The first found the age of a backlog understated after the
+anything, in any of the five checks below.** The first found the age of a backlog understated after the
 whole cluster was down; that is fixed, unless every node restarts on a wrong clock. The next two found a
 hand-back that leaves a shard without a leader for 5 s; that has been [found and fixed](lost-leader.md) since.
 [The fourth](#the-fourth-check-growth) added, drained and replaced nodes and split shards meanwhile.
+[The fifth](#the-fifth-check-real-databases) wrote to PostgreSQL and MariaDB. One of its last runs failed, when MariaDB could not parse a trigger.
 
 ## The runs
 
@@ -297,3 +298,67 @@ repeated, so finding 9 stands, and the fix for finding 8 has not been checked he
 
 **12. A whole cluster is no quicker to come back.** Run 2's four power losses of all nodes stopped writes for 10, 13, 17 and 17 s, against 8, 8, 12
 and 12 s in the first check, and 10, 12, 16 and 14 s in the second. The machines differ each time, so the cause is not known.
+
+## The fifth check: real databases
+
+Real databases were new, and elections, confirmations and catch-up had changed. A fifth checker, who read none of the code, listed
+[the new promises](../checker/README.md#with-real-databases), added six plans that are judged by its own audit triggers, and repeated earlier runs.
+The last commit checked was `48e471d`. **On it, one run failed (finding 16).** No update was repeated or reordered, and none lost except by a deliberate restore.
+
+### On separate machines
+
+The machines were sized as in the first check, with round trips of 0.9 to 2.2 ms (medians). Its caveats apply. No run had a violation.
+
+| run | commit | requests | writes saved | requests to a cut-off node |
+| --- | --- | --- | --- | --- |
+| 1, unchanged | `af2c4d9` | 4,591,573 | 2,117,396 | 5,044 |
+| 2, unchanged | `af2c4d9` | 2,658,524 | 1,191,767 | 745 |
+| | `48e471d` | 2,165,795 | 960,872 | 759 |
+| 6: round trips of 4.5 ms; nodes cut off both ways or one, frozen and cut off, or with a replication port that refuses | `2bf7026` | 1,549,643 | 725,619 | 387 |
+| 7: six real databases on a machine that loses power five times, once with all nodes; a node loses power, is cut off, is frozen, or hears no database | `2bf7026` | 1,298,140 | 680,403 | 112 |
+| | `48e471d` | 1,349,176 | 705,600 | 144 |
+| 8: the delay of run 6, three cuts, and 3,500 clients that mostly rest, so that a cut-off leader keeps getting fresh requests | `48e471d` | 254,126 | 118,085 | 402 |
+
+### On one machine
+
+Each run had a machine of 4 or 8 cores to itself, or shared a busy one of 32. Partitions were real; power loss was not. The figures are writes saved.
+
+| plan | earlier commits, by seed | `48e471d`, by seed |
+| --- | --- | --- |
+| `storm` | 1: 74,893. 2: 59,304 | 1: 54,211 |
+| `rivals` | 1: 84,640 | 1: 74,197. 2: 92,809 |
+| `rejections` | 1: **failed** (a), then 127,489. 2: 180,652 | 1: 121,502. 2: 212,845 |
+| `adoption` | 1: 18,888 and 35,635. 2: 35,560. 4: 32,385 | 1: 31,350 |
+| `restores` | 1: **failed** (b), then 36,492. 2: 34,443. 3: 47,882 | 1: 42,622, **failed** (finding 16) |
+| `listing` | 1: **failed** (c), then 85,807. 2: 90,070 | 1: 84,491 |
+
+The earlier commits were `09b9f16`, `2bf7026` and `1e8602f`. Three more runs were stopped early to correct the checker, and some never began because its MariaDB did not start.
+
+**Three rules were wrong, and were replaced.** The faults and seeds stayed; `listing` now also writes to the database whose name is used again.
+
+- (a) It allowed no audit row for an update that was given up: finding 13. It now demands exactly one in the ready-made table, with the old value.
+- (b) In 10 entities, all that the restore had lost was the deletion of an absent row, which fires no trigger, so the rule did not know them to be behind. It now reads the fence after the restore.
+- (c) Late copies of refused patches were rightly saved once the name had been added again, and were blamed on the removed database. The two are now told apart, and both are audited.
+
+**What it can see.** A build with the mutants `served-before-adoption` and `resync-skips-lagging-steps` failed `adoption` with 14,580 empty records, and `restores` with
+1,122 missed updates. `storm` did not notice `fence-not-locked`, so `rivals` was added, which found 73 repeats. **Neither run 8 nor the first two minutes of run 6 noticed
+`confirmed-by-uncommitted-entry`**, so they are weak evidence that a log entry is a sound confirmation.
+
+### Findings
+
+**13. Giving up fires the ready-made table's trigger**, with the new token and the old value. A trigger that appends a charge would append it twice. The documents now say so.
+
+**14. Some errors about one row were taken for an outage**: a row-level policy, a MariaDB trigger whose `SELECT INTO` finds two rows, and a trigger that raises SQLSTATE 55000.
+On `2bf7026` another entity waited behind such a row, and status quoted the trigger's message with its data. On `48e471d` neither happens: with 11 busy entities stuck
+for 30 s, no other update waited 1.5 s. Such an entity is still not parked, so it is not listed and cannot be given up, and status may call a database `down` that serves all others.
+
+**15. Two small things.** A password file given as `--options` by mistake was printed; that is fixed. A missing fence table is made anew, so chains park although a missing table was said to park nothing; the documents now say so.
+
+**16. Twice, MariaDB 10.11.19 could not parse one of the audit triggers after a kill and a restart.** Both times Fencepost showed that database as down, with the reason.
+The first time, in the run with two mutants, MariaDB's own client got the same error, and `FLUSH TABLES` cured it. Fencepost stayed down until its sessions were ended by hand, so `48e471d` replaces
+connections after a failed call; that cure has not been seen at work. The second time nobody stepped in. The database was down for 150 s, until the plan restarted MariaDB, and the run failed with one
+`did not recover and drain by itself`. Every other rule held, and the run was not repeated. **The cause is not known**, nor whether Fencepost's sessions provoke it: it did not come back in 1,909 restarts under
+plain connections, or in 96 under Fencepost.
+
+**Not covered.** Import, resync, parking and changes of the list were not tried under real power loss. A nearly full disk, an override of the guard and moves to
+new nodes were not tried at all. [The checker's list](../checker/README.md#with-real-databases) names what else it leaves out.
