@@ -480,6 +480,10 @@ An engineer who wrote none of it read every change to an existing test, mutant a
 - **Fix:** the 16 MiB are for all of a shard's rounds together.
 - **Kept found by:** `RoundsTest.recordsAreReadAheadWithinOneBoundForAllRounds`.
 
+The same test later waited in vain for the stream to be closed, on an overloaded machine, and there the test was wrong. With pauses between its first
+requests, the node stops reading at 3 MB of unread answers, as it should, and so has no reason to close anything. The node is now frozen while the
+requests are sent. Their number and the assertions are the same.
+
 ## MariaDB did not survive a power loss
 
 - **What:** after a power loss that kept a random share of 4 KiB blocks, MariaDB 10.11.19 would not start. The first page of a growing table was

@@ -92,9 +92,12 @@ abstract class StreamLimitsTest {
   void aClientThatAsksForGigabytesAndReadsNothingLosesItsStream() {
     http.commit("large", http.lock("large"), "{\"records\": \"" + "x".repeat(1_000_000) + "\"}")
         .ok();
+    // They must arrive together. One by one, the node just stops reading after the first few.
+    CLUSTER.processes().pause("node-1");
     for (int id = 1; id <= 10_000; id++) {
       send(Request.newBuilder().setId(id).setEntity("large").setRead(Read.getDefaultInstance()));
     }
+    CLUSTER.processes().resume("node-1");
 
     eventually().until(() -> CLUSTER.processes().logTail("node-1").contains("Closing the stream"));
   }
