@@ -540,7 +540,7 @@ requests are sent. Their number and the assertions are the same.
 
 - **What:** after a restart, MariaDB failed to load a trigger, by a fault of its own. Once that was cured, the sessions that had met the fault
   went on failing, and the pool kept them. Nothing was lost.
-- **Found by:** the independent checker, once.
+- **Found by:** the independent checker, once. MariaDB's own fault [came again later](independent-check.md), and its cause is unknown.
 - **Fix:** after any failed call, the pool's connections are replaced.
 - **Kept found by:** `OutageTest.aSessionThatHasFailedIsNotUsedAgain`, which imitates it with a trigger.
 
