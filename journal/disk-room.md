@@ -67,8 +67,28 @@ not clean: 9,702 of 24.0 million updates failed (9,039 lock timeouts, 369 `BUSY`
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | p99 of the median 100 ms window, ms | 12 | 12 | 15 | 37 | 3,686 | 1,966 | 2,474 | 10,813 | 13,631 | 9,961 |
 
-The nodes took 9.7 cores, against 12 in a short run, so they were waiting for something. We guess that it is the one disk, on which nine replicas
-clean and take snapshots at once. That was not measured, and neither was the same commit on a roomy disk.
+The nodes took 9.7 cores, against 12 in a short run, so they were waiting for something. We guessed that it was the one disk, and ran `48e471d`
+on another such machine (80 GiB free, host wait 86 s) while sampling `/proc/diskstats` and `/proc/stat`. It did worse: 30,405 of 24.0 million
+failed (21,988 lock timeouts, 7,580 `BUSY`, 837 unknown outcomes), with p50 275 ms and p99 14.6 s. The verdict had one violation. Its name was
+not kept, but that many failures are one by themselves, which leaves none for a lost update.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99 of the median 5 s, ms | 21 | 18 | 115 | 239 | 7,815 | 4,047 | 12,190 | 6,799 | 12,812 | 19,595 |
+| least free, GiB | 25.9 | 18.6 | 12.8 | 11.7 | 10.7 | 10.0 | 8.7 | 7.7 | 6.4 | 6.6 |
+| written, MB/s | 418 | 413 | 571 | 619 | 749 | 616 | 745 | 715 | 726 | 769 |
+| discarded, MB/s | 59 | 99 | 164 | 196 | 288 | 172 | 157 | 175 | 156 | 158 |
+| mean write, ms | 0.31 | 0.43 | 1.42 | 1.48 | 2.36 | 2.92 | 2.26 | 3.21 | 3.06 | 3.04 |
+| mean flush, ms | 0.16 | 0.17 | 0.39 | 0.43 | 0.87 | 0.95 | 0.72 | 1.43 | 1.29 | 1.15 |
+| disk busy, % | 92 | 93 | 95 | 95 | 99 | 98 | 98 | 100 | 100 | 100 |
+| processors idle / in iowait, % | 29 / 7 | 28 / 8 | 26 / 15 | 24 / 16 | 23 / 21 | 27 / 22 | 24 / 20 | 25 / 24 | 25 / 23 | 27 / 24 |
+
+**The profile points at the disk's writes.** As it filled, the same load wrote up to 1.8 times as much, a write took up to ten times as long and a flush nine,
+and p99 rose with them. It is not reads (under 0.5 MB/s), the processors (about half unused) or the host's share of them (steal under 1%).
+A few milliseconds probably become seconds at the busiest patients, whose locks pass on once for each commit.
+
+It does not show who wrote the extra bytes: `Room`'s folding, cleaning and snapshots, or the stand-ins' compactions. Nor does it show that
+they would be spared on a roomy disk, where this commit has not been run.
 
 ## Wrong guesses
 
