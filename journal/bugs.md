@@ -561,3 +561,11 @@ An engineer who wrote none of it read the changes, and drew the seeds' plans. No
   merely lagged just then. And it excuses any of that entity's updates until the resync ends, not only one unbroken run. Order, repeats and the final value and token are still checked.
 - **The rule for a given-up update was not wrong: the document was.** On the ready-made table a trigger sees the previous value again, and the promise was narrowed to say so. The new rule demands exactly that row.
 - The fixes for troublesome entities, rolling upgrades and overridden imports only added tests and fixtures. No assertion, limit or seed changed.
+
+## Adding a database split the shards
+
+- **What:** the planner leaves a founding layout alone until the charter first changes, and a new database counted as a change. So a cluster with
+  fewer shards than nodes began to split just after `database add` had returned, which voided a grant. Nothing was lost.
+- **Found by:** `DatabasePasswordTest`, whose first commit was fenced.
+- **Fix:** changes to the list of databases do not count.
+- **Kept found by:** that test, which now also counts the shards.

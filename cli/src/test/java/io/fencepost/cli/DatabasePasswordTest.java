@@ -76,6 +76,7 @@ class DatabasePasswordTest {
       database("remove", "lab", "--yes").assertSucceeded();
       eventually().until(() -> count(admin, SESSIONS) == 0);
 
+      assertThat(cluster.status().shards()).as("as founded").hasSize(1);
       nodes.kill(nodes.nodes());
       assertThat(shown).noneMatch(text -> text.contains(SECRET));
       assertThat(filesWith(SECRET, nodes.directory())).isEmpty();

@@ -31,8 +31,9 @@ final class Planner {
 
   /** The charter with all that can be decided now. The same, if nothing is called for. */
   static Charter plan(Charter charter) {
-    if (charter.getVersion() == Charters.FOUNDING_VERSION) {
-      // Its layout is the operator's choice, such as fewer shards than nodes.
+    if (charter.getVersion() - charter.getDatabasesVersion() <= Charters.FOUNDING_VERSION) {
+      // Only databases have changed, if anything. The layout is still the operator's choice, such
+      // as fewer shards than nodes.
       return charter;
     }
     Charter planned = dropGone(removeLeavers(callOff(charter)));
