@@ -100,7 +100,6 @@ class RealDatabaseRunsTest {
   }
 
   /** An odd seed swaps the two kinds of server. This one also wipes a node. */
-  @EnabledIfSystemProperty(named = "torture", matches = "all")
   @Test
   void norDoesItWithTheServersSwapped() throws Exception {
     tortureBriefly(1);
