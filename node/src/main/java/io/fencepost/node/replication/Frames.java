@@ -33,6 +33,10 @@ final class Frames {
   static final int VERSION_AT = 8;
   private static final byte VERSION = 1;
   private static final int MOST_BYTES = 64 << 20;
+
+  /** JRaft parses such a request in time that can grow with the square of its length. */
+  private static final int MOST_INSTALL_BYTES = 16 << 10;
+
   private static final int CHECKSUM_AT = 4;
   private static final int CALL_AT = 9;
   private static final int TYPE_AT = 17;
@@ -102,6 +106,10 @@ final class Frames {
     refuseIfNewer(Byte.toUnsignedInt(frame.get(VERSION_AT)));
     if (type >= TYPES.size()) {
       throw new IOException("A message is of an unknown type");
+    }
+    if (TYPES.get(type) instanceof RpcRequests.InstallSnapshotRequest
+        && frame.limit() > MOST_INSTALL_BYTES) {
+      throw new IOException("A request to install a snapshot is too long");
     }
     return Messages.parseReceived(
         TYPES.get(type),

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
@@ -175,6 +177,22 @@ class WireTest {
     ByteBuffer frame = Frames.encode(1, endless, new byte[0]);
 
     assertThatThrownBy(() -> Frames.decode(frame)).hasMessageContaining("elements");
+  }
+
+  /** JRaft's classes would copy the list of peers anew for each repeat. */
+  @Test
+  void soIsASnapshotThatIsDescribedWithoutEnd() throws IOException {
+    ByteString meta = SnapshotMeta.newBuilder().addPeers("a").buildPartial().toByteString();
+    UnknownFieldSet.Field.Builder metas = UnknownFieldSet.Field.newBuilder();
+    nCopies(Messages.MAX_ELEMENTS, meta).forEach(metas::addLengthDelimited);
+    UnknownFieldSet padding =
+        UnknownFieldSet.newBuilder()
+            .addField(InstallSnapshotRequest.META_FIELD_NUMBER, metas.build())
+            .build();
+    Message endless = InstallSnapshotRequest.newBuilder().setUnknownFields(padding).buildPartial();
+    ByteBuffer frame = Frames.encode(1, endless, new byte[0]);
+
+    assertThatThrownBy(() -> Frames.decode(frame)).hasMessageContaining("too long");
   }
 
   private void serve(Wire wire) {
