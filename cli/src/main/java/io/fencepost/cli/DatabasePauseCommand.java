@@ -47,7 +47,10 @@ final class DatabasePauseCommand implements Callable<Integer> {
       }
       System.err.printf(
           "Its fence was not reached, so a deposed leader is not shut out. Run this again once it answers. %s%n",
-          worst.map(Finding::getDetail).orElse("No node of this version has answered."));
+          worst
+              .map(Finding::getDetail)
+              .map(TextTable::printable)
+              .orElse("No node of this version has answered."));
     }
     System.err.println(name + " is paused.");
     return ExitCode.OK;

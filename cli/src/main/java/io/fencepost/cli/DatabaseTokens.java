@@ -36,7 +36,9 @@ final class DatabaseTokens {
       }
     }
     unread.forEach(
-        (name, why) -> System.err.printf("The tokens of %s could not be read (%s).%n", name, why));
+        (name, why) ->
+            System.err.printf(
+                "The tokens of %s could not be read (%s).%n", name, TextTable.printable(why)));
     List<String> needed = unread.keySet().stream().filter(it -> !without.contains(it)).toList();
     if (!needed.isEmpty()) {
       throw new IllegalStateException(

@@ -46,12 +46,13 @@ final class ImportProgress implements AutoCloseable {
     trouble = "";
     for (UnfitRow row : outcome.getUnfitList()) {
       wipe();
-      System.out.println(row.getEntity() + "\t" + row.getReason());
+      System.out.println(
+          TextTable.printable(row.getEntity()) + "\t" + TextTable.printable(row.getReason()));
     }
   }
 
   synchronized void waitFor(String what) {
-    trouble = what;
+    trouble = TextTable.printable(what);
   }
 
   synchronized long unfit() {

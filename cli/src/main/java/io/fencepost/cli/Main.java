@@ -108,7 +108,10 @@ public final class Main {
       // The message of a file system's exception is often no more than the path.
       String message =
           failure instanceof FileSystemException ? failure.toString() : failure.getMessage();
-      command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+      // It may quote a key, or a database's own words.
+      (command.getCommandSpec().qualifiedName() + ": " + message)
+          .lines()
+          .forEach(line -> command.getErr().println(TextTable.printable(line.replace('\t', ' '))));
     }
     return failure instanceof UnknownOutcomeException ? OUTCOME_UNKNOWN : ExitCode.SOFTWARE;
   }
