@@ -9,3 +9,6 @@ token](once-for-a-token.md)). Each batch for the ready-made table costs one more
 
 **Test.** `OnceTest`, and the mutants `giving-up-fires-trigger` and `restore-runs-twice`. The case `W5-give-up-repeats` says `gone`: each charge was
 seen once.
+
+`TargetConformance` and `DeliveryTest` demanded that a database with a department's own statement runs a second restore under the same token, which is this bug. Such a restore must now be stale.
+An independent check found both tests as strict as before in all else.
