@@ -33,6 +33,7 @@ final class Members {
   private final Timers.Timer nextFetch;
   private List<String> seeds = List.of();
   private @Nullable String clusterId;
+  private long foundingId;
   private long version;
   private long newestHeardVersion;
   private @Nullable Link hasNewest;
@@ -90,6 +91,12 @@ final class Members {
     if (clusterId != null && !clusterId.equals(id)) {
       return "it belongs to cluster " + id + ", not to " + clusterId;
     }
+    long founding = map.hasCharter() ? map.getCharter().getFoundingId() : map.getFoundingId();
+    if (areKnown() && founding != foundingId) {
+      return "it belongs to another cluster that is also called "
+          + id
+          + "; if that has replaced this one, connect anew";
+    }
     return null;
   }
 
@@ -99,6 +106,7 @@ final class Members {
       return false;
     }
     clusterId = charter.getClusterId();
+    foundingId = charter.getFoundingId();
     version = charter.getVersion();
     linksByName.clear();
     for (Member member : charter.getMembersList()) {

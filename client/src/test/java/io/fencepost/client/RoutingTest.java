@@ -115,4 +115,16 @@ class RoutingTest extends ScriptedCluster {
     assertThat(failureOf(read))
         .hasMessageContaining("second:7400: it belongs to cluster elsewhere");
   }
+
+  @Test
+  void nodeOfAnotherClusterWithTheSameIdIsNeverUsed() {
+    second.wasFoundedAs(7);
+    var read = client.getAsync(PATIENT);
+    first.redirect(first.expect(READ), second.leading(2));
+    loop.advance(TIMEOUT);
+
+    second.expectNothing();
+    assertRefused(read, Code.NO_QUORUM);
+    assertThat(failureOf(read)).hasMessageContaining("second:7400: it belongs to another cluster");
+  }
 }

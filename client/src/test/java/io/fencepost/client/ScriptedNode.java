@@ -60,6 +60,11 @@ final class ScriptedNode implements Transport.Stream {
     map = map.toBuilder().setCharter(map.getCharter().toBuilder().setClusterId(clusterId)).build();
   }
 
+  void wasFoundedAs(long foundingId) {
+    map =
+        map.toBuilder().setCharter(map.getCharter().toBuilder().setFoundingId(foundingId)).build();
+  }
+
   void hasLogTime(long millis) {
     map = map.toBuilder().putLogTimesMs(1, millis).build();
   }
@@ -84,6 +89,7 @@ final class ScriptedNode implements Transport.Stream {
     return map.toBuilder()
         .clearCharter()
         .setClusterId(map.getCharter().getClusterId())
+        .setFoundingId(map.getCharter().getFoundingId())
         .setCharterVersion(map.getCharter().getVersion())
         .build();
   }
