@@ -32,6 +32,11 @@ final class Fields {
 
   private static final JsonParsers PARSERS = new JsonParsers(JSON);
 
+  /**
+   * What one field may put in front of itself in arrays. A larger number is a code, and no index.
+   */
+  private static final int MAX_NULLS = 1_000;
+
   private Fields() {}
 
   /** Takes a field's name, or a JSON pointer. The empty pointer is the whole part. */
@@ -96,7 +101,8 @@ final class Fields {
     for (int i : innerFirst) {
       JsonPointer field = fields.get(i);
       boolean isJsonInText = values.get(i).isTextual() && !part.at(field).isMissingNode();
-      part = with(part, field, isJsonInText ? containerIn(values.get(i)) : values.get(i));
+      part =
+          with(part, field, isJsonInText ? containerIn(values.get(i)) : values.get(i), MAX_NULLS);
     }
     return part;
   }
@@ -112,21 +118,32 @@ final class Fields {
     return json.isContainerNode() && json.toString().equals(text.asText()) ? json : text;
   }
 
-  private static JsonNode with(JsonNode parent, JsonPointer path, JsonNode value) {
+  private static JsonNode with(JsonNode parent, JsonPointer path, JsonNode value, int mostNulls) {
     if (path.matches()) {
       return value;
     }
-    if (path.mayMatchElement() && !parent.isObject()) {
+    if (path.mayMatchElement() && path.getMatchingIndex() <= mostNulls && !parent.isObject()) {
       ArrayNode array = parent instanceof ArrayNode found ? found : NODES.arrayNode();
       int index = path.getMatchingIndex();
       while (array.size() <= index) {
         array.addNull();
       }
-      array.set(index, with(array.get(index), path.tail(), value));
+      array.set(index, with(array.get(index), path.tail(), value, mostNulls - index));
       return array;
     }
-    ObjectNode object = parent instanceof ObjectNode found ? found : NODES.objectNode();
+    ObjectNode object = parent instanceof ObjectNode found ? found : byIndex(parent);
     String name = path.getMatchingProperty();
-    return object.set(name, with(object.path(name), path.tail(), value));
+    return object.set(name, with(object.path(name), path.tail(), value, mostNulls));
+  }
+
+  /** What was taken for an array proves to have names too. An absent field is null. */
+  private static ObjectNode byIndex(JsonNode array) {
+    ObjectNode object = NODES.objectNode();
+    for (int i = 0; i < array.size(); i++) {
+      if (array.hasNonNull(i)) {
+        object.set(Integer.toString(i), array.get(i));
+      }
+    }
+    return object;
   }
 }
