@@ -168,7 +168,14 @@ final class MappedTable implements Way {
       Set<String> leftovers = leftoversAmong(connection, table, keys);
       if (keys.isEmpty() || leftovers.size() < keys.size()) {
         Stream<String> listed = keys.stream().filter(key -> !leftovers.contains(key));
-        return read(connection, listed.limit(mostRows).map(prefix::concat).toList(), withValues);
+        List<String> entities = listed.limit(mostRows).map(prefix::concat).toList();
+        if (entities.equals(List.of(""))) {
+          // The page after that key would be the first one again.
+          throw new SQLException(
+              "A key in %s is empty, and so names no entity. Correct that row, or give a key_prefix."
+                  .formatted(layout.table()));
+        }
+        return read(connection, entities, withValues);
       }
       from = keys.get(keys.size() - 1);
     }

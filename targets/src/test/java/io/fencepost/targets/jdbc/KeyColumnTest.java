@@ -6,6 +6,7 @@ import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
@@ -98,6 +99,21 @@ class KeyColumnTest extends OnEachServer {
       assertThatThrownBy(() -> connect(MAPPING).page("", 9, true).join())
           .hasMessageContaining("Correct that row");
     }
+  }
+
+  @Test
+  void noPageEndsWithTheEmptyKeyFromWhichTheListingWouldBeginAgain() {
+    createTable("varchar(8)");
+    server.execute("INSERT INTO t VALUES ('', 1)");
+    Target target = connect(MAPPING.replace("'p/'", "''"));
+
+    assertThatThrownBy(() -> entitiesAfter("", target)).hasMessageContaining("Correct that row");
+    server.execute("INSERT INTO t VALUES ('a', 1)");
+    assertThat(entitiesAfter("", target)).containsExactly("", "a");
+  }
+
+  private static List<String> entitiesAfter(String entity, Target target) {
+    return Lists.transform(target.page(entity, 4_096, false).join(), HeldRow::getEntity);
   }
 
   private void assertEachRowIsOneEntity(Target target, TypeSamples samples) {
