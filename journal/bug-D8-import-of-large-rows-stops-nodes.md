@@ -10,7 +10,6 @@ On PostgreSQL it costs import and verify a round trip for every eight rows. No f
 
 **Test.** `LargeRowsTest`, on both servers. The changes to the store and to an import's patience have no test of their own. The case `D8-import-of-large-rows-stops-nodes` says `gone`: all nodes run.
 
-**What remains (N263, open).** In that case the import does not get as far as listing the large rows. A page of thousands of them outlasts its time-out, and the command gives up with "no answer in time".
-Sending an eighth as many keys after each time-out was tried and undone, since the case still failed in both runs, on a busy machine. The likely reason is that the shard goes on with the page that ran out of time, and the smaller ones wait behind it. Its case is `N263-import-of-large-rows-times-out`.
+In that case the import then ran out of time before it had listed the large rows, which is [N263](bug-N263-import-of-large-rows-times-out.md).
 
 An independent check saw `LargeRowsTest` fail without the bound. A delivery still read its rows whole, which is [N341](bug-N341-delivery-keeps-large-rows.md).

@@ -78,7 +78,7 @@ final class ImportCalls implements AutoCloseable {
   /**
    * Returns once every key's shard has answered for it, and all shards have answered at once. The
    * bookmark that comes back is the earliest of theirs, in case one of them has lost its latest
-   * past.
+   * past. Its patience begins anew whenever a shard has got further.
    */
   AdoptResponse adopt(List<String> keys, ImportBookmark bookmark) throws InterruptedException {
     Set<String> left = new LinkedHashSet<>(keys);
@@ -88,12 +88,14 @@ final class ImportCalls implements AutoCloseable {
       String trouble = "Some keys belong to a shard that is not known yet.";
       List<Sent> round = send(leaders(sinceNanos), left, bookmark);
       List<ImportBookmark> bookmarks = new ArrayList<>();
+      boolean gotFurther = false;
       for (Sent sent : round) {
         try {
           AdoptResponse answer = sent.answer().get();
           sum.setAdopted(sum.getAdopted() + answer.getAdopted()).addAllUnfit(answer.getUnfitList());
           bookmarks.add(answer.getBookmark());
           sent.keys().forEach(left::remove);
+          gotFurther |= left.addAll(answer.getLeftList());
         } catch (ExecutionException failed) {
           trouble = explain(failed);
           stopIfAborted(failed);
@@ -102,7 +104,12 @@ final class ImportCalls implements AutoCloseable {
       if (left.isEmpty() && bookmarks.size() == round.size()) {
         return sum.setBookmark(earliestOf(bookmarks)).build();
       }
-      pause(sinceNanos, trouble);
+      if (gotFurther) {
+        sinceNanos = System.nanoTime();
+        progress.waitFor("The database takes long over these rows.");
+      } else {
+        pause(sinceNanos, trouble);
+      }
     }
   }
 
@@ -136,6 +143,7 @@ final class ImportCalls implements AutoCloseable {
               .setDatabase(database)
               .addAllEntities(owned)
               .setBookmark(bookmark)
+              .setMayLeaveSome(true)
               .build();
       round.add(new Sent(owned, stub(leader).adopt(request)));
     }

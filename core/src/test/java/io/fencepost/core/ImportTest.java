@@ -154,6 +154,63 @@ final class ImportTest {
   }
 
   @Test
+  void pagesOfSlowRowsAreAnsweredInPartUntilEachRowIsNamedOnce() {
+    List<String> keys = IntStream.range(0, 200).mapToObj(i -> "p/" + i).toList();
+    keys.forEach(key -> tables.put("records", key, 0, "no JSON"));
+    tables.hung.add("records");
+    List<List<String>> pages = List.of(keys.subList(0, 150), keys.subList(150, 200));
+    List<UnfitRow> unfit = new ArrayList<>();
+
+    for (int round = 0; round < 20 && unfit.size() < keys.size(); round++) {
+      List<List<Object>> answers = pages.stream().map(page -> send(page, true)).toList();
+      world.pass(5_000);
+      for (int reads = tables.hungReads.size(); reads > 0; reads--) {
+        tables.hungReads.remove(0).get().run();
+      }
+      world.pass(5_100);
+      assertThat(answers).as("answers within the time of a call").allMatch(it -> it.size() == 1);
+      List<AdoptResponse> parts = answers.stream().map(it -> (AdoptResponse) it.get(0)).toList();
+      parts.forEach(part -> unfit.addAll(part.getUnfitList()));
+      pages = parts.stream().<List<String>>map(AdoptResponse::getLeftList).toList();
+    }
+
+    assertThat(unfit).extracting(UnfitRow::getEntity).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(pages).allMatch(List::isEmpty);
+  }
+
+  @Test
+  void butNotWhileNothingMovesNorForAnOlderCommand() {
+    tables.hung.add("records");
+    List<Object> older = send(List.of("slow", "p/1"), false);
+    List<Object> newer = send(List.of("slow"), true);
+    world.pass(12_000);
+    assertThat(newer).isEmpty();
+
+    tables.hung.clear();
+    adopt(PATIENT);
+    world.pass(12_000);
+
+    assertThat(((AdoptResponse) newer.get(0)).getLeftList()).containsExactly("slow");
+    assertThat(older).as("answers to a command that would not see what is left").isEmpty();
+  }
+
+  @Test
+  void aRowThatCannotBeReadIsLeftAndThenFailsItsPage() {
+    adopt(PATIENT);
+    tables.down.add("records");
+
+    List<Object> first = send(List.of(PATIENT, "p/1"), true);
+    List<Object> older = send(List.of(PATIENT, "p/1"), false);
+    await(first);
+    List<Object> second = send(List.of("p/1"), true);
+    await(second);
+
+    assertThat(((AdoptResponse) first.get(0)).getLeftList()).containsExactly("p/1");
+    assertThat(older).singleElement().isInstanceOf(Failure.class);
+    assertThat(((Failure) second.get(0)).getDetail()).contains("It is down");
+  }
+
+  @Test
   void aDeletedPartIsNotAdoptedAgainWhileTheDatabaseStillHasTheRow() {
     long token = ask(lock(PATIENT)).getGranted().getToken();
     tables.down.add("records");
@@ -270,6 +327,16 @@ final class ImportTest {
     await(answers);
     assertThat(answers.get(0)).isInstanceOf(AdoptResponse.class);
     return (AdoptResponse) answers.get(0);
+  }
+
+  private List<Object> send(List<String> entities, boolean mayLeaveSome) {
+    AdoptRequest.Builder request =
+        AdoptRequest.newBuilder().setDatabase(RECORDS).setMayLeaveSome(mayLeaveSome);
+    List<Object> answers = new ArrayList<>();
+    world
+        .leaderOf(PATIENT)
+        .adopt(request.addAllEntities(entities).build(), answers::add, answers::add);
+    return answers;
   }
 
   private void await(List<?> answers) {

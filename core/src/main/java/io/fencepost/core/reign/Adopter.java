@@ -75,6 +75,7 @@ final class Adopter {
   private int batchesInFlight;
   private long bytesBehindLocks;
   private int batchRows = FIRST_BATCH_ROWS;
+  private long bulkRowsDone;
 
   Adopter(Context reign, Database database) {
     this.reign = reign;
@@ -101,6 +102,19 @@ final class Adopter {
       unchecked.of(wanted).add(wanted);
     }
     wanted.waiting().add(done);
+  }
+
+  /** The row keeps its place in line, for whoever asks next. */
+  void withdraw(String entity, Consumer<Adoption> done) {
+    Wanted wanted = open.get(entity);
+    if (wanted != null) {
+      wanted.waiting().remove(done);
+    }
+  }
+
+  /** It rises for as long as the import command's rows get anywhere. */
+  long bulkRowsDone() {
+    return bulkRowsDone;
   }
 
   /** Sends on what has gathered. */
@@ -307,6 +321,9 @@ final class Adopter {
 
   private void finish(Wanted wanted, Adoption adoption) {
     open.remove(wanted.entity());
+    if (!wanted.urgent() && adoption.kind() != Adoption.Kind.UNAVAILABLE) {
+      bulkRowsDone++;
+    }
     wanted.waiting().forEach(done -> done.accept(adoption));
   }
 

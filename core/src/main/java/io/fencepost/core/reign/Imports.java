@@ -86,9 +86,9 @@ final class Imports {
     } else if (pages.size() >= ImportPage.MAX_OPEN) {
       failed.accept(Failures.busy("The shard has enough rows to adopt."));
     } else {
-      ImportPage page = new ImportPage(reign, request, done, failed, pages::remove);
+      ImportPage page = new ImportPage(reign, adopter, request, done, failed, pages::remove);
       pages.add(page);
-      page.begin(adopter);
+      page.begin();
     }
   }
 
