@@ -9,8 +9,8 @@ quarters whatever it has. So a busy parked entity leaves room to correct a quiet
 rest of the pool. So while a database with parked entities is up, the other entities may pass its budget by half of its even share.
 
 It costs parked entities up to half of their room, and `BACKLOG_FULL` can now mean that this smaller budget is full. Backlogs can take a tenth more disk than their budgets. Beyond half of a budget, each update
-costs a look-up while anything is parked. No format changed. If an operator lowers the budget far below what is parked, all entities are refused until the chains are cleared.
+costs a look-up while anything is parked. No format changed.
 
 **Test.** `ParkedBudgetTest`, and the mutant `parked-chain-takes-the-budget`. The case `C6-one-parked-entity-refuses-all` says `gone`: the other entities go on.
 
-An independent check read the fix and found no new fault. The budget also shrinks by itself as the disks fill, and once it is far below what is parked, all entities are refused as for any full backlog.
+An independent check read the fix and found no new fault. The budget also shrinks by itself as the disks fill, and once it is far below what is parked, all entities were refused as for any full backlog, which is [N504](bug-N504-budget-shrinks-below-a-parked-chain.md).

@@ -79,6 +79,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private long nowNanos;
   private long wallErrorMillis;
   private long noise;
+  private long diskBudgetBytes = 1L << 30;
   private long lastId;
   private boolean pharmacyUp;
   private boolean stalled;
@@ -115,7 +116,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
                     new Patchers(),
                     this,
                     (split, child) -> {},
-                    () -> 1L << 30,
+                    () -> diskBudgetBytes,
                     () -> noise));
     shard = newShard.get();
     shard.beganLeading(1, 0);
@@ -124,6 +125,10 @@ final class LoneShard implements Log, Databases, Workers, Caller {
 
   void draw(long nextNoise) {
     noise = nextNoise;
+  }
+
+  void allowBacklogs(long bytes) {
+    diskBudgetBytes = bytes;
   }
 
   void fillDisksOf(String... nodes) {

@@ -19,7 +19,11 @@ class ParkedBudgetTest {
   private static final int BUDGET_BYTES = 2_000_000;
   private static final String VALUE = "{\"notes\":\"" + "x".repeat(10_000) + "\"}";
 
-  private final LoneShard shard = new LoneShard(Map.of("backlogBudgetBytes", BUDGET_BYTES));
+  private final LoneShard shard = new LoneShard(Map.of());
+
+  ParkedBudgetTest() {
+    shard.allowBacklogs(BUDGET_BYTES);
+  }
 
   @Test
   void aParkedEntityThatIsUpdatedOnAndOnStopsOnlyItself() {
@@ -69,6 +73,67 @@ class ParkedBudgetTest {
 
     assertOthersGoOn("pharmacy");
     assertThat(write("busy", "pharmacy").getFailure().getCode()).isEqualTo(Code.BACKLOG_FULL);
+  }
+
+  @Test
+  void alsoIfTheBudgetShrinksFarBelowWhatIsParked() {
+    shard.reject("busy");
+    writeUntilRefused("busy", "records");
+
+    shard.allowBacklogs(BUDGET_BYTES / 8);
+
+    assertOthersGoOn("records");
+    shard.restartWithFoundingList();
+    assertOthersGoOn("records");
+    assertThat(write("busy", "records").getFailure().getCode()).isEqualTo(Code.BACKLOG_FULL);
+  }
+
+  @Test
+  void andAgainOnceTheChainHasGrownUnderALargerBudget() {
+    shard.reject("busy");
+    for (int budget : new int[] {BUDGET_BYTES, 2 * BUDGET_BYTES}) {
+      shard.allowBacklogs(budget);
+      writeUntilRefused("busy", "records");
+      shard.allowBacklogs(BUDGET_BYTES / 8);
+
+      assertOthersGoOn("records");
+    }
+  }
+
+  @Test
+  void whatIsParkedAfterThatMakesNoMoreRoom() {
+    shard.reject("busy");
+    writeUntilRefused("busy", "records");
+    shard.allowBacklogs(BUDGET_BYTES / 8);
+    long before = pendingBytes();
+
+    for (int n = 0; n < 50; n++) {
+      shard.reject("parked/" + n);
+      write("parked/" + n, "records");
+      shard.pass(Duration.ofSeconds(3));
+    }
+
+    assertThat(pendingBytes() - before).as("bytes beyond the chain").isLessThan(BUDGET_BYTES / 16);
+  }
+
+  @Test
+  void norDoElectionsWhileTheDatabaseIsBehindWithOthers() {
+    shard.reject("quiet");
+    write("quiet", "records");
+    shard.pass(Duration.ofSeconds(3));
+    shard.holdAnswers();
+    writeUntilRefused("behind", "records");
+    shard.pass(Duration.ofSeconds(3));
+    long before = pendingBytes();
+
+    shard.restartWithFoundingList();
+    writeUntilRefused("behind", "records");
+
+    assertThat(pendingBytes() - before).isLessThan(2L * VALUE.length());
+  }
+
+  private long pendingBytes() {
+    return shard.report().getQueues(0).getPendingBytes();
   }
 
   private void assertOthersGoOn(String database) {

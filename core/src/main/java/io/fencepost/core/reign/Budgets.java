@@ -1,11 +1,14 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.Failures;
+import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.ApplyQueues;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
+import java.util.HashMap;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -30,18 +33,22 @@ final class Budgets {
   private final LongSupplier totalBytes;
   private final ToLongFunction<ApplyQueue> usedBytes;
   private final Predicate<ApplyQueue> isDelivering;
+  private final Ports ports;
+  private final Map<ApplyQueue, ParkedExcess> excesses = new HashMap<>();
 
   /**
    * @param usedBytes of a queue, without what a split has left there for another shard
    */
   Budgets(
       ApplyQueues queues,
+      Ports ports,
       LongSupplier totalBytes,
       ToLongFunction<ApplyQueue> usedBytes,
       Predicate<ApplyQueue> isDelivering) {
     this.isDelivering = isDelivering;
     this.usedBytes = usedBytes;
     this.queues = queues;
+    this.ports = ports;
     this.totalBytes = totalBytes;
   }
 
@@ -50,15 +57,27 @@ final class Budgets {
     long used = usedBytes.applyAsLong(queue);
     long ownBytes = ownBytes(totalBytes.getAsLong());
     if (used < ownBytes * FOR_LONG_PARKED_CHAINS) {
+      excesses.remove(queue);
       return null;
     }
     long budget = bytesFor(queue);
+    if (used < budget) {
+      excesses.remove(queue);
+    }
     if (used >= budget * FOR_LONG_PARKED_CHAINS && queue.isParked(entity)) {
       return used >= budget * FOR_PARKED_CHAINS || isLong(queue, entity) ? parked(queue) : null;
     }
+    if (used < budget) {
+      return null;
+    }
+    if (queue.parked() == 0 || !isDelivering.test(queue)) {
+      return full(queue);
+    }
     // A chain may have grown before it was parked, or the budget have shrunk since.
-    long grace = queue.parked() > 0 && isDelivering.test(queue) ? ownBytes / 2 : 0;
-    return used >= budget + grace ? full(queue) : null;
+    long parkedBytes =
+        excesses.computeIfAbsent(queue, it -> new ParkedExcess(it.backlog(), ports)).bytes(used);
+    double most = Math.max(budget + ownBytes / 2, parkedBytes + budget * (1 - FOR_PARKED_CHAINS));
+    return used >= most ? full(queue) : null;
   }
 
   private static boolean isLong(ApplyQueue queue, String entity) {

@@ -80,7 +80,7 @@ public final class Reign {
             new Confirmations(ports, readAhead, term, proposals),
             new Tokens(state, proposals, begin.getReserveTokens(), ports.noise().getAsLong()),
             new LockTable(settings, timers, this::turnsFor, this::previewIsWaitedFor),
-            new Budgets(state.queues(), budgetBytes, this::usedBytes, this::isDelivering),
+            new Budgets(state.queues(), ports, budgetBytes, this::usedBytes, this::isDelivering),
             LeaderReport.newBuilder()
                 .setReign(state.reign())
                 .setDatabasesVersion(state.queues().version()));
