@@ -6,7 +6,7 @@
 
 **Fix.** A shard keeps at most 32 MiB of such copies, answers further ones with `BUSY`, and drops each second those whose caller has gone. The other places where a patch waits were bounded only in number, and now
 hold 64 MiB each: the intake, the costly turns, and the wait for an import. The copy of a commit, and a write that only waits to be refused, are kept without their parts.
-It costs only a burst of large patches, which gets `BUSY` sooner. These bounds are each shard's, so a node that leads many shards can still be made to hold their sum for some seconds.
+It costs only a burst of large patches, which gets `BUSY` sooner. These bounds are each shard's, and their sum was [N500](bug-N500-abandoned-requests-add-up-over-shards.md).
 
 **Test.** `KeptRequestsTest`, and the mutant `copies-kept-whatever-their-size`. The bound on the wait for an import, and the dropping of parts, have no test of their own. The case `C8-abandoned-copies-exhaust-the-heap` says `gone`: no node stopped.
 

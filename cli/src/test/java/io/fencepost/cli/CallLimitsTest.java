@@ -277,6 +277,7 @@ class CallLimitsTest {
   private static void assertEmptyAccount(ClusterProcess node) {
     assertThat(metric(node, "unanswered_bytes")).isBetween(1.0, (double) IDLE_BYTES);
     assertThat(metric(node, "reserve_bytes")).isZero();
+    assertThat(metric(node, "kept_bytes")).isZero();
     assertThat(metric(node, "stream_buffered_bytes")).isZero();
   }
 

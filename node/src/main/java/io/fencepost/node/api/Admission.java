@@ -3,7 +3,6 @@ package io.fencepost.node.api;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
-import io.fencepost.protocol.Update;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -18,14 +17,8 @@ final class Admission {
           .setDetail("Too many requests are unanswered. Wait for answers, then try again.")
           .build();
 
-  /** What a request on a stream costs beside its own bytes: its objects, and its place in line. */
-  private static final int REQUEST_OVERHEAD_BYTES = 512;
-
-  /** The same for a request that is an HTTP exchange of its own, and for a stream itself. */
+  /** What an HTTP exchange, or a stream, costs beside its bytes. */
   static final int CALL_OVERHEAD_BYTES = 4096;
-
-  /** The same for a part, which may take five bytes to send. */
-  private static final int PART_OVERHEAD_BYTES = 96;
 
   /** What a connection may owe while others have used up the reserve, and twice that. */
   private static final int MODEST_DEBT_BYTES = 256 << 10;
@@ -38,18 +31,6 @@ final class Admission {
 
   Admission(long budgetBytes) {
     this.budgetBytes = budgetBytes;
-  }
-
-  static int costOf(Request request) {
-    return overheadOf(request) + request.getSerializedSize();
-  }
-
-  static int overheadOf(Request request) {
-    int parts = request.getPatch().getPartsCount();
-    for (Update update : request.getCommit().getUpdatesList()) {
-      parts += update.getPartsCount();
-    }
-    return REQUEST_OVERHEAD_BYTES + parts * PART_OVERHEAD_BYTES;
   }
 
   /** Waiters may not fill a budget, or they would shut out the commit that they all wait for. */

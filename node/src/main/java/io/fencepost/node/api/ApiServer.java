@@ -18,6 +18,7 @@ import com.linecorp.armeria.server.grpc.GrpcService;
 import io.fencepost.node.http.CrossSite;
 import io.fencepost.node.http.ProblemHandler;
 import io.fencepost.node.routing.Addressee;
+import io.fencepost.node.shard.KeptRequests;
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.CoordinatorGrpc;
 import io.fencepost.protocol.Limits;
@@ -70,10 +71,11 @@ public final class ApiServer implements AutoCloseable {
       int cores) {
     this.address = address;
     this.tls = policy.tls();
-    long budgetBytes = Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 8);
+    long budgetBytes = KeptRequests.bytesForWaitingCallers();
     Admission admission = new Admission(budgetBytes);
     exchanges = new Exchanges(host, admission, budgetBytes);
     calls = new CoordinatorService(host);
+    Errands errands = new Errands(admission);
     ServerBuilder builder = transport(address, cores).errorHandler(new ProblemHandler());
     builder
         .decorator(new CrossSite(hostNames))
@@ -89,12 +91,12 @@ public final class ApiServer implements AutoCloseable {
     builder.service(
         GrpcService.builder()
             .addService(guardRequests(calls.definition()))
-            .addService(guardRequests(new AdminService(host).bindService()))
-            .addService(guardRequests(new PlacementService(host).bindService()))
-            .addService(guardRequests(new ImportService(host).bindService()))
-            .addService(guardRequests(new ComparisonService(host).bindService()))
-            .addService(guardRequests(new ParkingService(host).bindService()))
-            .addService(guardRequests(new DatabaseCheckService(host, policy).bindService()))
+            .addService(errands.count(new AdminService(host)))
+            .addService(errands.count(new PlacementService(host)))
+            .addService(errands.count(new ImportService(host)))
+            .addService(errands.count(new ComparisonService(host)))
+            .addService(errands.count(new ParkingService(host)))
+            .addService(errands.count(new DatabaseCheckService(host, policy)))
             .intercept(Addressee.check(host::identity))
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)

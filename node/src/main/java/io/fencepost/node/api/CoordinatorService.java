@@ -2,6 +2,7 @@ package io.fencepost.node.api;
 
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fencepost.node.routing.Router;
+import io.fencepost.node.shard.KeptRequests;
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.CoordinatorGrpc;
@@ -51,7 +52,7 @@ final class CoordinatorService {
     context.setShouldReportUnloggedExceptions(false);
     Ticket ticket = Ticket.of(context);
     // Armeria keeps the parsed request until the call ends, even if it is refused.
-    ticket.add(Admission.overheadOf(request), Admission.mayWait(request));
+    ticket.add(KeptRequests.overheadOf(request), Admission.mayWait(request));
     CompletableFuture<Response> answer = submit(request, ticket, ApiServer.callerName(context));
     ((ServerCallStreamObserver<Response>) observer).setOnCancelHandler(() -> answer.cancel(false));
     unanswered.add(answer);

@@ -35,32 +35,31 @@ final class DeliveryPages {
 
   private DeliveryPages() {}
 
-  static HttpResponse versions(Router router, ServiceRequestContext context) {
+  static CompletableFuture<HttpResponse> versions(Router router, ServiceRequestContext context) {
     String entity =
         entityIn(context)
             .orElseThrow(
                 () -> Problem.of(Code.INVALID, "Name the entity, as in ?entity=patient%2F42."));
     ShardLeader owner = router.ownerOf(KeyHash.of(entity));
     InspectRequest request = InspectRequest.newBuilder().setEntity(entity).build();
-    return HttpResponse.of(
-        router
-            .call(owner.getNode(), ComparisonGrpc.getInspectMethod(), request, TIMEOUT)
-            .handle(
-                (inspection, failure) -> {
-                  if (failure != null) {
-                    throw Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED
-                        ? Problem.of(Code.BUSY, "Other look-ups are under way. Try again.")
-                        : Problem.of(
-                            Code.NO_QUORUM,
-                            "No leader answered for shard %d, which has this entity. Try again."
-                                .formatted(owner.getShard()));
-                  }
-                  return json(ClusterStatus.toJson(EntityVersions.of(entity, owner, inspection)));
-                }));
+    return router
+        .call(owner.getNode(), ComparisonGrpc.getInspectMethod(), request, TIMEOUT)
+        .handle(
+            (inspection, failure) -> {
+              if (failure != null) {
+                throw Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED
+                    ? Problem.of(Code.BUSY, "Other look-ups are under way. Try again.")
+                    : Problem.of(
+                        Code.NO_QUORUM,
+                        "No leader answered for shard %d, which has this entity. Try again."
+                            .formatted(owner.getShard()));
+              }
+              return json(ClusterStatus.toJson(EntityVersions.of(entity, owner, inspection)));
+            });
   }
 
   /** The shards that have a leader take it up even if others fail. To repeat it is harmless. */
-  static HttpResponse retry(Router router, ServiceRequestContext context) {
+  static CompletableFuture<HttpResponse> retry(Router router, ServiceRequestContext context) {
     String database = context.pathParams().getOrDefault("database", "");
     if (router.charter().getDatabasesList().stream()
         .noneMatch(it -> it.getName().equals(database))) {
@@ -75,17 +74,16 @@ final class DeliveryPages {
         owners.stream()
             .map(owner -> tell(router, owner, wish.build()))
             .toArray(CompletableFuture[]::new);
-    return HttpResponse.of(
-        CompletableFuture.allOf(answers)
-            .handle(
-                (all, failure) -> {
-                  if (failure != null) {
-                    throw Problem.of(
-                        Code.OUTCOME_UNKNOWN,
-                        "A shard's leader did not answer, so some updates may not have been offered again. Try again.");
-                  }
-                  return json("{}\n");
-                }));
+    return CompletableFuture.allOf(answers)
+        .handle(
+            (all, failure) -> {
+              if (failure != null) {
+                throw Problem.of(
+                    Code.OUTCOME_UNKNOWN,
+                    "A shard's leader did not answer, so some updates may not have been offered again. Try again.");
+              }
+              return json("{}\n");
+            });
   }
 
   private static CompletableFuture<?> tell(Router router, ShardLeader owner, QueueControl wish) {

@@ -11,6 +11,7 @@ import io.fencepost.node.http.EntityRequests;
 import io.fencepost.node.http.EntityResponses;
 import io.fencepost.node.http.Problem;
 import io.fencepost.node.routing.Router;
+import io.fencepost.node.shard.KeptRequests;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
@@ -44,7 +45,7 @@ final class EntityService implements HttpService {
 
   private CompletableFuture<AggregatedHttpResponse> relay(
       ServiceRequestContext context, Request request) {
-    admit(context, Admission.costOf(request));
+    admit(context, KeptRequests.costOf(request));
     Router router = host.router().orElseThrow(() -> Problem.of(Code.NO_QUORUM, Host.NOT_A_MEMBER));
     // The relay bounds its own wait, and only it knows the outcome if that runs out.
     context.clearRequestTimeout();

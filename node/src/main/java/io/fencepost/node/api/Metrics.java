@@ -56,6 +56,7 @@ final class Metrics {
       node.gauge("stream.buffered.bytes", exchanges.heldBytes());
       node.gauge("unanswered.bytes", admission.usedBytes());
       node.gauge("reserve.bytes", admission.borrowedBytes());
+      node.gauge("kept.bytes", host.router().map(it -> it.shards().keptBytes()).orElse(0L));
       node.counter("turned.away.requests", host.sampler().turnedAway());
       residentBytes().ifPresent(bytes -> node.gauge("resident.bytes", bytes));
       stolenSeconds().ifPresent(seconds -> node.counter("host.stolen.seconds", seconds));

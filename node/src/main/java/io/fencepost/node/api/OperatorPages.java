@@ -15,8 +15,11 @@ import io.fencepost.node.status.StatusGatherer;
 import io.fencepost.protocol.Code;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Status, metrics and health, and all else that the console asks for. */
 final class OperatorPages {
@@ -78,42 +81,52 @@ final class OperatorPages {
   }
 
   private HttpResponse status(ServiceRequestContext context) {
-    admit(context);
-    return HttpResponse.of(
-        new StatusGatherer(router(), context.eventLoop().withoutContext())
-            .gather()
-            .thenApplyAsync(
-                status -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, status.toJson()),
-                Reporting.THREAD));
+    return gather(
+        context,
+        () ->
+            new StatusGatherer(router(), context.eventLoop().withoutContext())
+                .gather()
+                .thenApplyAsync(
+                    status -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, status.toJson()),
+                    Reporting.THREAD));
   }
 
   private HttpResponse versions(ServiceRequestContext context) {
-    admit(context);
-    return DeliveryPages.versions(router(), context);
+    return gather(context, () -> DeliveryPages.versions(router(), context));
   }
 
   private HttpResponse retry(ServiceRequestContext context, HttpRequest request) {
     if (request.method() != HttpMethod.POST) {
       throw Problem.wrongMethod("POST");
     }
-    admit(context);
-    return DeliveryPages.retry(router(), context);
+    return gather(context, () -> DeliveryPages.retry(router(), context));
   }
 
   private HttpResponse metrics(ServiceRequestContext context) {
-    admit(context);
-    return HttpResponse.of(
-        host.report()
-            .thenApplyAsync(
-                report -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, metrics.scrape(report)),
-                context.blockingTaskExecutor()));
+    return gather(
+        context,
+        () ->
+            host.report()
+                .thenApplyAsync(
+                    report ->
+                        HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, metrics.scrape(report)),
+                    context.blockingTaskExecutor()));
   }
 
-  private void admit(ServiceRequestContext context) {
+  /** It keeps its place until its answer has left, and its work is done even if nobody waits. */
+  private HttpResponse gather(
+      ServiceRequestContext context, Supplier<CompletableFuture<HttpResponse>> work) {
     if (!gatherings.tryAcquire()) {
       throw Problem.of(Admission.BUSY);
     }
-    Ticket.of(context).whenOver().thenRun(gatherings::release);
+    CompletableFuture<HttpResponse> page =
+        CompletableFuture.completedFuture(work).thenCompose(Supplier::get);
+    CompletableFuture.allOf(
+            Ticket.of(context).whenOver(),
+            page.copy().orTimeout(Errands.LONGEST_SECONDS, TimeUnit.SECONDS))
+        .whenComplete((over, failure) -> gatherings.release());
+    // Armeria cancels the future that it is given.
+    return HttpResponse.of(page.copy());
   }
 
   private Router router() {

@@ -1,5 +1,6 @@
 package io.fencepost.node.api;
 
+import io.fencepost.node.shard.KeptRequests;
 import io.fencepost.node.traffic.Sampler;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
@@ -34,7 +35,7 @@ final class Unanswered {
   }
 
   boolean tryAdd(Request request) {
-    int bytes = Admission.costOf(request);
+    int bytes = KeptRequests.costOf(request);
     boolean mayWait = Admission.mayWait(request);
     if (chargedBytes + bytes > Admission.share(STREAM_BUDGET_BYTES, mayWait)
         || !admission.tryTake(bytes, mayWait)) {

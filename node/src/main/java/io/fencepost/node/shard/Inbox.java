@@ -2,7 +2,6 @@ package io.fencepost.node.shard;
 
 import io.fencepost.core.Call;
 import io.fencepost.core.Failures;
-import io.fencepost.protocol.Request;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -10,9 +9,6 @@ import java.util.function.Consumer;
 /** Bounds the requests that wait for a shard's thread. Any thread may call it. */
 final class Inbox {
   private static final int MAX_UNHANDLED_BYTES = 64 << 20;
-
-  /** What a request costs in memory beyond its own bytes. */
-  private static final int REQUEST_OVERHEAD_BYTES = 512;
 
   private final Executor shardThread;
   private final Consumer<Call> handler;
@@ -24,12 +20,8 @@ final class Inbox {
     this.handler = handler;
   }
 
-  static int costOf(Request request) {
-    return request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
-  }
-
   void submit(Call call) {
-    int bytes = costOf(call.request());
+    int bytes = KeptRequests.costOf(call.request());
     if (!closed && room.tryAcquire(bytes)) {
       shardThread.execute(
           () -> {

@@ -49,6 +49,7 @@ public final class Shards implements AutoCloseable {
   private final Replication replication;
   private final Keeper keeper;
   private final Reshaper reshaper;
+  private final KeptRequests kept = KeptRequests.forThisHeap();
 
   /**
    * Tells a caller who is turned away where the leader is, of whichever shard has the key by then.
@@ -178,9 +179,19 @@ public final class Shards implements AutoCloseable {
     Optional<Failure> problem = RequestCheck.problemWith(request);
     if (problem.isPresent()) {
       refuse(request, caller, problem.get());
-    } else {
-      route(request, caller, KeyHash.of(request.getEntity()));
+      return;
     }
+    Caller charged = kept.tryKeep(request, caller);
+    if (charged == null) {
+      refuse(request, caller, KeptRequests.FULL);
+    } else {
+      route(request, charged, KeyHash.of(request.getEntity()));
+    }
+  }
+
+  /** Of the requests that have yet to be answered, whether or not anybody waits for them. */
+  public long keptBytes() {
+    return kept.keptBytes();
   }
 
   /** As far as this node's replicas know them. */
@@ -269,7 +280,8 @@ public final class Shards implements AutoCloseable {
   }
 
   private void route(Request request, Caller caller, long keyHash) {
-    if (node.gaps.hold(keyHash, Inbox.costOf(request), () -> route(request, caller, keyHash))) {
+    if (node.gaps.hold(
+        keyHash, KeptRequests.costOf(request), () -> route(request, caller, keyHash))) {
       return;
     }
     Replica replica = holdings.ownerOf(keyHash);

@@ -59,6 +59,16 @@ public final class Messages {
     }
   }
 
+  /** Of all its lists, at any depth. */
+  public static long elementsOf(Message message) {
+    byte[] bytes = message.toByteArray();
+    try {
+      return new Census(message, bytes, 0, bytes.length).elements;
+    } catch (InvalidProtocolBufferException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+
   /** At any depth. */
   static boolean hasUnknownFields(Message type, byte[] bytes)
       throws InvalidProtocolBufferException {
