@@ -8,10 +8,9 @@ the version before it. The case is `cases/R6-damaged-tail-passes-for-torn`, also
 **Fix.** After each sync of the log, and before the entries count, a replica writes where the log ends into a second file, `log-end` (`SyncedEnd`). A log that ends before that is damaged, and counts as a lost disk.
 The note is never ahead of the log, and one that is torn or missing says nothing, so a crash or a power cut starts as before, and so does an old data folder. A one-node cluster refuses to start, and says how to give up the rest.
 
-A shard's only voter syncs the note, so **a one-node cluster pays two syncs for each batch** in place of one. With more voters it costs one write of 16 bytes, which the kernel syncs in its own time.
-A power cut can lose that write, and a disk that is damaged in the same moment then passes for an old one. [R1's rule](bug-R1-old-disk-and-lost-disk.md) covers that beside a lost disk.
-What remains is that two disks both damage their last synced batch in one power cut, within that time. That is open, as N350, with the case `cases/N350-two-tails-damaged-in-a-power-cut`.
-Syncing the note with any number of voters should close it, and would double the syncs of every update.
+At first only a shard's only voter synced the note. With more voters it was one write of 16 bytes, which the kernel synced in its own time.
+A power cut could lose that write, and a disk that was damaged in the same moment then passed for an old one. [R1's rule](bug-R1-old-disk-and-lost-disk.md) covers that beside a lost disk.
+What remained was that two disks both damage their last synced batch in one power cut, within that time. That was [N350](bug-N350-two-tails-damaged-in-a-power-cut.md), and since its fix every replica syncs the note.
 
 **Test.** `SyncedEndTest`, `RestartTest.aDamagedLastRecordOnBothDisksOfAWriteIsNoTornWrite`, `RebuildTest.anOnlyReplicaWhoseLastEntryIsDamagedRefusesToStartUntilThatIsGivenUp`, and the mutant `damaged-tail-passes-for-torn`.
 

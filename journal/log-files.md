@@ -25,7 +25,7 @@ is slightly behind to the disk instead of the page cache, and not every file sys
 
 ## The design
 
-`SegmentLog` appends records to segment files. Each change is one write and one fdatasync.
+`SegmentLog` appends records to segment files. Each change is one write and one fdatasync. [A note of the log's end](bug-N350-two-tails-damaged-in-a-power-cut.md) has since added a second to each batch.
 
 - **A segment's name holds a random stamp,** and each record repeats it. Recycling a file is one rename: all that it held is void, and
   no entry's bytes can pose as a record. A header block would have needed a write and a sync more.

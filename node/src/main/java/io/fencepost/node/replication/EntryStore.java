@@ -160,21 +160,13 @@ final class EntryStore implements LogStorage {
   }
 
   private void append(List<LogEntry> entries) throws IOException {
-    boolean wasOnlyCopy = isOnlyCopy();
     entries.forEach(this::noteConfiguration);
     log.append(entries.stream().map(EntryStore::toRecord).toList());
+    writing.begin(); // Two slow syncs are not one that is stuck.
     syncedEnd.write(log.syncedEnd());
-    if (wasOnlyCopy || isOnlyCopy()) {
-      syncedEnd.sync();
-    }
     if (!entries.isEmpty()) {
       end = endAt(entries.get(entries.size() - 1));
     }
-  }
-
-  /** With other voters a second disk has each committed entry, and the second sync is spared. */
-  private boolean isOnlyCopy() {
-    return configurations.latest().allVoters().size() == 1;
   }
 
   @Override

@@ -38,7 +38,6 @@ final class SyncedEnd implements AutoCloseable {
     channel = FileChannel.open(folder.syncedEnd(), CREATE, WRITE);
     try {
       write(end);
-      sync();
       folder.syncNames();
     } catch (IOException e) {
       channel.close();
@@ -56,15 +55,13 @@ final class SyncedEnd implements AutoCloseable {
         : Position.START;
   }
 
+  /** Returns once it is durable: the power cut that damages a last batch must not take this too. */
   void write(Position end) throws IOException {
     ByteBuffer fields = ByteBuffer.allocate(BYTES).putLong(end.segment()).putInt(end.offset());
     fields.putInt(checksum(fields)).flip();
     while (fields.hasRemaining()) {
       channel.write(fields, fields.position());
     }
-  }
-
-  void sync() throws IOException {
     channel.force(false);
   }
 

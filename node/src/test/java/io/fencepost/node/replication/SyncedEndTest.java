@@ -11,6 +11,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +77,37 @@ class SyncedEndTest {
     }
     Files.delete(folder.syncedEnd());
     assertThat(recover()).isEqualTo(3);
+  }
+
+  @Test
+  void withThreeVotersTooABatchCountsOnlyOnceTheLogAndThenTheNoteAreSynced() throws IOException {
+    Configurations three = new Configurations();
+    three.foundedBy(Lineup.of(List.of("127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3")));
+    EntryStore log = new EntryStore(folder, three);
+    try {
+      assertThat(filesSyncedBy(() -> append(log, 4)))
+          .as("the files that were synced, in order")
+          .containsExactly(LogFiles.inUse(folder.log()).get(1), folder.syncedEnd());
+    } finally {
+      log.close();
+    }
+  }
+
+  private List<Path> filesSyncedBy(Runnable work) throws IOException {
+    Path events = root.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      work.run();
+      recording.stop();
+      recording.dump(events);
+    }
+    return RecordingFile.readAllEvents(events).stream()
+        .filter(sync -> sync.getThread() != null)
+        .filter(sync -> sync.getThread().getJavaThreadId() == Thread.currentThread().getId())
+        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+        .map(sync -> Path.of(sync.getString("path")))
+        .toList();
   }
 
   /** Returns the index of the last entry. */
