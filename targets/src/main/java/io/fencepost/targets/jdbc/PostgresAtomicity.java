@@ -14,10 +14,22 @@ final class PostgresAtomicity implements Atomicity {
           AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')))
       ORDER BY 1 LIMIT 1""";
 
+  /**
+   * A deferred trigger may defer another, and the server does not say whether one is left. So they
+   * are run several times over, and whatever is left for the commit after that can write nothing.
+   *
+   * <p>A procedure, or a reload of the server's settings, may have turned the commit's sync off.
+   */
+  private static final String END_OF_WRITING =
+      "SET CONSTRAINTS ALL IMMEDIATE; ".repeat(8)
+          + """
+          SET TRANSACTION READ ONLY;
+          SELECT set_config('synchronous_commit', 'on', true)
+          WHERE current_setting('synchronous_commit') = 'off'""";
+
   @Override
   public void requireBeforeCommit(Connection connection) throws SQLException {
-    // Deferred triggers would otherwise write after the look.
-    Sql.run(connection, "SET CONSTRAINTS ALL IMMEDIATE");
+    Sql.run(connection, END_OF_WRITING);
     String table = Sql.text(connection, FRAGILE_AND_WRITTEN);
     if (!table.isEmpty()) {
       throw new SQLException(

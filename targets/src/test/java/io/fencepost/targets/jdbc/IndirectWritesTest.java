@@ -85,6 +85,54 @@ class IndirectWritesTest extends OnEachServer {
   }
 
   @Test
+  void aTriggerThatIsDeferredAnewWritesNothingUnseen() {
+    if (server == Server.POSTGRES) {
+      createFragile();
+      server.execute(
+          "CREATE TABLE steps (remaining int)",
+          """
+          CREATE FUNCTION step() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            SET CONSTRAINTS ALL DEFERRED;
+            INSERT INTO steps SELECT NEW.remaining - 1 WHERE NEW.remaining > 0;
+            IF NEW.remaining = 0 THEN INSERT INTO fragile VALUES (1); END IF;
+            RETURN NULL;
+          END $$""",
+          "CREATE CONSTRAINT TRIGGER step AFTER INSERT ON steps INITIALLY DEFERRED"
+              + " FOR EACH ROW EXECUTE FUNCTION step()");
+      Target shallow = connect(statement("INSERT INTO steps VALUES (3)"));
+      Target deep = connect(statement("INSERT INTO steps VALUES (100)"));
+
+      assertThatThrownBy(() -> offer(shallow, write("a", 1, 0)))
+          .hasMessageContaining("fragile is unlogged");
+      assertThatThrownBy(() -> offer(deep, write("b", 1, 0))).hasMessageContaining("read-only");
+      assertThat(server.query("SELECT n FROM fragile")).isEmpty();
+
+      server.execute("ALTER TABLE fragile SET LOGGED");
+      assertThat(verdicts(shallow, write("a", 1, 0))).containsExactly(APPLIED);
+      assertThat(server.query("SELECT n FROM fragile")).hasSize(1);
+    }
+  }
+
+  /** A cursor that outlasts its transaction is run by the commit, and so sees its settings. */
+  @Test
+  void aCommitIsSyncedWhateverAProcedureHasSet() {
+    if (server == Server.POSTGRES) {
+      server.execute(
+          """
+          CREATE FUNCTION demand_sync() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+            IF current_setting('synchronous_commit') = 'off' THEN RAISE 'not synced'; END IF;
+          END $$""",
+          procedure(
+              "hurry()",
+              "SET synchronous_commit = off;"
+                  + " EXECUTE 'DECLARE at_commit CURSOR WITH HOLD FOR SELECT demand_sync()'"));
+
+      assertThat(verdicts(connect(statement("CALL hurry()")), write("a", 1, 0)))
+          .containsExactly(APPLIED);
+    }
+  }
+
+  @Test
   void aFragileTableThatIsOutOfReachStopsNothing() {
     createFragile();
     server.execute(
