@@ -23,6 +23,9 @@ import picocli.CommandLine.Option;
 
 /** Has every node try a database out, since each reads its own password and connects for itself. */
 final class DatabaseChecks {
+  static final String NOT_TOLD_APART =
+      "Nothing was changed. Another database is mapped to a table of the same name. Both servers, and a node of this version, must answer to tell them apart.";
+
   @Option(
       names = "--skip-silent-nodes",
       description = "A node that does not answer is no problem. Check again once it is back.")
@@ -81,15 +84,22 @@ final class DatabaseChecks {
 
   /** After a check, and whatever is forced: its table was told from each other of that name. */
   void requireOwnTable(Charter charter, Database database) {
+    requireUnsharedTable();
+    if (!hasToldTablesApart(charter, database)) {
+      throw new IllegalStateException(NOT_TOLD_APART);
+    }
+  }
+
+  void requireUnsharedTable() {
     if (aboutSharing(Finding.Level.PROBLEM) > 0) {
       throw new IllegalStateException(
           "Nothing was changed. --force does not pass a table that another database is mapped to.");
     }
-    if (aboutSharing(Finding.Level.GOOD)
-        < DatabaseSpec.namesakesOf(database, charter.getDatabasesList()).size()) {
-      throw new IllegalStateException(
-          "Nothing was changed. Another database is mapped to a table of the same name. Both servers, and a node of this version, must answer to tell them apart.");
-    }
+  }
+
+  boolean hasToldTablesApart(Charter charter, Database database) {
+    return aboutSharing(Finding.Level.GOOD)
+        >= DatabaseSpec.namesakesOf(database, charter.getDatabasesList()).size();
   }
 
   private long aboutSharing(Finding.Level level) {

@@ -60,6 +60,12 @@ final class DatabaseSetCommand implements Callable<Integer> {
           "Consents to the loss of whatever newly mapped columns hold and the parts lack. --force does not.")
   private boolean overwriteColumns;
 
+  @Option(
+      names = "--separate-table",
+      description =
+          "Vouches that its mapped table is not that of a database which does not answer. If it is, each erases the other's rows.")
+  private boolean separateTable;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (DatabaseList list = new DatabaseList(endpoints)) {
@@ -100,9 +106,15 @@ final class DatabaseSetCommand implements Callable<Integer> {
               ? "Nothing was changed. Put the problems right, or give --force."
               : "Nothing was changed. Put the problems right. --force does not pass a change of mapping, which may erase data.");
     }
-    // A move to a server that answers may be urgent, so it waits for no other database.
-    if (!passed && !DatabaseSpec.mappedTables(after).equals(DatabaseSpec.mappedTables(before))) {
-      checks.requireOwnTable(charter, after);
+    // On PostgreSQL, another account may find another table under the same name.
+    if (!DatabaseSpec.mappedTables(after).equals(DatabaseSpec.mappedTables(before))
+        || !after.getJdbc().getUser().equals(before.getJdbc().getUser())) {
+      checks.requireUnsharedTable();
+      if (!separateTable && !checks.hasToldTablesApart(charter, after)) {
+        throw new IllegalStateException(
+            DatabaseChecks.NOT_TOLD_APART
+                + " If that cannot wait, and you know them to be two, give --separate-table.");
+      }
     }
   }
 }

@@ -280,6 +280,11 @@ final class GuideExamplesTest {
         .assertSucceeded();
     assertThat(database("set", "beds", options(mapping), "--overwrite-columns", "--force").err())
         .contains("to tell them apart");
+    database("set", "beds", options(mapping), "--overwrite-columns", "--force", "--separate-table")
+        .assertSucceeded();
+    CommandRun besideASilentOne = database("set", clinic, sameServer);
+    assertThat(besideASilentOne.out()).doesNotContain("PROBLEM");
+    assertThat(besideASilentOne.err()).contains("to tell them apart");
     database("remove", "beds", "--yes").assertSucceeded();
   }
 
