@@ -5,7 +5,6 @@ import java.sql.Connection;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Optional;
 import java.util.Properties;
 
 /** All that differs between one kind of server and another. */
@@ -43,10 +42,10 @@ interface Dialect {
   /** Takes {@link Way#writing}. */
   Atomicity atomicity(List<String> statements);
 
-  /** A table or routine that the statement names, and that would take a number for another. */
-  default Optional<String> misreaderOfNumbers(Connection connection, String sql)
+  /** Those of the tables and routines that the statement names, if they take positions. */
+  default List<Enumeration> enumerationsNamedBy(Connection connection, String sql)
       throws SQLException {
-    return Optional.empty();
+    return List.of();
   }
 
   /** A regular expression for the strings and quoted names, in which a colon is no parameter. */

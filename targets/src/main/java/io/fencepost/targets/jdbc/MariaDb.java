@@ -47,8 +47,6 @@ record MariaDb(String url) implements Dialect {
   /** Functions and triggers cannot run dynamic SQL. */
   private static final Pattern MAY_SPLICE = Pattern.compile("(?i)\\s*(CALL|BEGIN|IF)\\b");
 
-  private static final Pattern MEMBER = Pattern.compile("'((?:[^']|'')*+)'");
-
   private static final String BROKEN_TRIGGER = " has an error in its body";
 
   /** Bad data, a broken constraint, a view's check, and what a trigger usually signals. */
@@ -149,13 +147,9 @@ record MariaDb(String url) implements Dialect {
   }
 
   @Override
-  public Optional<String> misreaderOfNumbers(Connection connection, String sql)
+  public List<Enumeration> enumerationsNamedBy(Connection connection, String sql)
       throws SQLException {
-    MariaDbCatalogue.Entry statement = MariaDbCatalogue.statement(connection, sql);
-    return MariaDbCatalogue.enumerations(connection).stream()
-        .filter(it -> statement.mayName(it) && hasMisplacedNumber(it.text()))
-        .map(MariaDbCatalogue.Entry::name)
-        .findFirst();
+    return MariaDbCatalogue.enumerations(connection, MariaDbCatalogue.statement(connection, sql));
   }
 
   @Override
@@ -312,18 +306,6 @@ record MariaDb(String url) implements Dialect {
       return value.asLong();
     }
     return Fields.text(value);
-  }
-
-  /** A bound number is a position in an ENUM, and a row of bits in a SET. */
-  private static boolean hasMisplacedNumber(String type) {
-    List<String> members = MEMBER.matcher(type).results().map(it -> it.group(1)).toList();
-    return IntStream.range(0, members.size())
-        .anyMatch(
-            i ->
-                members.get(i).matches("\\s*[-+]?\\d+(\\.\\d*)?")
-                    && !members
-                        .get(i)
-                        .equals(Long.toString(type.startsWith("set") ? 1L << i : i + 1)));
   }
 
   /** A procedure may splice data into SQL of its own, which the server's complaint then quotes. */

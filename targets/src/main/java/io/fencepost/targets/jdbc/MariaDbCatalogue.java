@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** What the account can see of the server's tables and stored programs, apart from its own. */
@@ -15,7 +16,7 @@ final class MariaDbCatalogue {
 
   /**
    * @param name for a trigger, that of its table
-   * @param text a program's SQL, which is empty if the account may not read it, or a column's type
+   * @param text a program's SQL, which is empty if the account may not read it
    */
   record Entry(String schema, String name, String text) {
     /** It errs towards yes: a column, a string or a comment with that name counts too. */
@@ -63,16 +64,25 @@ final class MariaDbCatalogue {
         WHERE table_schema""");
   }
 
-  /** Each column or parameter that is an ENUM or a SET, under its table's or routine's name. */
-  static List<Entry> enumerations(Connection connection) throws SQLException {
-    return entries(
-        connection,
+  static List<Enumeration> enumerations(Connection connection, Entry statement)
+      throws SQLException {
+    String query =
         """
-        SELECT table_schema, table_name, column_type FROM information_schema.columns
-        WHERE data_type IN ('enum', 'set') AND table_schema""",
-        """
-        SELECT specific_schema, specific_name, dtd_identifier FROM information_schema.parameters
-        WHERE data_type IN ('enum', 'set') AND ordinal_position > 0 AND specific_schema""");
+        SELECT table_schema, table_name, column_name, column_type FROM information_schema.columns
+        WHERE data_type IN ('enum', 'set') AND table_schema %1$s
+        UNION ALL
+        SELECT specific_schema, specific_name, IF(routine_type = 'PROCEDURE', ordinal_position, ''),
+          dtd_identifier FROM information_schema.parameters
+        WHERE data_type IN ('enum', 'set') AND ordinal_position > 0 AND specific_schema %1$s"""
+            .formatted(NOT_THE_SERVERS);
+    Sql.RowReader<Optional<Enumeration>> ifNamed =
+        row ->
+            statement.mayName(new Entry(row.getString(1), row.getString(2), ""))
+                ? Optional.of(Enumeration.of(row.getString(2), row.getString(3), row.getString(4)))
+                : Optional.empty();
+    return Sql.query(connection, query, List.of(), ifNamed).stream()
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** Each query ends in the name of its schema's column. */

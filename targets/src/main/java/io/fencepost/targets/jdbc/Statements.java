@@ -24,6 +24,7 @@ final class Statements implements Way {
       "%1$s has an ENUM or SET of numbers, which would take a bound number for a position. So a number is rejected unless the statement says CAST(:%2$s AS CHAR) for such a column, and CAST(:%2$s AS SIGNED) or the like for any other.";
 
   private final Map<String, CleanBill> bills = new ConcurrentHashMap<>();
+  private final Map<NamedStatement, Positions> positions = new ConcurrentHashMap<>();
   private final Dialect dialect;
   private final FenceTable fence;
   private final NamedStatement write;
@@ -65,6 +66,9 @@ final class Statements implements Way {
       }
       List<JsonNode> arguments = needed.arguments(each);
       requirePlainNumbers(connection, needed, arguments);
+      positions
+          .computeIfAbsent(needed, it -> new Positions(dialect, it))
+          .requireNoneAmong(connection, arguments);
       runs.add(arguments);
     }
     dialect.runEach(connection, current.sql(), runs);
@@ -108,8 +112,7 @@ final class Statements implements Way {
             "The server accepts the statements. They were not run, so what a procedure or a trigger"
                 + " does is untested."));
     for (String sql : statements) {
-      dialect
-          .misreaderOfNumbers(connection, sql)
+      misreaderOfNumbers(connection, sql)
           .map(name -> Findings.warning("mapping", UNCAST.formatted(name, "value.FIELD")))
           .filter(warning -> !findings.contains(warning))
           .ifPresent(findings::add);
@@ -133,10 +136,18 @@ final class Statements implements Way {
     Optional<String> misreader =
         bills
             .computeIfAbsent(statement.sql(), sql -> new CleanBill())
-            .fault(connection, it -> dialect.misreaderOfNumbers(it, statement.sql()));
+            .fault(connection, it -> misreaderOfNumbers(it, statement.sql()));
     if (misreader.isPresent()) {
       throw new Unfit(UNCAST.formatted(misreader.get(), field.get()));
     }
+  }
+
+  private Optional<String> misreaderOfNumbers(Connection connection, String sql)
+      throws SQLException {
+    return dialect.enumerationsNamedBy(connection, sql).stream()
+        .filter(Enumeration::hasMisplacedNumber)
+        .map(Enumeration::owner)
+        .findFirst();
   }
 
   private NamedStatement statementFor(Write each) throws Unfit {

@@ -202,6 +202,41 @@ class IndirectWritesTest extends OnEachServer {
   }
 
   @Test
+  void digitsThatAreNoMemberAreNeverTakenForAPosition() {
+    if (server == Server.MARIADB) {
+      server.execute(
+          "CREATE TABLE t (room text, v enum('0', '1'), sex enum('f', 'm'), n int, s set('a', 'b'))",
+          procedure("admit(room text, sex enum('f', 'm'))", "DO sex"),
+          "CREATE FUNCTION coded(sex enum('f', 'm')) RETURNS text RETURN sex");
+      String part = json("{'one':'1','two':'2','padded':' 01 ','n':2}");
+      for (String sql :
+          List.of(
+              "INSERT INTO t (room, v) VALUES (CONCAT(1, 2), CAST(:value.n AS CHAR))",
+              "INSERT INTO t (t.room, `V`) VALUES ('a,b', '1'), ('', :value.padded)",
+              "INSERT INTO t (v, room) VALUES ('1', '') ON DUPLICATE KEY UPDATE v = IF(1, :value.two, 0)",
+              "INSERT INTO t (s) VALUES (:value.two)",
+              "INSERT INTO t (sex) SELECT :value.one",
+              "INSERT INTO t (room) VALUES (coded(:value.one))",
+              "UPDATE t SET sex = COALESCE(:value.two, sex)",
+              "CALL admit('', :value.n)")) {
+        assertThat(offer(connect(statement(sql)), write(sql, 1, 0, part)))
+            .as(sql)
+            .allMatch(it -> it.getVerdict() == REJECTED && it.getMessage().contains("no member"));
+      }
+      for (String sql :
+          List.of(
+              "INSERT INTO t (room, v, n) VALUES (:value.two, :value.one, CAST(:value.n AS SIGNED))",
+              "UPDATE t SET room = COALESCE(:value.one, room), n = n + :value.two WHERE `n` = :value.two",
+              "CALL admit(:value.two, 'f')")) {
+        assertThat(verdicts(connect(statement(sql)), write(sql, 1, 0, part)))
+            .as(sql)
+            .containsExactly(APPLIED);
+      }
+      assertThat(server.query("SELECT CONCAT(room, v, n) FROM t")).containsExactly("114");
+    }
+  }
+
+  @Test
   void aResyncRepeatsOnlyADeletionThatWasDelivered() {
     server.execute("CREATE TABLE t (id int PRIMARY KEY, v int)");
     Target target = connect(MAPPING);

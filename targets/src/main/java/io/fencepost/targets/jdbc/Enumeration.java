@@ -1,0 +1,36 @@
+package io.fencepost.targets.jdbc;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * A column or parameter of MariaDB's that is an ENUM or a SET.
+ *
+ * @param owner the name of its table or routine
+ * @param place as {@link Destinations} has it, which is unknown for a function's parameter
+ */
+record Enumeration(String owner, String place, boolean isSet, List<String> members) {
+  private static final Pattern MEMBER = Pattern.compile("'((?:[^']|'')*+)'");
+
+  static Enumeration of(String owner, String place, String type) {
+    List<String> members = MEMBER.matcher(type).results().map(it -> it.group(1)).toList();
+    return new Enumeration(owner, place, type.startsWith("set"), members);
+  }
+
+  boolean mayGet(String destination) {
+    return !destination.equals(Destinations.COMPUTED)
+        && (destination.equals(Destinations.UNKNOWN)
+            || place.equals(Destinations.UNKNOWN)
+            || place.equalsIgnoreCase(destination));
+  }
+
+  /** A bound number is a position in an ENUM, and a row of bits in a SET. */
+  boolean hasMisplacedNumber() {
+    return IntStream.range(0, members.size())
+        .anyMatch(
+            i ->
+                members.get(i).matches("\\s*[-+]?\\d+(\\.\\d*)?")
+                    && !members.get(i).equals(Long.toString(isSet ? 1L << i : i + 1)));
+  }
+}

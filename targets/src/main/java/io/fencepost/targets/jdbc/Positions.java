@@ -1,0 +1,78 @@
+package io.fencepost.targets.jdbc;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
+import java.math.BigInteger;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/**
+ * MariaDB takes digits that are no member of an ENUM for a position, and those of a SET for a row
+ * of bits, even in strict mode. This rejects them before one statement is given them. A database's
+ * threads share it, and may race.
+ */
+final class Positions {
+  private static final Pattern DIGITS = Pattern.compile("\\s*+[-+]?\\d{1,21}\\s*");
+
+  private static final String NO_MEMBER =
+      ":%1$s is no member of an ENUM or SET of %2$s, which would take it for a position. If it goes elsewhere, let the statement show that: with a list of columns, as `column = :%1$s`, or as CAST(:%1$s AS SIGNED).";
+
+  private final Dialect dialect;
+  private final NamedStatement statement;
+  private final Supplier<List<String>> destinations;
+  private final CleanBill bill = new CleanBill();
+  private volatile List<Enumeration> named = List.of();
+
+  Positions(Dialect dialect, NamedStatement statement) {
+    this.dialect = dialect;
+    this.statement = statement;
+    String sql = statement.sql();
+    destinations =
+        Suppliers.memoize(() -> new Destinations(sql, NamedStatement.outline(dialect, sql)).all());
+  }
+
+  void requireNoneAmong(Connection connection, List<JsonNode> arguments) throws SQLException {
+    bill.fault(connection, this::lookAgain);
+    // A repair of the column counts at once.
+    if (faultAmong(arguments).isPresent()) {
+      lookAgain(connection);
+      Optional<String> fault = faultAmong(arguments);
+      if (fault.isPresent()) {
+        throw new Unfit(fault.get());
+      }
+    }
+  }
+
+  private Optional<String> lookAgain(Connection connection) throws SQLException {
+    named = dialect.enumerationsNamedBy(connection, statement.sql());
+    return Optional.empty();
+  }
+
+  private Optional<String> faultAmong(List<JsonNode> arguments) {
+    for (Enumeration type : named) {
+      for (int i = 0; i < arguments.size(); i++) {
+        String parameter = statement.parameters().get(i);
+        if (!List.of("token", "previous").contains(parameter)
+            && type.mayGet(destinations.get().get(i))
+            && isPosition(String.valueOf(MariaDb.bound(arguments.get(i))), type)) {
+          return Optional.of(NO_MEMBER.formatted(parameter, type.owner()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isPosition(String text, Enumeration type) {
+    if (!DIGITS.matcher(text).matches() || type.members().contains(text.replaceFirst(" +$", ""))) {
+      return false;
+    }
+    BigInteger number = new BigInteger(text.strip()).abs();
+    return type.isSet()
+        ? number.bitLength() <= type.members().size()
+        : number.compareTo(BigInteger.valueOf(type.members().size())) <= 0;
+  }
+}
