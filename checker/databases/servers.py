@@ -144,6 +144,7 @@ class MariaDb(Server):
 
     def add_user(self):
         self.sql(f"CREATE USER fencepost IDENTIFIED BY '{PASSWORD}';")
+        self.sql("GRANT REFERENCES ON *.* TO fencepost;")  # it calls another account's procedure
 
     def add_database(self, name):
         self.sql(f"CREATE DATABASE {name}; GRANT ALL ON {name}.* TO fencepost;")

@@ -7,14 +7,17 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 
 /**
  * A write to a table without transactions cannot be taken back, so it must be foreseen. This
- * follows the names in the statements through every routine, trigger and view. Of a table that the
- * account cannot see, the server tells only at a rollback.
+ * follows the names in the statements through every routine, trigger and view. Those may reach
+ * tables that the account cannot see: the server is asked about a trigger, and a routine or view is
+ * refused.
  */
 final class MariaDbAtomicity implements Atomicity {
   private static final int INCOMPLETE_ROLLBACK = 1196;
@@ -24,6 +27,15 @@ final class MariaDbAtomicity implements Atomicity {
       Pattern.compile("(?i)\\b(?:(?<!KEY\\s)UPDATE|DELETE)\\b");
 
   private static final Pattern DYNAMIC = Pattern.compile("(?i)\\bEXECUTE\\b");
+
+  private static final List<String> SHOW_A_TABLE = List.of("SELECT", "REFERENCES");
+  private static final List<String> SHOW_ALL_PROGRAMS = List.of("SELECT", "TRIGGER", "SHOW VIEW");
+
+  private static final String UNSEEN =
+      "%s runs with another account's rights, and may write a table without transactions that this one cannot see, so updates could take effect more than once. Show it the names of all tables, with GRANT REFERENCES ON *.*, or use SQL SECURITY INVOKER.";
+
+  private static final String FRAGILE_TRIGGER =
+      "A trigger for %s on %s may write a table without transactions, so updates could take effect more than once. Make every table that it writes InnoDB.";
 
   private final List<String> statements;
   private final CleanBill bill = new CleanBill();
@@ -57,36 +69,66 @@ final class MariaDbAtomicity implements Atomicity {
 
   private Optional<String> search(Connection connection) throws SQLException {
     List<Entry> tables = MariaDbCatalogue.tablesWithoutTransactions(connection);
-    if (tables.isEmpty()) {
-      return Optional.empty();
-    }
+    List<Entry> programs = MariaDbCatalogue.programs(connection);
     List<Entry> own = new ArrayList<>();
     for (String sql : statements) {
       own.add(MariaDbCatalogue.statement(connection, sql));
     }
-    for (Entry writer : reachedFrom(own, MariaDbCatalogue.programs(connection))) {
+    for (Entry writer : reachedFrom(own, programs, Entry::mayName)) {
       for (Entry table : tables) {
         if (writer.mayName(table)
             && (!own.contains(writer) || MAY_WRITE_A_JOIN.matcher(writer.text()).find())) {
           return Optional.of(refusal(table, "a delivery may write it", ""));
         }
-        if (isOpaque(writer) && writer.schema().equalsIgnoreCase(table.schema())) {
-          String why = "this account cannot tell whether a procedure, trigger or view writes it";
-          return Optional.of(
-              refusal(table, why, " If none does, revoke its rights on that table."));
-        }
+      }
+    }
+    // What the server says of a trigger covers all that it calls.
+    BiPredicate<Entry, Entry> mayRun =
+        (from, to) -> !from.isTrigger() && (isOpaque(from) || from.mayName(to));
+    for (Entry program : reachedFrom(own, programs, mayRun)) {
+      Optional<String> fault = faultOutOfSight(connection, program, tables);
+      if (fault.isPresent()) {
+        return fault;
       }
     }
     return Optional.empty();
   }
 
-  private static List<Entry> reachedFrom(List<Entry> statements, List<Entry> programs) {
+  private static Optional<String> faultOutOfSight(
+      Connection connection, Entry program, List<Entry> tables) throws SQLException {
+    if (program.isTrigger()) {
+      return MariaDbTriggerProbe.isHarmless(connection, program)
+          ? Optional.empty()
+          : Optional.of(FRAGILE_TRIGGER.formatted(program.event(), program.name()));
+    }
+    boolean isOpaque = isOpaque(program);
+    if (program.hasOthersRights()) {
+      List<String> rights = MariaDbCatalogue.globalRights(connection);
+      if (Collections.disjoint(rights, SHOW_A_TABLE)) {
+        return Optional.of(UNSEEN.formatted(program.name()));
+      }
+      isOpaque |= !rights.containsAll(SHOW_ALL_PROGRAMS);
+    }
+    if (!isOpaque || tables.isEmpty()) {
+      return Optional.empty();
+    }
+    String why = "this account cannot tell whether a procedure or view writes it";
+    String otherwise =
+        program.hasOthersRights()
+            ? " If none does, give %s SQL SECURITY INVOKER, and this account no right on that table."
+                .formatted(program.name())
+            : " If none does, revoke its rights on that table.";
+    return Optional.of(refusal(tables.get(0), why, otherwise));
+  }
+
+  private static List<Entry> reachedFrom(
+      List<Entry> statements, List<Entry> programs, BiPredicate<Entry, Entry> leadsTo) {
     List<Entry> reached = new ArrayList<>();
     List<Entry> others = new ArrayList<>(programs);
     for (var open = new ArrayDeque<>(statements); !open.isEmpty(); ) {
       Entry next = open.removeFirst();
       reached.add(next);
-      List<Entry> named = others.stream().filter(next::mayName).toList();
+      List<Entry> named = others.stream().filter(it -> leadsTo.test(next, it)).toList();
       others.removeAll(named);
       open.addAll(named);
     }

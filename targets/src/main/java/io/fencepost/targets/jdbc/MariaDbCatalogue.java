@@ -17,8 +17,18 @@ final class MariaDbCatalogue {
   /**
    * @param name for a trigger, that of its table
    * @param text a program's SQL, which is empty if the account may not read it
+   * @param event what fires a trigger, and empty for all else
+   * @param hasOthersRights whether it runs with the rights of another account
    */
-  record Entry(String schema, String name, String text) {
+  record Entry(String schema, String name, String text, String event, boolean hasOthersRights) {
+    Entry(String schema, String name, String text) {
+      this(schema, name, text, "", false);
+    }
+
+    boolean isTrigger() {
+      return !event.isEmpty();
+    }
+
     /** It errs towards yes: a column, a string or a comment with that name counts too. */
     boolean mayName(Entry other) {
       return hasWord(other.name)
@@ -45,7 +55,7 @@ final class MariaDbCatalogue {
     return entries(
         connection,
         """
-        SELECT table_schema, table_name, engine FROM information_schema.tables
+        SELECT table_schema, table_name, engine, '', FALSE FROM information_schema.tables
         WHERE engine IN (SELECT engine FROM information_schema.engines WHERE transactions = 'NO')
           AND table_type <> 'SEQUENCE' AND table_schema""");
   }
@@ -54,14 +64,26 @@ final class MariaDbCatalogue {
     return entries(
         connection,
         """
-        SELECT routine_schema, routine_name, routine_definition FROM information_schema.routines
-        WHERE routine_schema""",
+        SELECT routine_schema, routine_name, routine_definition, '',
+          security_type = 'DEFINER' AND BINARY definer <> CURRENT_USER()
+        FROM information_schema.routines WHERE routine_schema""",
         """
-        SELECT event_object_schema, event_object_table, action_statement
+        SELECT event_object_schema, event_object_table, action_statement, event_manipulation, TRUE
         FROM information_schema.triggers WHERE event_object_schema""",
         """
-        SELECT table_schema, table_name, view_definition FROM information_schema.views
-        WHERE table_schema""");
+        SELECT table_schema, table_name, view_definition, '',
+          security_type = 'DEFINER' AND BINARY definer <> CURRENT_USER()
+        FROM information_schema.views WHERE table_schema""");
+  }
+
+  /** Those on the whole server. A session that began before they were granted lacks them. */
+  static List<String> globalRights(Connection connection) throws SQLException {
+    String query =
+        """
+        SELECT privilege_type FROM information_schema.user_privileges
+        WHERE BINARY REPLACE(grantee, '''', '') = CURRENT_USER() AND EXISTS (
+          SELECT 1 FROM information_schema.tables WHERE table_schema = 'mysql' AND table_name = 'db')""";
+    return Sql.query(connection, query, List.of(), row -> row.getString(1));
   }
 
   static List<Enumeration> enumerations(Connection connection, Entry statement)
@@ -96,7 +118,11 @@ final class MariaDbCatalogue {
               List.of(),
               row ->
                   new Entry(
-                      row.getString(1), row.getString(2), Objects.toString(row.getString(3), ""))));
+                      row.getString(1),
+                      row.getString(2),
+                      Objects.toString(row.getString(3), ""),
+                      row.getString(4),
+                      row.getBoolean(5))));
     }
     return entries;
   }

@@ -14,9 +14,13 @@ import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a statement or a mapping does not show is held to the same rules as what it does. */
 @ParameterizedClass
@@ -26,6 +30,13 @@ class IndirectWritesTest extends OnEachServer {
 
   IndirectWritesTest(Server server) {
     super(server);
+  }
+
+  @AfterEach
+  void dropUnseen() throws SQLException {
+    if (server == Server.MARIADB) {
+      server.executeAsAdmin("DROP DATABASE IF EXISTS unseen", "DROP USER IF EXISTS porter");
+    }
   }
 
   @Test
@@ -149,13 +160,14 @@ class IndirectWritesTest extends OnEachServer {
   }
 
   @Test
-  void aBatchThatLeftEffectsInAnUnseenTableIsNotRunAgain() throws SQLException {
+  void aBatchThatLeftEffectsInAnUnseenTableIsNotRunAgain() {
     if (server == Server.MARIADB) {
-      server.executeAsAdmin(
-          "CREATE OR REPLACE DATABASE unseen",
-          "CREATE TABLE unseen.charges (n int NOT NULL) ENGINE = Aria",
-          "CREATE PROCEDURE hospital.charge(n int) INSERT INTO unseen.charges VALUES (n)",
-          "CREATE FUNCTION hospital.total() RETURNS int RETURN (SELECT SUM(n) FROM unseen.charges)");
+      server.execute(
+          "CREATE SEQUENCE runs NOCACHE",
+          procedure(
+              "charge(n int)",
+              "CREATE TEMPORARY TABLE IF NOT EXISTS charges (n int NOT NULL) ENGINE = Aria;"
+                  + " SET @run = NEXTVAL(runs); INSERT INTO charges VALUES (n)"));
       Target target = connect(statement("CALL charge(:value.n)"));
       Write done = write("done", 1, 0, json("{'n':100}"));
       offer(target, done);
@@ -163,10 +175,55 @@ class IndirectWritesTest extends OnEachServer {
       List<Answer> answers =
           offer(target, done, write("good", 1, 0, json("{'n':1}")), write("bad", 1, 0, "{}"));
 
-      assertThat(server.query("SELECT total()")).containsExactly("101");
+      assertThat(server.query("SELECT NEXTVAL(runs) - 1")).containsExactly("3");
       assertThat(answers).map(Answer::getVerdict).containsExactly(STALE, REJECTED, REJECTED);
       assertThat(answers.get(1).getMessage()).contains("may have taken effect");
-      server.executeAsAdmin("DROP DATABASE unseen");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INSERT, Aria", "UPDATE, MyISAM", "DELETE, MEMORY"})
+  void aTriggerThatCannotBeReadRunsOnlyIfItsTablesAreSound(String event, String engine)
+      throws SQLException {
+    if (server == Server.MARIADB) {
+      createUnseen(engine);
+      server.executeAsAdmin(
+          "CREATE TABLE unseen.t (id int NOT NULL, v int)",
+          "CREATE TRIGGER unseen.rare AFTER %s ON unseen.t FOR EACH ROW IF RAND() > 1 THEN CALL unseen.charge(); END IF"
+              .formatted(event),
+          "GRANT INSERT, UPDATE (v), DELETE ON unseen.t TO porter");
+      Target target = connectAsPorter("INSERT INTO unseen.t VALUES (1, 1)");
+
+      assertThat(problemsOf(target)).contains("A trigger for " + event + " on t may write");
+      assertThatThrownBy(() -> offer(target, write("a", 1, 0))).hasMessageContaining("A trigger");
+
+      server.executeAsAdmin("ALTER TABLE unseen.charges ENGINE = InnoDB");
+      assertThat(problemsOf(target)).isEmpty();
+      assertThat(verdicts(target, write("a", 1, 0))).containsExactly(APPLIED);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CALL charge()", "DO charged()", "INSERT INTO ledger VALUES (1)"})
+  void anothersRoutineOrViewRunsOnlyIfAllTablesAreSeenToBeSound(String sql) throws SQLException {
+    if (server == Server.MARIADB) {
+      createUnseen("Aria");
+      server.executeAsAdmin(
+          "CREATE PROCEDURE hospital.charge() CALL unseen.charge()",
+          "CREATE FUNCTION hospital.charged() RETURNS int BEGIN CALL unseen.charge(); RETURN 1; END",
+          "CREATE VIEW hospital.ledger AS SELECT * FROM unseen.charges");
+      Target target = connectAsPorter(sql);
+
+      assertThat(problemsOf(target)).contains("GRANT REFERENCES");
+      assertThatThrownBy(() -> offer(target, write("a", 1, 0))).hasMessageContaining("cannot see");
+
+      server.executeAsAdmin("GRANT REFERENCES ON *.* TO porter");
+      Target seeing = connectAsPorter(sql);
+      assertThatThrownBy(() -> offer(seeing, write("a", 1, 0)))
+          .hasMessageContaining("charges has no transactions");
+
+      server.executeAsAdmin("ALTER TABLE unseen.charges ENGINE = InnoDB");
+      assertThat(verdicts(seeing, write("a", 1, 0))).containsExactly(APPLIED);
     }
   }
 
@@ -271,6 +328,21 @@ class IndirectWritesTest extends OnEachServer {
 
   private static Write deletionUnder(long token, String entity) {
     return write(entity, token, 0, "").toBuilder().setKind(Write.Kind.RESTORE).build();
+  }
+
+  private void createUnseen(String engine) throws SQLException {
+    server.executeAsAdmin(
+        "CREATE DATABASE unseen",
+        "CREATE TABLE unseen.charges (n int) ENGINE = " + engine,
+        "CREATE PROCEDURE unseen.charge() INSERT INTO unseen.charges VALUES (1)",
+        "CREATE USER porter",
+        "GRANT ALL ON hospital.* TO porter");
+  }
+
+  private Target connectAsPorter(String sql) {
+    return connect(
+        server.process().url().replaceFirst("\\?.*", ""),
+        "{user: porter, statements: {write: " + TextNode.valueOf(sql) + "}}");
   }
 
   private void createFragile() {
