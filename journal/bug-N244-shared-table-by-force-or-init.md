@@ -10,6 +10,6 @@ So a database cannot be added while another with a table of that name is down. `
 **Test.** `GuideExamplesTest` and `DatabaseChecksTest.initFoundsNothingOnTwoTablesThatMayBeOne`.
 
 An independent check found that `set --force` to a silent server still got past. A `set` that is forced past a problem now needs both servers' answers, like `add` (`GuideExamplesTest`).
-One whose own check passes still only warns if the other server is silent.
+One whose own check passes still only warned if the other server was silent, which is [N461](bug-N461-set-beside-a-silent-database.md).
 
 A second check read that change, and found no fault. A check that passes has found no shared table, so the look that was dropped for it could never refuse.

@@ -4,6 +4,10 @@
 
 **Cause.** The fix of [N121](bug-N121-procedure-writes-an-unlogged-table.md) runs the deferred triggers once, and then looks. One that is deferred anew runs inside the commit, after the look.
 
-**Fix.** It is open. We know of no way to ask the server whether a trigger is still pending. Running them until the transaction's counts of written rows stop changing might do, and was not tried.
+**Fix.** The server does not say whether a trigger is still pending. So a delivery runs the deferred triggers eight times over, and then makes its transaction read-only before it looks.
+Whatever is left for the commit can write nothing but a temporary table. That also covers a cursor `WITH HOLD`, which the commit runs.
 
-**Test.** The case N300, which is expected to fail.
+It costs no round trip. A database whose triggers defer one another more than eight deep, and still write, is down with the server's words about a read-only transaction.
+
+**Test.** `IndirectWritesTest.aTriggerThatIsDeferredAnewWritesNothingUnseen`, the mutant `commit-may-write`, and the case N300.
+The cases N180 and N183 held a commit with a trigger that was deferred once more. It now defers itself until the statement that runs it is the `COMMIT`, so the wait is still inside the commit.

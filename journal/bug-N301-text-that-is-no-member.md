@@ -4,7 +4,11 @@
 
 **Cause.** MariaDB tries text that is no member as a position, also in strict mode. The fix of [N122](bug-N122-statement-gives-an-enum-a-number.md) only sees to it that the number arrives as text.
 
-**Fix.** It is open. The server does not say which column a parameter goes to. Rejecting all digits that some named `ENUM` would misread was considered and not tried:
-it would park sound updates of text columns and of other `ENUM`s, and no `CAST` could free them.
+**Fix.** A number or digits are rejected if they are no member but a position of an `ENUM` or `SET` that the statement names, and may go there (`Positions`). The server does not say where a parameter goes,
+so `Destinations` reads that from the statement: from the list of columns before `VALUES`, from `column = :x`, or from its place among a procedure's arguments. Arithmetic and a `CAST` to a number
+say that a number is meant. Any other parameter may go anywhere. What a procedure or trigger makes of its own variables is the department's SQL, and is still not judged.
 
-**Test.** The case N301, which is expected to fail.
+It costs a search of the catalogue every 10 s for each statement, and one for each rejection. A statement that gave positions on purpose now needs `CAST(:x AS SIGNED)`. One that names a table with an `ENUM` and does not show its destinations,
+such as an `INSERT` without a list of columns, has its small numbers rejected until it does. The rejection says what to write.
+
+**Test.** `IndirectWritesTest.digitsThatAreNoMemberAreNeverTakenForAPosition`, the mutant `digits-taken-for-position`, and the case N301.
