@@ -3,6 +3,8 @@
 **How it showed.** By reading, and then in a test: a `set` whose own check passed only warned if another database with a mapped table of the same name did not answer. If that one's address led to the same table,
 each would erase the other's rows once it answered again, as in [D16](bug-D16-two-databases-share-a-row.md).
 
+**Who found it.** Its developer, by reading.
+
 **Cause.** The fix of [N244](bug-N244-shared-table-by-force-or-init.md) left this open, since a move may be urgent.
 
 **Fix.** A `set` of the address, the table or the account needs both servers' answers. Two databases that must both leave a dead server could never give them, so `--separate-table` lets the operator vouch that the tables are two.

@@ -3,6 +3,8 @@
 **How it showed.** By reading, and then on real processes. A column was mapped to `/codes/1255670000`, as for a code of a medical terminology. After `fencepost import` of one row, none of the three nodes answered.
 With `/codes/22298006`, a row became 22 million nulls and one value. And a row whose columns were mapped to `/dose/1` and `/dose/x` lost the first of them on its way into a part, and so passed for one whose columns disagree.
 
+**Who found it.** An independent check, by reading.
+
 **Cause.** To read a row back, its columns are joined into a part. Every number in a pointer was taken for an index, and its array was filled with nulls up to it. A name beside an index replaced the whole array.
 
 **Fix.** One field may put at most 1,000 nulls in front of itself. A larger number is a name, and so is an index that has a name beside it. Writing has always taken both spellings, so parts that were adopted earlier stay good.
