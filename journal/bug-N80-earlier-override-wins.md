@@ -12,4 +12,4 @@ A child that is split off after an override begins at entry 2^40 plus its term, 
 **Test.** `RestartGuardTest.anOverrideLeapsPastOneThatItHasMissed`.
 
 An independent check saw the test fail without the fix, and then broke the fix with one clock an hour ahead at the first override: the silent node won, and an acknowledged update was gone with no alarm.
-That was [N140](bug-N140-fast-clock-lets-earlier-override-win.md). Since its fix, the clock counts only in the middle of an upgrade.
+That was [N140](bug-N140-fast-clock-lets-earlier-override-win.md). Since its fix and that of [N360](bug-N360-overrides-in-mid-upgrade.md), no override reads a clock.

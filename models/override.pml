@@ -17,10 +17,14 @@
 #define SHUT_OUT(a, b) (WITHIN(list[b], list[a]) -> shutOut[a] : shutOut[b])
 #define CALLS(a, b) (stamped[a] && stamped[b] && (!CONFLICT(a, b) || !conflicting_overrides_part) && \
                      (SHUT_OUT(a, b) != a && SHUT_OUT(a, b) != b || !silent_stay_out))
-#define LINKED(a, b) (CALLS(a, b) && CALLS(b, a))
+/* Node 0 may run a version that knows of no list. It calls anyone, and is called by none that has one. */
+#define OLD(n)       ((n) == 0 && old)
+#define HEARS(a, b)  (stamped[a] && (shutOut[a] != b || !silent_are_not_heard))
+#define LINKED(a, b) (OLD(a) -> HEARS(b, a) : (OLD(b) -> stamped[a] && list[a] == 0 : CALLS(a, b) && CALLS(b, a)))
+#define ASKS(a, b)   (OLD(a) -> stamped[b] : LINKED(a, b))
 #define ANSWERS(n)   (n != silent)
 
-bool stamped[3] = true, waiting[3], lost[3];
+bool old = true, stamped[3] = true, waiting[3], lost[3];
 byte list[3], shutOut[3] = NOBODY;
 byte term[3], logTerm[3], log[3], floorTerm[3], floorLog[3];
 
@@ -60,11 +64,18 @@ proctype node(byte me, a, b) {
   do
   :: d_step { restarts < RESTARTS && !waiting[me] ->
        restarts++; printf("%d restarts\n", me); restart(me) }
+  /* Before anything has happened, that stands for a cluster with no such node. */
+  :: d_step { OLD(me) ->
+       printf("%d is upgraded\n", me); old = false;
+       if
+       :: writes + overrides + restarts + wipes > 0 -> restart(me)
+       :: else
+       fi }
   /* A disk that is lost in the middle of an override takes along who was to be shut out.
    * The nodes differ in nothing, so only node 1 loses one. */
   :: d_step { wipes < WIPES && me == 1 ->
        wipes++; printf("%d restarts on an empty disk\n", me); empty_folder(me); givenUp = 0 }
-  :: d_step { waiting[me] && LINKED(me, a) && LINKED(me, b) && !(lost[me] && (lost[a] || lost[b])) ->
+  :: d_step { waiting[me] && ASKS(me, a) && ASKS(me, b) && !(lost[me] && (lost[a] || lost[b])) ->
        printf("%d learns its floor\n", me); learnFloor(me, NOBODY) }
 
   :: d_step { HAS(toGoOn, me) && (waiting[me] || logTerm[me] < floorLog[me]) &&
@@ -99,7 +110,7 @@ proctype link(byte me, peer) {
        printf("%d takes the charter of %d\n", me, peer);
        stamped[me] = true; list[me] = list[peer]; shutOut[me] = shutOut[peer] }
   /* The peer and the third node stand for a placement group that has a leader. */
-  :: d_step { CONFLICT(me, peer) && LINKED(peer, 3 - me - peer) && shutOut[peer] == NOBODY &&
+  :: d_step { !old && CONFLICT(me, peer) && LINKED(peer, 3 - me - peer) && shutOut[peer] == NOBODY &&
               !waiting[peer] && !waiting[3 - me - peer] && logTerm[peer] >= MAX(floorLog[peer], floorLog[3 - me - peer]) ->
        printf("%d sets its shards aside\n", me); empty_folder(me) }
   od
@@ -108,7 +119,7 @@ proctype link(byte me, peer) {
 /* The command, with that node silent, notes the override. It may end before all have gone on. */
 proctype operator(byte away, multiple) {
   do
-  :: d_step { overrides < OVERRIDES && !HAS(used, multiple) &&
+  :: d_step { overrides < OVERRIDES && !HAS(used, multiple) && (away == 0 || !old) &&
               (away == 0 || stamped[0]) && (away == 1 || stamped[1]) && (away == 2 || stamped[2]) &&
               (away == 2 || !CONFLICT(2, 0) || away == 0) && (away == 0 || !CONFLICT(0, 1) || away == 1) &&
               (away == 1 || !CONFLICT(1, 2) || away == 2) ->

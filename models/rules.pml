@@ -53,4 +53,5 @@ inline readWithout() {
 
 #define conflicting_overrides_part    (without != 45)  /* override */
 #define silent_stay_out               (without != 46)  /* override */
+#define silent_are_not_heard          (without != 48)  /* override */
 #define leap_beyond_listed_overrides  (without != 47)  /* override */

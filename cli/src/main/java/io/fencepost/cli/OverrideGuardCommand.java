@@ -1,7 +1,6 @@
 package io.fencepost.cli;
 
 import com.google.common.collect.Maps;
-import io.fencepost.core.state.Formats;
 import io.fencepost.node.Overrides;
 import io.fencepost.node.placement.Placement;
 import io.fencepost.node.placement.Upgrade;
@@ -105,6 +104,7 @@ final class OverrideGuardCommand implements Callable<Integer> {
         System.err.println("Nothing was changed. To accept the risk, run this again with --yes.");
         return ExitCode.SOFTWARE;
       }
+      Upgrade.checkOverride(reports(links, answering));
       long highestToken = DatabaseTokens.highest(links, answering, withoutDatabases);
       prepare(links, answering, highestToken);
       record(links, answering, silent);
@@ -161,9 +161,7 @@ final class OverrideGuardCommand implements Callable<Integer> {
 
   private static List<Split> borders(NodeLinks links, List<Member> answering) {
     Charter newest = newestCharter(links, answering);
-    List<NodeReport> reports = reports(links, answering);
-    List<Split> borders = OverrideSurvey.borders(newest, reports);
-    Upgrade.checkOverride(newest, reports, borders);
+    List<Split> borders = OverrideSurvey.borders(newest, reports(links, answering));
     // The placement group goes on from its next leader's charter, and all others then lose to that.
     answering.forEach(member -> ask(links, member, node -> node.share(newest)));
     return borders;
@@ -172,9 +170,6 @@ final class OverrideGuardCommand implements Callable<Integer> {
   /** Every node that goes on must first have the override in its stamp. */
   private static void record(NodeLinks links, List<Member> answering, List<Member> silent) {
     Charter newest = newestCharter(links, answering);
-    if (Formats.reachedBy(newest) < Formats.LISTED_OVERRIDES) {
-      return;
-    }
     long knownTerm =
         reports(links, answering).stream()
             .flatMap(

@@ -1,6 +1,7 @@
 package io.fencepost.node;
 
 import io.fencepost.core.Shard;
+import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Charter;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -16,6 +17,14 @@ public final class Overrides {
 
   /** Far more than replicas can leap beyond an override's term. */
   private static final long SKIPPED_TERMS = 100 * Shard.FORGOTTEN_TERMS;
+
+  /**
+   * Before format 5 an override was not listed, and may have leapt to the wall clock: a version and
+   * a hundred terms for each millisecond. No clock of Linux can be set beyond the year 2262.
+   */
+  private static final long UNLISTED_VERSIONS = 1L << 44;
+
+  private static final long UNLISTED_TERMS = 1L << 50;
 
   private Overrides() {}
 
@@ -34,9 +43,23 @@ public final class Overrides {
     return charter.getOverridesList().stream().reduce(0L, Math::max);
   }
 
-  /** The charter with one more, whose term is beyond that one. */
+  /**
+   * An override does not wait for its silent nodes to be upgraded. One that is too old for the list
+   * never tells of any, and any other soon learns it.
+   */
+  public static boolean mayBeTooOld(Charter own, List<Long> theirs) {
+    return own.getFoundingId() == 0 && own.getOverridesCount() > 0 && theirs.isEmpty();
+  }
+
+  /**
+   * The charter with one more, whose term is beyond that one. All the nodes that are not silent
+   * must read the list, for this also raises the format.
+   */
   public static Charter add(Charter charter, List<String> silent, long knownTerm) {
     long least = Math.max(knownTerm, lastTerm(charter)) + SKIPPED_TERMS;
+    if (mayHaveUnlisted(charter)) {
+      least += UNLISTED_TERMS;
+    }
     return skipVersions(charter, 1)
         .addOverrides(least + ThreadLocalRandom.current().nextLong(SKIPPED_TERMS))
         .clearShutOut()
@@ -50,7 +73,7 @@ public final class Overrides {
    */
   public static Charter merge(Charter committed, Charter heard) {
     int missed = heard.getOverridesCount() - committed.getOverridesCount();
-    if (missed <= 0 || committed.getVersion() + missed * SKIPPED_VERSIONS <= heard.getVersion()) {
+    if (missed <= 0 || skipVersions(committed, missed).getVersion() <= heard.getVersion()) {
       return heard;
     }
     return skipVersions(committed, missed)
@@ -63,8 +86,16 @@ public final class Overrides {
 
   /** Both versions leap alike, so that a founding layout still counts as one. */
   private static Charter.Builder skipVersions(Charter charter, int overrides) {
+    long versions =
+        overrides * SKIPPED_VERSIONS + (mayHaveUnlisted(charter) ? UNLISTED_VERSIONS : 0);
     return charter.toBuilder()
-        .setVersion(charter.getVersion() + overrides * SKIPPED_VERSIONS)
-        .setDatabasesVersion(charter.getDatabasesVersion() + overrides * SKIPPED_VERSIONS);
+        .setFormat(Math.max(charter.getFormat(), Formats.LISTED_OVERRIDES))
+        .setVersion(charter.getVersion() + versions)
+        .setDatabasesVersion(charter.getDatabasesVersion() + versions);
+  }
+
+  /** Whether a silent node may have taken part in an override that no list tells of. */
+  private static boolean mayHaveUnlisted(Charter charter) {
+    return charter.getFoundingId() == 0 && charter.getOverridesCount() == 0;
   }
 }

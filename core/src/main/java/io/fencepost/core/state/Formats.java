@@ -55,7 +55,7 @@ public final class Formats {
   /** A split after an override, whose child's log does not begin at index 1. */
   public static final int LEAPING_CHILDREN = 5;
 
-  /** A charter that lists overrides, which an older node would drop from it. */
+  /** A charter that lists overrides. An override raises it without asking the silent nodes. */
   public static final int LISTED_OVERRIDES = 5;
 
   /** Chains that are parked as failing, which an older replica would not let be given up. */

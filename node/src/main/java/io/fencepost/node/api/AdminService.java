@@ -92,6 +92,11 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   public void overrideGuard(
       OverrideGuardRequest request, StreamObserver<OverrideGuardResponse> observer) {
     request.getBordersList().forEach(AdminService::check);
+    if (request.getUnpreparedCount() > 0 && host.identity().getCharter().getOverridesCount() == 0) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("The charter lists no override. Use the command of this node's version.")
+          .asRuntimeException();
+    }
     reply(observer, offTheEventLoop(() -> shards().overrideGuard(request)));
   }
 

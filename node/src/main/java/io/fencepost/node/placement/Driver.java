@@ -158,7 +158,7 @@ final class Driver implements AutoCloseable {
       voter.commit(heard);
     }
     long term = voter.term();
-    Charter leapt = Leaps.inTerm(term, voter.charter(), System.currentTimeMillis());
+    Charter leapt = Leaps.inTerm(term, voter.charter());
     if (term > 0 && leapt.getVersion() > voter.charter().getVersion()) {
       voter.commit(Charters.checkedAfter(voter.charter(), leapt));
       LOG.info("Charter {}: versions and ids leap, after an override", leapt.getVersion());

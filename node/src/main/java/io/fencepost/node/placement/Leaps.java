@@ -13,26 +13,19 @@ import java.util.concurrent.ThreadLocalRandom;
  * the lower, and its ids must mean nothing else.
  */
 final class Leaps {
-  private static final long LEAST_SKIPPED_VERSIONS = 10_000;
+  private static final long SKIPPED_VERSIONS = 10_000;
   private static final int LEAST_SKIPPED_IDS = Charters.MAX_SHARDS;
   private static final int MOST_SKIPPED_IDS = 50_000;
 
   private Leaps() {}
 
-  /**
-   * The same charter, unless the leader's term shows an override since the last leap.
-   *
-   * @param wallMillis lets the later of two overrides win, though it has missed the earlier. That
-   *     is only for those in mid-upgrade, which the charter does not list
-   */
-  static Charter inTerm(long term, Charter charter, long wallMillis) {
+  /** The same charter, unless the leader's term shows an override since the last leap. */
+  static Charter inTerm(long term, Charter charter) {
     if (Math.abs(term - charter.getLeaptTerm()) < Shard.FORGOTTEN_TERMS) {
       return charter;
     } else if (Formats.reachedBy(charter) < Formats.REAL_DATABASES) {
       return charter; // The shards could not log the list's new version.
     }
-    long byClock = charter.getOverridesCount() > 0 ? 0 : wallMillis - charter.getVersion();
-    long versions = Math.max(LEAST_SKIPPED_VERSIONS, byClock);
     int highestDatabase =
         charter.getDatabasesList().stream()
             .mapToInt(Database::getId)
@@ -40,8 +33,8 @@ final class Leaps {
     // Both versions leap alike, so that a founding layout still counts as one.
     return charter.toBuilder()
         .setLeaptTerm(term)
-        .setVersion(charter.getVersion() + versions)
-        .setDatabasesVersion(charter.getDatabasesVersion() + versions)
+        .setVersion(charter.getVersion() + SKIPPED_VERSIONS)
+        .setDatabasesVersion(charter.getDatabasesVersion() + SKIPPED_VERSIONS)
         .setLastRemovedDatabase(highestDatabase + idsToSkip())
         .setSkippedShards(Steps.highestShardId(charter) + idsToSkip())
         .build();
@@ -51,7 +44,7 @@ final class Leaps {
   static boolean isUnfinished(Charter charter) {
     return (charter.getForgottenShards() < charter.getSkippedShards()
             || charter.getShutOutCount() > 0)
-        && charter.getFormat() >= Formats.NEWEST;
+        && charter.getFormat() >= Formats.LISTED_OVERRIDES;
   }
 
   /** Only once the listed shards serve every key, for until then another may hold the last copy. */

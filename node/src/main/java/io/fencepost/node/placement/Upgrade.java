@@ -2,11 +2,9 @@ package io.fencepost.node.placement;
 
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Charter;
-import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
-import io.fencepost.protocol.Split;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
@@ -53,29 +51,22 @@ public final class Upgrade {
   }
 
   /**
-   * An override makes a shard log the splits that it has missed. It must work without the silent
-   * nodes, so only those that answer count, and old ones only if a new one may come to lead them.
+   * An override is listed in the charter, and so ends the upgrade. It must work without the silent
+   * nodes, so only those that answer count. The others are kept out until they are upgraded.
    *
-   * @throws IllegalStateException if one of them might not be able to follow
+   * @throws IllegalStateException if one that answers is too old for that
    */
-  public static void checkOverride(Charter charter, List<NodeReport> answers, List<Split> borders) {
+  public static void checkOverride(List<NodeReport> answers) {
     List<String> old =
-        answers.stream().filter(it -> it.getFormat() == 0).map(NodeReport::getName).toList();
-    boolean mixed = !old.isEmpty() && old.size() < answers.size();
-    if (mixed
-        && Formats.reachedBy(charter) < Formats.REAL_DATABASES
-        && answers.stream()
-            .flatMap(node -> node.getReplicasList().stream())
-            .anyMatch(replica -> hasMissedAny(replica.getRange(), borders))) {
+        answers.stream()
+            .filter(it -> it.getFormat() < Formats.LISTED_OVERRIDES)
+            .map(NodeReport::getName)
+            .toList();
+    if (!old.isEmpty()) {
       throw new IllegalStateException(
-          "The guard stays. A shard has missed a split, and an older version cannot make that up. First upgrade %s."
+          "The guard stays. An older version cannot keep a silent node from winning when it returns. First upgrade %s."
               .formatted(String.join(", ", old)));
     }
-  }
-
-  private static boolean hasMissedAny(HashRange range, List<Split> borders) {
-    return borders.stream()
-        .anyMatch(border -> range.getFrom() < border.getAt() && border.getAt() < range.getUntil());
   }
 
   private boolean isReachedElsewhere(Charter own, int needed) {

@@ -92,6 +92,9 @@ final class Group {
     if (Overrides.conflict(charter.getOverridesList(), beat.getOverridesList())) {
       return false;
     }
+    if (Overrides.mayBeTooOld(charter, beat.getOverridesList())) {
+      return false;
+    }
     List<String> shutOut =
         beat.getOverridesCount() > charter.getOverridesCount()
             ? beat.getShutOutList()
@@ -100,6 +103,16 @@ final class Group {
         || !(shutOut.contains(nameAt(self)) || shutOut.contains(nameAt(peer.toString())))) {
       return true;
     }
+    return cannotDoWithout(shutOut);
+  }
+
+  /** Rule silent_are_not_heard. A node of an older version calls although it is shut out. */
+  boolean mayHear(String sender) {
+    List<String> shutOut = roster.charter().getShutOutList();
+    return shutOut.isEmpty() || !shutOut.contains(nameAt(sender)) || cannotDoWithout(shutOut);
+  }
+
+  private boolean cannotDoWithout(List<String> shutOut) {
     List<String> voters = layout().getReplicasList();
     return !voters.isEmpty()
         && 2 * voters.stream().filter(shutOut::contains).count() >= voters.size();

@@ -149,6 +149,10 @@ final class GuardedNode extends NodeImpl {
     return participation.standsAside();
   }
 
+  private boolean hears(String sender) {
+    return !standsAside() && group.mayHear(sender);
+  }
+
   /** Also while it hands leadership over. */
   boolean leadsOrHandsOver() {
     State state = getNodeState();
@@ -226,7 +230,7 @@ final class GuardedNode extends NodeImpl {
 
   @Override
   public Message handlePreVoteRequest(RequestVoteRequest request) {
-    if (standsAside() || !guard.mayVoteFor(markOf(request))) {
+    if (!hears(request.getServerId()) || !guard.mayVoteFor(markOf(request))) {
       return noVote();
     }
     return storage.configurations().latest().votes(request.getServerId())
@@ -247,7 +251,7 @@ final class GuardedNode extends NodeImpl {
 
   @Override
   public Message handleRequestVoteRequest(RequestVoteRequest request) {
-    return !standsAside() && guard.mayVoteFor(markOf(request))
+    return hears(request.getServerId()) && guard.mayVoteFor(markOf(request))
         ? super.handleRequestVoteRequest(request)
         : noVote();
   }
@@ -261,7 +265,7 @@ final class GuardedNode extends NodeImpl {
 
   @Override
   public Message handleInstallSnapshot(InstallSnapshotRequest request, RpcRequestClosure done) {
-    if (standsAside() || !guard.mayFollow(request.getTerm())) {
+    if (!hears(request.getServerId()) || !guard.mayFollow(request.getTerm())) {
       return NOT_NOW;
     }
     long endIndex = request.getMeta().getLastIncludedIndex();
@@ -284,7 +288,7 @@ final class GuardedNode extends NodeImpl {
 
   @Override
   public Message handleAppendEntriesRequest(AppendEntriesRequest request, RpcRequestClosure done) {
-    if (standsAside()) {
+    if (!hears(request.getServerId())) {
       return NOT_NOW;
     }
     long knownTerm = Math.max(guard.floor().term(), storage.term());

@@ -33,9 +33,6 @@ final class RestartGuard {
   private static final long LEAST_SKIPPED_TERMS = Shard.FORGOTTEN_TERMS;
   private static final long RANDOM_TERMS = 300_000;
 
-  /** Terms then run ahead of the clock by a few seconds for each leap, and stay below 2^53. */
-  private static final long TERMS_PER_MILLI = 100;
-
   private final String self;
   private final Consumer<Mark> beforeFloor;
   private final Survey survey = new Survey();
@@ -221,12 +218,11 @@ final class RestartGuard {
   /**
    * A silent node, or a disk that turns up again, may hold entries of terms that the others have
    * forgotten. Were such a term used again, its entries would pass for the new ones. Those terms
-   * may have leapt too, in an override that the others missed. The charter tells how far, and in
-   * mid-upgrade only the clock can. A leap also ends the reign of any leader, so that tokens leap.
+   * may have leapt too, in an override that the others missed. The charter tells how far. A leap
+   * also ends the reign of any leader, so that tokens leap.
    */
   private Mark leapFrom(long term) {
-    long beyond = overrideTerm > 0 ? overrideTerm : System.currentTimeMillis() * TERMS_PER_MILLI;
-    long least = Math.max(term + LEAST_SKIPPED_TERMS, beyond);
+    long least = Math.max(term + LEAST_SKIPPED_TERMS, overrideTerm);
     return new Mark(least + ThreadLocalRandom.current().nextLong(RANDOM_TERMS), 0, 0);
   }
 

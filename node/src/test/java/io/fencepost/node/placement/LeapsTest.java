@@ -8,23 +8,16 @@ import io.fencepost.protocol.Charter;
 import org.junit.jupiter.api.Test;
 
 class LeapsTest {
-  private static final long NOW_MILLIS = 1_800_000_000_000L;
   private static final long LEAPT = 2 * Shard.FORGOTTEN_TERMS;
 
   private final Charter charter = new PaperCluster(3, 3, 0, 1).charter;
-  private final Charter leapt = Leaps.inTerm(LEAPT, charter, NOW_MILLIS);
+  private final Charter leapt = Leaps.inTerm(LEAPT, charter);
 
   @Test
   void itLeapsOnceForEachOverride() {
-    assertThat(Leaps.inTerm(50, charter, NOW_MILLIS)).isEqualTo(charter);
-    assertThat(Leaps.inTerm(LEAPT + 50, leapt, NOW_MILLIS)).isEqualTo(leapt);
-    assertThat(Leaps.inTerm(2 * LEAPT, leapt, 0).getVersion()).isGreaterThan(leapt.getVersion());
-  }
-
-  @Test
-  void aLaterOverrideWinsOverOneThatItHasMissed() {
-    assertThat(Leaps.inTerm(LEAPT, charter, NOW_MILLIS + 60_000).getVersion())
-        .isGreaterThan(leapt.getVersion() + 1_000);
+    assertThat(Leaps.inTerm(50, charter)).isEqualTo(charter);
+    assertThat(Leaps.inTerm(LEAPT + 50, leapt)).isEqualTo(leapt);
+    assertThat(Leaps.inTerm(2 * LEAPT, leapt).getVersion()).isGreaterThan(leapt.getVersion());
   }
 
   @Test
@@ -42,6 +35,6 @@ class LeapsTest {
   @Test
   void aClusterThatMayHaveOldNodesDoesNotLeap() {
     Charter old = charter.toBuilder().clearFormat().build();
-    assertThat(Leaps.inTerm(LEAPT, old, NOW_MILLIS)).isEqualTo(old);
+    assertThat(Leaps.inTerm(LEAPT, old)).isEqualTo(old);
   }
 }

@@ -8,7 +8,6 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.NodeStanding;
 import io.fencepost.protocol.PlacementChange;
-import io.fencepost.protocol.Split;
 import io.grpc.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,16 +66,12 @@ class UpgradeTest {
   }
 
   @Test
-  void anOverrideThatWouldLogAMissedSplitWaitsOnlyForOldNodesThatAnswer() {
-    NodeReport.Builder node = NodeReport.newBuilder();
-    node.addReplicasBuilder().getRangeBuilder().setUntil(100);
-    NodeReport older = node.setName("n0").build();
-    NodeReport newer = node.setName("n1").setFormat(Formats.NEWEST).build();
-    List<Split> missed = List.of(Split.newBuilder().setChild(1).setAt(50).build());
+  void anOverrideWaitsOnlyForOldNodesThatAnswer() {
+    NodeReport older = NodeReport.newBuilder().setName("n0").build();
+    NodeReport newer = NodeReport.newBuilder().setName("n1").setFormat(Formats.NEWEST).build();
 
-    Upgrade.checkOverride(old, List.of(newer), missed);
-    Upgrade.checkOverride(old, List.of(older, newer), List.of());
-    assertThatThrownBy(() -> Upgrade.checkOverride(old, List.of(older, newer), missed))
+    Upgrade.checkOverride(List.of(newer));
+    assertThatThrownBy(() -> Upgrade.checkOverride(List.of(older, newer)))
         .hasMessageEndingWith("First upgrade n0.");
   }
 

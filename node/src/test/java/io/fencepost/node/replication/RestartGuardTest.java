@@ -2,8 +2,11 @@ package io.fencepost.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.node.Overrides;
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.NamedNode;
 import io.fencepost.protocol.ReplicaMark;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -167,12 +170,14 @@ class RestartGuardTest {
     assertThat(guard.acceptsLogOf(new Mark(3, 3, 8))).isTrue();
   }
 
+  /** That one was not listed, and leapt to a clock that was as far ahead as a clock can be. */
   @Test
   void anOverrideLeapsPastOneThatItHasMissed() {
-    long aMinuteAgo = (System.currentTimeMillis() - 60_000) * 100;
-    long mostOfALeapThen = aMinuteAgo + 400_000;
+    long mostOfALeapThen = Duration.ofNanos(Long.MAX_VALUE).toMillis() * 100 + 400_000;
     hear(new Mark(3, 3, 8), "b", "a");
-    guard.override(List.of("c", "d", "e"));
+    List<String> silent = List.of("c", "d", "e");
+    guard.leapBeyond(Overrides.lastTerm(Overrides.add(Charter.getDefaultInstance(), silent, 3)));
+    guard.override(silent);
     assertThat(guard.mayFollow(mostOfALeapThen)).as("a leader from the earlier override").isFalse();
   }
 

@@ -4,6 +4,13 @@ import static io.fencepost.node.replication.Sites.await;
 import static io.fencepost.node.replication.Sites.forAWhile;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.google.protobuf.Message;
 import io.fencepost.node.Overrides;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ReplicaReport.Role;
@@ -48,8 +55,66 @@ class ShutOutTest {
     assertThat(sites.leader().report().getTerm()).isGreaterThan(Overrides.lastTerm(during));
     assertThat(a.report().getRole()).isEqualTo(Role.WAITING);
 
-    others.forEach(site -> site.replication().adopt(during.toBuilder().clearShutOut().build()));
+    Charter after = during.toBuilder().clearShutOut().build();
+    sites.all.forEach(site -> site.replication().adopt(after));
     sites.awaitEverywhere("first", "second");
+  }
+
+  @Test
+  void aNodeThatNeverTellsOfTheOverrideIsSentNothing() {
+    Charter after = Overrides.add(sites.charter, List.of(), 0);
+    others.forEach(site -> site.start(after, false));
+    others.forEach(site -> site.override("a"));
+    sites.write("second");
+
+    a.start();
+
+    forAWhile(
+        () -> {
+          assertThat(a.values()).as("what the older node holds").doesNotContain("second");
+          return true;
+        });
+    a.replication().adopt(after);
+    sites.awaitEverywhere("first", "second");
+  }
+
+  /** As one of an older version does, which knows nothing of being shut out. */
+  @Test
+  void aSilentNodeThatCallsAllTheSameGetsNoVoteAndNoAcknowledgement() {
+    Charter during = Overrides.add(sites.charter, List.of("a"), 0);
+    others.forEach(site -> site.start(during, false));
+    others.forEach(site -> site.override("a"));
+    Group group = new Group(new Roster(during), during.getShards(0), others.get(0).member);
+    GuardedNode b =
+        (GuardedNode) NodeManager.getInstance().get(group.id(), Group.peer(group.self()));
+    long term = 1L << 52;
+
+    Message vote =
+        b.handleRequestVoteRequest(
+            RequestVoteRequest.newBuilder()
+                .setGroupId(group.id())
+                .setServerId(Roster.addressOf(a.member))
+                .setPeerId(group.self())
+                .setPreVote(false)
+                .setTerm(term)
+                .setLastLogTerm(term - 1)
+                .setLastLogIndex(1_000)
+                .build());
+    Message heartbeat =
+        b.handleAppendEntriesRequest(
+            AppendEntriesRequest.newBuilder()
+                .setGroupId(group.id())
+                .setServerId(Roster.addressOf(a.member))
+                .setPeerId(group.self())
+                .setTerm(term)
+                .setPrevLogTerm(0)
+                .setPrevLogIndex(0)
+                .setCommittedIndex(0)
+                .build(),
+            new RpcRequestClosure(null, null));
+
+    assertThat(((RequestVoteResponse) vote).getGranted()).as("the vote").isFalse();
+    assertThat(heartbeat).isInstanceOf(ErrorResponse.class);
   }
 
   @Test
