@@ -9,4 +9,4 @@ It costs nothing while the majority answers. The rule goes by the node's monoton
 
 **Test.** `WaryDatabasesTest`, and `cases/run N231`. Mutant: `woken-leader-delivers`.
 
-An independent check froze the leader in the middle of a batch instead, and that batch went on: see [N310](bug-N310-frozen-batch-goes-on-after-a-restore.md). The guarantees now state the reliance on the clock.
+An independent check froze the leader in the middle of a batch instead, and that batch went on: see [N310](bug-N310-frozen-batch-goes-on-after-a-restore.md). [N420](bug-N420-pause-rested-on-a-clock.md) has since removed the reliance on the clock.

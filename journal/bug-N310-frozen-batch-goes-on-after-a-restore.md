@@ -8,7 +8,7 @@ The old leader woke after about 9 s and wrote its update into the paused databas
 **Fix.** A batch asks again before each of its transactions. Once it is a second old, it begins none unless its leader is in touch with a majority. A transaction that has begun holds the stamp's lock, for which `pause` waits.
 
 It costs a little availability. If a leader loses touch for a second during a slow batch, the rest of that batch fails and is offered again, and the database may show as down until then. It changes no format or protocol.
-A freeze between that question and the moment when the batch reaches the database is still covered only by the mark. No question can close that gap, since a freeze can follow any. [The guarantees](../docs/guarantees.md#rejected-updates-and-restored-databases) say so.
+A freeze between that question and the moment when the batch reaches the database is still covered only by the mark. No question can close that gap, since a freeze can follow any. So `pause` no longer succeeds while a node is silent ([N420](bug-N420-pause-rested-on-a-clock.md)).
 
 **Test.** `StampTableTest.aBatchBeginsNoFurtherTransactionOnceItsLeaderIsOutOfTouch` on both servers, `WaryDatabasesTest.aCallGoesOnAfterItsFirstSecondOnlyWhileTheLeaderIsInTouch`, and `cases/run N310`,
 which can tell only if `pause` returns before the batch has timed out. Mutant: `woken-batch-goes-on`.

@@ -1,21 +1,29 @@
 package io.fencepost.cli;
 
-import io.fencepost.node.status.ClusterStatus;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.DatabaseCheckRequest;
 import io.fencepost.protocol.DatabaseCheckResponse;
 import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.NodeStanding;
 import io.fencepost.targets.Findings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -25,20 +33,37 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:It is paused.",
-      "1:Some shard has no leader, or a transaction is still open in the database."
+      "1:Some shard has no leader, or a transaction is still open in the database.",
+      "3:It is paused, but some node has not confirmed that, and may yet deliver."
     },
     footerHeading = "%nExample:%n",
     footer = "  fencepost database pause pharmacy")
 final class DatabasePauseCommand implements Callable<Integer> {
+  private static final String UNCONFIRMED =
+      "%s is paused, but do not restore it yet. %s did not confirm the pause, and may be a frozen"
+          + " leader that delivers when it wakes. Run this again once every node is up and upgraded."
+          + " Or make sure that those are stopped, and add --stopped=%s.%n";
+
   @Mixin private Endpoints endpoints;
 
   @Parameters(paramLabel = "NAME")
   private String name;
 
+  @Option(
+      names = "--stopped",
+      paramLabel = "NODE",
+      description = "You have made sure that this node is stopped, so it need not confirm.")
+  private List<String> stopped = new ArrayList<>();
+
   @Override
   public Integer call() throws InterruptedException {
     QueueControls.pause(endpoints, name);
-    List<Finding> outcomes = markPause();
+    Map<String, List<Finding>> answers = markPause();
+    List<Finding> outcomes =
+        answers.values().stream()
+            .flatMap(List::stream)
+            .filter(it -> it.getSubject().equals(Findings.PAUSE))
+            .toList();
     if (outcomes.stream().noneMatch(it -> it.getLevel() == Finding.Level.GOOD)) {
       Optional<Finding> worst = outcomes.stream().max(Comparator.comparing(Finding::getLevel));
       if (worst.filter(it -> it.getLevel() == Finding.Level.PROBLEM).isPresent()) {
@@ -46,42 +71,59 @@ final class DatabasePauseCommand implements Callable<Integer> {
             "%s is paused, but not yet at rest. %s".formatted(name, worst.get().getDetail()));
       }
       System.err.printf(
-          "Its fence was not reached, so a deposed leader is not shut out. Run this again once it answers. %s%n",
+          "Its fence was not reached, so what was sent to it before may yet take effect. Run this again once it answers. %s%n",
           worst
               .map(Finding::getDetail)
               .map(TextTable::printable)
               .orElse("No node of this version has answered."));
     }
+    Set<String> unsure = Maps.filterValues(answers, it -> !confirmsRest(it)).keySet();
+    if (!unsure.isEmpty()) {
+      System.err.printf(
+          UNCONFIRMED, name, String.join(" and ", unsure), String.join(" --stopped=", unsure));
+      return Main.OUTCOME_UNKNOWN;
+    }
     System.err.println(name + " is paused.");
     return ExitCode.OK;
   }
 
-  /** A deposed leader hears nothing from the log, so the database itself has to refuse it. */
-  private List<Finding> markPause() throws InterruptedException {
-    List<ClusterStatus.Node> nodes = new StatusSource(endpoints).fetch().nodes();
-    List<String> addresses =
-        nodes.stream()
-            .filter(it -> !it.state().equals("unreachable"))
-            .map(ClusterStatus.Node::address)
-            .toList();
+  private static boolean confirmsRest(List<Finding> answer) {
+    return answer.stream()
+        .anyMatch(
+            it -> it.getSubject().equals(Findings.REST) && it.getLevel() == Finding.Level.GOOD);
+  }
+
+  /**
+   * A deposed leader hears nothing from the log, so each node is asked, and the database is made to
+   * refuse it. Returns the findings of each node that may be running, and none for a silent one.
+   */
+  private Map<String, List<Finding>> markPause() throws InterruptedException {
     try (NodeLinks links = new NodeLinks()) {
-      Charter charter = links.newestCharter(addresses);
+      Map<Member, Boolean> roll = links.roll(endpoints.addresses());
+      List<Member> answering = roll.keySet().stream().filter(roll::get).toList();
+      Charter charter = links.newestCharter(answering.stream().map(Member::getAddress).toList());
       DatabaseCheckRequest request =
           DatabaseCheckRequest.newBuilder()
               .setDatabase(DatabaseList.named(name, charter))
               .setMarkPause(true)
               .build();
-      var calls = addresses.stream().map(it -> links.databaseCheck(it).check(request)).toList();
-      List<Finding> outcomes = new ArrayList<>();
+      Map<String, List<Finding>> answers = new TreeMap<>();
+      roll.keySet().forEach(node -> answers.put(node.getName(), List.of()));
+      stopped.forEach(answers::remove);
+      charter.getStandingsList().stream()
+          .filter(it -> it.getState() == NodeStanding.State.GONE)
+          .forEach(it -> answers.remove(it.getName()));
+      Map<Member, Future<DatabaseCheckResponse>> calls =
+          Maps.toMap(answering, it -> links.databaseCheck(it.getAddress()).check(request));
       // Each is awaited, or its mark could be written in the middle of a restore.
-      for (Future<DatabaseCheckResponse> call : calls) {
+      for (Member node : answering) {
         try {
-          outcomes.addAll(call.get().getFindingsList());
+          answers.put(node.getName(), requireNonNull(calls.get(node)).get().getFindingsList());
         } catch (ExecutionException silent) {
-          // One node's mark is enough.
+          answers.put(node.getName(), List.of());
         }
       }
-      return outcomes.stream().filter(it -> it.getSubject().equals(Findings.PAUSE)).toList();
+      return answers;
     }
   }
 }

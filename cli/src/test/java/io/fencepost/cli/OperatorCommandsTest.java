@@ -113,7 +113,17 @@ class OperatorCommandsTest {
     nodes.awaitReady();
     assertThat(http.increment("guarded").ok().path("version").asLong())
         .isGreaterThan(before + (1L << 40));
+    assertAPauseWaitsForWordOf("node-3");
     nodes.up();
+  }
+
+  /** Nothing tells a node that is stopped from a leader that is frozen. */
+  private void assertAPauseWaitsForWordOf(String silent) throws Exception {
+    CommandRun unconfirmed = run("database", "pause", "pharmacy");
+    assertThat(unconfirmed.exitCode()).as("The exit code of pause").isEqualTo(Main.OUTCOME_UNKNOWN);
+    assertThat(unconfirmed.err()).contains("add --stopped=" + silent + ".");
+    run("database", "pause", "pharmacy", "--stopped", silent).assertSucceeded();
+    run("database", "resume", "pharmacy").assertSucceeded();
   }
 
   private JsonNode database(String name) {

@@ -172,6 +172,12 @@ public final class Shard {
     return reign != null;
   }
 
+  /** False once it knows that the database is paused, or that it does not lead. */
+  public boolean mayDeliverTo(Database database) {
+    ApplyQueue queue = state.queues().named(database.getName());
+    return (reign != null || claim != null) && (queue == null || !queue.isPaused());
+  }
+
   public void replay(LogEntry entry) {
     Replayed replayed = state.replay(entry, ports.splits());
     if (replayed == Replayed.APPLIED) {

@@ -11,6 +11,9 @@ public final class Findings {
   /** The same for a node that has tried to mark a pause in the fence. */
   public static final String PAUSE = "pause";
 
+  /** The same for whether that node itself has heard of the pause, and has no call open. */
+  public static final String REST = "rest";
+
   /** There is one such finding for each of {@link DatabaseSpec#namesakesOf}. */
   public static final String SHARED_TABLE = "shared table";
 

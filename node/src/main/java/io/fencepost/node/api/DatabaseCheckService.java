@@ -1,6 +1,7 @@
 package io.fencepost.node.api;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckGrpc;
@@ -16,6 +17,7 @@ import io.fencepost.targets.Findings;
 import io.fencepost.targets.Target;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,9 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
 
   /** For each of two steps, which together stay within the time of a call. */
   private static final long PATIENCE_SECONDS = 12;
+
+  private static final long LOOK_SECONDS = 3;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 
   private static final String SHARED_TABLE =
       "%s is mapped to this very table, so a deletion for either would destroy the other's data. Map all of its columns in one database.";
@@ -70,7 +75,8 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
     try (Target target = policy.connect(DatabaseSpec.checked(database), owner::usage);
         Target asOwner = policy.connect(database, owner)) {
       if (request.getMarkPause()) {
-        return List.of(markPause(asOwner));
+        long sinceNanos = System.nanoTime();
+        return List.of(markPause(asOwner), awaitRest(database, sinceNanos));
       }
       if (request.getCreateTables() && database.getId() != 0) {
         await(asOwner.createTables());
@@ -117,6 +123,24 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
           ? Findings.problem(Findings.PAUSE, why)
           : Findings.warning(Findings.PAUSE, why);
     }
+  }
+
+  /** The mark may be missing, or go with a restore. */
+  private Finding awaitRest(Database database, long sinceNanos) {
+    while (!isAtRest(database)) {
+      if (System.nanoTime() - sinceNanos > TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS)) {
+        return Findings.problem(Findings.REST, "It may still deliver.");
+      }
+      Uninterruptibles.sleepUninterruptibly(BETWEEN_LOOKS);
+    }
+    return Findings.good(Findings.REST, "It delivers nothing until the database is resumed.");
+  }
+
+  private boolean isAtRest(Database database) {
+    return host.router()
+        .map(open -> open.shards().isAtRest(database))
+        .map(answer -> answer.completeOnTimeout(false, LOOK_SECONDS, TimeUnit.SECONDS).join())
+        .orElse(true);
   }
 
   /** Two addresses may lead to one table, so the servers are asked. */

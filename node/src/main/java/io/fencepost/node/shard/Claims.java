@@ -25,7 +25,7 @@ final class Claims {
   private CompletableFuture<Boolean> gap = CompletableFuture.completedFuture(true);
 
   /** 0 unless the log says that this replica leads. */
-  private long term;
+  private volatile long term;
 
   /** Each split is tried once, since one that a move overtakes has no effect. */
   private int lastChild = NO_SHARD;
@@ -49,6 +49,11 @@ final class Claims {
     if (!claimAtNextBorder()) {
       shard.beganLeading(term, tokenSkip.tokensAbove(shard.tokenCeiling()));
     }
+  }
+
+  /** Any thread may ask. If not, a later reign begins from all that is committed by now. */
+  boolean mayReign() {
+    return term > 0;
   }
 
   void stoppedLeading() {

@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +37,7 @@ final class RealPorts {
       StateStore store,
       Surroundings node,
       Splits splits,
+      Predicate<Database> mayDeliver,
       Executor shardThread,
       Consumer<Throwable> crash) {
     // A reign begins with a proposal, so this is its term.
@@ -48,7 +50,7 @@ final class RealPorts {
         own,
         store,
         new WaryDatabases(
-            databases(node, isInTouch, shardThread),
+            databases(node, isInTouch, mayDeliver, shardThread),
             isInTouch,
             call -> own.confirm(term.get(), call)),
         workers(node.workers, store, shardThread, crash),
@@ -86,7 +88,10 @@ final class RealPorts {
   }
 
   private static Databases databases(
-      Surroundings node, BooleanSupplier isInTouch, Executor shardThread) {
+      Surroundings node,
+      BooleanSupplier isInTouch,
+      Predicate<Database> mayDeliver,
+      Executor shardThread) {
     return new Databases() {
       @Override
       public void offer(
@@ -94,8 +99,17 @@ final class RealPorts {
           List<Write> writes,
           Consumer<List<Answer>> answered,
           Consumer<String> failed) {
+        if (!mayDeliver.test(database)) {
+          // It has waited for a round, and a pause or the end of its reign has overtaken it.
+          shardThread.execute(() -> failed.accept("The batch was held back."));
+          return;
+        }
         BooleanSupplier mayLead = WaryDatabases.mayLeadFromNow(isInTouch, System::nanoTime);
-        bringBack(node.target(database).apply(writes, mayLead), shardThread, answered, failed);
+        bringBack(
+            node.call(database, target -> target.apply(writes, mayLead)),
+            shardThread,
+            answered,
+            failed);
       }
 
       @Override
@@ -105,7 +119,11 @@ final class RealPorts {
           boolean withValues,
           Consumer<List<HeldRow>> answered,
           Consumer<String> failed) {
-        bringBack(node.target(database).read(entities, withValues), shardThread, answered, failed);
+        bringBack(
+            node.call(database, target -> target.read(entities, withValues)),
+            shardThread,
+            answered,
+            failed);
       }
     };
   }

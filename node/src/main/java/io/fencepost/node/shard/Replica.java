@@ -100,7 +100,15 @@ final class Replica implements LogListener {
             range,
             databases,
             node.settings,
-            RealPorts.of(log::join, ownEntries, store, node, this::divide, thread, this::crash));
+            RealPorts.of(
+                log::join,
+                ownEntries,
+                store,
+                node,
+                this::divide,
+                this::mayDeliverTo,
+                thread,
+                this::crash));
     claims = new Claims(shard, tokenSkip, node.borders, node.gaps, () -> log().votersForSplit());
     inbox = new Inbox(thread, shard::handle);
     housekeeping = new Housekeeping(store, node, log, this::crash);
@@ -200,6 +208,17 @@ final class Replica implements LogListener {
 
   List<Database> databasesInUse() {
     return leading ? databases : List.of();
+  }
+
+  /** A follower's thread may be busy for long, and is not asked. */
+  CompletableFuture<Boolean> askIfItMayDeliverTo(Database database) {
+    return claims.mayReign()
+        ? CompletableFuture.supplyAsync(() -> mayDeliverTo(database), thread)
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private boolean mayDeliverTo(Database database) {
+    return shard.mayDeliverTo(database);
   }
 
   OperatorCalls operatorCalls() {

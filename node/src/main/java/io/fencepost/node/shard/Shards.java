@@ -215,6 +215,19 @@ public final class Shards implements AutoCloseable {
         .thenApply(all -> reports.stream().map(CompletableFuture::join).toList());
   }
 
+  /**
+   * For a database that every shard has paused. Tells whether no reign here has missed that, and
+   * none has left a call open. If so, this node delivers nothing until the database is resumed.
+   */
+  public CompletableFuture<Boolean> isAtRest(Database database) {
+    List<CompletableFuture<Boolean>> answers =
+        holdings.all().stream().map(replica -> replica.askIfItMayDeliverTo(database)).toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+        .thenApply(
+            all ->
+                answers.stream().noneMatch(CompletableFuture::join) && !node.isCalling(database));
+  }
+
   /** Completes with why it failed, if it did. */
   public CompletableFuture<Optional<Failure>> control(int shard, QueueControl control) {
     return holdings

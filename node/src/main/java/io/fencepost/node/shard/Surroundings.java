@@ -1,5 +1,7 @@
 package io.fencepost.node.shard;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.Settings;
 import io.fencepost.node.Fatal;
@@ -16,6 +18,7 @@ import io.fencepost.targets.Target;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -66,6 +69,7 @@ final class Surroundings implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(daemons("scrubber"));
 
   private final Connections connections;
+  private final Multiset<Integer> openCalls = ConcurrentHashMultiset.create();
   private final BacklogRoom backlogRoom;
   private final Watchdog.Watch workersWatch;
 
@@ -130,6 +134,17 @@ final class Surroundings implements AutoCloseable {
 
   Target target(Database database) {
     return connections.to(database);
+  }
+
+  /** For a reign's call, which may outlast the reign. */
+  <T> CompletableFuture<T> call(Database database, Function<Target, CompletableFuture<T>> call) {
+    CompletableFuture<T> made = call.apply(target(database));
+    openCalls.add(database.getId());
+    return made.whenComplete((answer, failure) -> openCalls.remove(database.getId()));
+  }
+
+  boolean isCalling(Database database) {
+    return openCalls.contains(database.getId());
   }
 
   /** For each list that the node hears of. */
