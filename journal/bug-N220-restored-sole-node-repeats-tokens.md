@@ -4,13 +4,29 @@
 
 **Cause.** The copy looks just like the disk that the node stopped with, and there is no other replica to ask. An override made tokens leap only in a new reign, and ended none of a sole voter's.
 
-**Fix.** In part. An override now makes a sole voter leap at once, above all that the databases hold, and the two messages say to run it. A restore that nobody tells of is still open.
-These ways were weighed, and none was built:
+**Fix.** In part. An override now makes a sole voter leap at once, above all that the databases hold, and the two messages say to run it. A restore that nobody tells of is still open, and **no fix for it is possible** within the promises:
 
-- A leap at every start must pass all that any earlier start may have reached, so it must grow with every start. Leaps of 2^40 would use up the tokens in some 5,000 starts, which a crash loop reaches.
-- A file's inode or time of change shows some copies, but no snapshot of a disk. And a `chown` at every start looks like a copy.
-- Asking the databases at every start would let one that is down stop the node.
+1. Stop the node, and call its folder S. Take every database down. Start the node. It must serve, since a database that is down delays nobody. A client locks an entity, and gets the token t.
+2. Stop the node, put S back, and start it. A new client locks that entity, and gets the token u.
+3. Both starts had the same folder, the same config, no database, no other node and the same request. No promise may rest on a clock, so both may also have read the same time.
+4. So t and u are two independent draws from one distribution, whatever the node does, and u is above t in at most half of all runs.
 
-**Test.** `RestoredSoleNodeTest`. Mutant: `sole-voter-keeps-its-tokens`. The case N220 is expected to fail, and says `gone` with `--control`, which runs the override.
+Each way out adds one of the inputs that step 3 leaves out:
+
+| way | why it was not built |
+| --- | --- |
+| A leap at every start | The start on the copy leaps just as the first one did, so the argument holds. Leaps of 2^40 would also use up the tokens in some 5,000 starts |
+| The wall clock as a lower bound for tokens | It fails with a clock that is behind. To last a century below 2^52, the bound may rise by 1.4 million tokens a second. A start takes 10 million, so quick restarts outrun it. And one clock that is far ahead would use up the tokens for good |
+| Asking the databases at every start | One that is down would stop the node. And none knows of a token that was granted but not delivered |
+| A leap once a database is found ahead | By then a token has gone back, and the alarm already tells the operator |
+| A file's inode or time of change | It shows some copies, but no snapshot of a disk. And a `chown` looks like a copy |
+| Waiting for the operator at every start | It is sound, but no crash or power cut would heal by itself any more |
+
+None of them would bring back the updates that the copy lacks.
+
+What can be done is to say it. The only node of a cluster now warns in its log at every restart that it cannot tell, and names the two commands. That costs nothing.
+An entity whose lost update was delivered is parked with an alarm at its next update, and `database verify` lists all of those. Until then a read gives the copy's value. Of a lost update that was never delivered, no trace is left anywhere.
+
+**Test.** `RestoredSoleNodeTest`. Mutant: `sole-voter-keeps-its-tokens`. The case N220 is expected to fail, and says `gone` with `--control`, which runs the override. In either run it first demands the warning, the alarm, and that `verify` fails.
 
 An independent check read the fix, and found no fault in it.
