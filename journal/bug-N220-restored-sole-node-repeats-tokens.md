@@ -16,8 +16,9 @@ Each way out adds one of the inputs that step 3 leaves out:
 | way | why it was not built |
 | --- | --- |
 | A leap at every start | The start on the copy leaps just as the first one did, so the argument holds. Leaps of 2^40 would also use up the tokens in some 5,000 starts |
+| A random leap at every start | It makes an *equal* token unlikely, and every reign but the first already begins at one of 2.5 million places for that reason. It makes a *lower* one no less likely |
 | The wall clock as a lower bound for tokens | It fails with a clock that is behind. To last a century below 2^52, the bound may rise by 1.4 million tokens a second. A start takes 10 million, so quick restarts outrun it. And one clock that is far ahead would use up the tokens for good |
-| Asking the databases at every start | One that is down would stop the node. And none knows of a token that was granted but not delivered |
+| Asking the databases at every start | One that is down would stop the node. Asking only those that answer leaves the run above as it is. None knows of a token that was granted but not delivered. And an entity whose lost update was delivered would park all the same, since its next write names another predecessor |
 | A leap once a database is found ahead | By then a token has gone back, and the alarm already tells the operator |
 | A file's inode or time of change | It shows some copies, but no snapshot of a disk. And a `chown` looks like a copy |
 | Waiting for the operator at every start | It is sound, but no crash or power cut would heal by itself any more |

@@ -178,6 +178,16 @@ public final class Shard {
     return (reign != null || claim != null) && (queue == null || !queue.isPaused());
   }
 
+  /**
+   * Whether it does not lead, or knows of a pause that no entry on its way can lift. A deposed
+   * leader may know only of an earlier pause, and yet learn that its end was committed.
+   */
+  public boolean isAtRest(Database database) {
+    return claim == null
+        && !mayDeliverTo(database)
+        && (reign == null || !reign.isResuming(database.getName()));
+  }
+
   public void replay(LogEntry entry) {
     Replayed replayed = state.replay(entry, ports.splits());
     if (replayed == Replayed.APPLIED) {

@@ -339,6 +339,10 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     return delivered;
   }
 
+  boolean isAtRest(String database) {
+    return shard.isAtRest(Database.newBuilder().setName(database).build());
+  }
+
   LeaderReport report() {
     return shard.report().orElseThrow();
   }

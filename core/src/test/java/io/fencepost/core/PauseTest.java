@@ -34,6 +34,25 @@ class PauseTest {
     assertThat(outcomes).containsExactly(Optional.of(Failures.OUTCOME_UNKNOWN));
   }
 
+  @Test
+  void aLeaderThatMayYetReplayTheEndOfAPauseIsNotAtRest() {
+    QueueControl.Builder wish = QueueControl.newBuilder().setDatabase("records");
+    shard.control(wish.setPaused(true));
+    assertThat(shard.isAtRest("records")).isTrue();
+
+    shard.stallSyncs();
+    shard.controls(List.of(wish.setPaused(false).build()));
+    assertThat(shard.isAtRest("records")).as("at rest while it resumes").isFalse();
+
+    shard.resume();
+    shard.control(wish.setPaused(true));
+    assertThat(shard.isAtRest("records")).isTrue();
+
+    shard.stallSyncs();
+    shard.interruptReign(Duration.ZERO, Duration.ZERO);
+    assertThat(shard.isAtRest("records")).as("at rest before its reign has begun").isFalse();
+  }
+
   private List<Optional<Failure>> pauseDuringABatch() {
     shard.holdAnswers();
     shard.ask(patch("a", increment("records")));

@@ -31,6 +31,9 @@ final class Controls {
   /** Logged, but not answered until the batches that were under way are back. */
   private final List<Pause> pauses = new ArrayList<>();
 
+  /** The names of the databases whose resumption is proposed, but not yet replayed. */
+  private final List<String> resuming = new ArrayList<>();
+
   Controls(Context context, Predicate<ApplyQueue> isOffering) {
     this.context = context;
     this.isOffering = isOffering;
@@ -43,6 +46,10 @@ final class Controls {
         pause.done().accept(Optional.empty());
       }
     }
+  }
+
+  boolean isResuming(String database) {
+    return resuming.contains(database);
   }
 
   void end() {
@@ -71,9 +78,21 @@ final class Controls {
       giveUp(queue, control.getGiveUp(), done);
     } else if (control.getPaused()) {
       propose(control, () -> await(new Pause(queue, done)), done);
+    } else if (control.hasPaused()) {
+      resume(control, done);
     } else {
       propose(control, () -> done.accept(Optional.empty()), done);
     }
+  }
+
+  private void resume(QueueControl control, Consumer<Optional<Failure>> done) {
+    resuming.add(control.getDatabase());
+    Runnable replayed =
+        () -> {
+          resuming.remove(control.getDatabase());
+          done.accept(Optional.empty());
+        };
+    propose(control, replayed, done);
   }
 
   private void await(Pause pause) {

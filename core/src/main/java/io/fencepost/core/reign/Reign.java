@@ -129,6 +129,10 @@ public final class Reign {
     controls.control(control, done);
   }
 
+  public boolean isResuming(String database) {
+    return controls.isResuming(database);
+  }
+
   public void adopt(AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {
     imports.adopt(request, done, failed);
   }

@@ -213,7 +213,7 @@ final class Replica implements LogListener {
   /** A follower's thread may be busy for long, and is not asked. */
   CompletableFuture<Boolean> askIfItMayDeliverTo(Database database) {
     return claims.mayReign()
-        ? CompletableFuture.supplyAsync(() -> mayDeliverTo(database), thread)
+        ? CompletableFuture.supplyAsync(() -> !shard.isAtRest(database), thread)
         : CompletableFuture.completedFuture(false);
   }
 
