@@ -101,7 +101,11 @@ final class DatabasePauseCommand implements Callable<Integer> {
     try (NodeLinks links = new NodeLinks()) {
       Map<Member, Boolean> roll = links.roll(endpoints.addresses());
       List<Member> answering = roll.keySet().stream().filter(roll::get).toList();
-      Charter charter = links.newestCharter(answering.stream().map(Member::getAddress).toList());
+      Charter charter =
+          answering.stream()
+              .map(it -> links.charter(List.of(it.getAddress())))
+              .max(Comparator.comparingLong(Charter::getVersion))
+              .orElseGet(() -> links.charter(endpoints.addresses()));
       DatabaseCheckRequest request =
           DatabaseCheckRequest.newBuilder()
               .setDatabase(DatabaseList.named(name, charter))
