@@ -20,6 +20,8 @@ In such a cluster, terms have 16 digits after an override. No format or message 
 **Test.** `ShutOutTest.aNodeThatNeverTellsOfTheOverrideIsSentNothing` and `aSilentNodeThatCallsAllTheSameGetsNoVoteAndNoAcknowledgement`, `OverridesTest`, `RestartGuardTest.anOverrideLeapsPastOneThatItHasMissed`, and `UpgradeTest.anOverrideWaitsOnlyForOldNodesThatAnswer`.
 Mutants: `older-node-is-sent-entries`, `silent-node-gets-votes`, `unlisted-override-wins`. Rule `silent_are_not_heard` of the model. Cases: `cases/run N360`, and `cases/run N421`, in which the silent node returns in commit cffc0f2.
 
+Both cases also passed, once each, with nodes of commit 782fd4d among those that answer. Such a node lacks the two rules against a silent node of a still older version, so upgrade it too before that one returns.
+
 Four tests demanded what was wrong, and were changed:
 
 - `UpgradeTest` let an override pass although an older node answered. It now demands the refusal whether or not a split was missed.

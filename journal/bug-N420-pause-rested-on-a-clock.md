@@ -3,7 +3,7 @@
 **How it showed.** The guarantees named it as their one exception. In its case, a leader is frozen in the middle of a batch, and its monotonic clock stands still, as on a suspended machine.
 `pause` exits with 0, a restore takes the mark away, and the leader wakes and writes into the paused database.
 
-Found by its developer, by reading.
+**Who found it.** Found by its developer, by reading.
 
 **Cause.** Without [the mark](bug-N182-deposed-leader-writes-after-pause.md), only the leader's own clock told it that it had been away ([N231](bug-N231-restore-takes-the-pauses-mark-away.md), [N310](bug-N310-frozen-batch-goes-on-after-a-restore.md)).
 Neither side can do better. The frozen node is just as it was before the pause, and after the restore so is the database. So the fault was that `pause` reported success without a word from that node.
