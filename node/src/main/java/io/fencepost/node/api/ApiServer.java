@@ -10,6 +10,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.common.stream.ClosedStreamException;
 import com.linecorp.armeria.common.util.EventLoopGroups;
+import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
@@ -148,10 +149,11 @@ public final class ApiServer implements AutoCloseable {
     return service.serve(context, request);
   }
 
-  private static boolean isBug(Throwable cause) {
+  static boolean isBug(Throwable cause) {
     Status.Code code = Status.fromThrowable(cause).getCode();
     return (code == Status.Code.UNKNOWN || code == Status.Code.INTERNAL)
-        && !(cause instanceof ClosedStreamException || cause instanceof CancellationException);
+        && !(cause instanceof ClosedStreamException || cause instanceof CancellationException)
+        && !Exceptions.isExpected(cause);
   }
 
   /** The path of everything that it serves, for the check of the OpenAPI document. */

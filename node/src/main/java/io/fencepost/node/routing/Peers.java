@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,11 @@ public final class Peers implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration IDENTIFY_TIMEOUT = Duration.ofSeconds(2);
 
+  /** However many other calls are answered meanwhile, which may be on another connection. */
+  private static final Duration LONGEST_PROBE = Duration.ofSeconds(5);
+
   private final Map<String, Channel> channels = new ConcurrentHashMap<>();
+  private final Map<String, Long> answeredNanos = new ConcurrentHashMap<>();
   private final EventLoopGroup loops = EventLoopGroups.newEventLoopGroup(THREADS, "peers", true);
   private final ClientFactory sharedPool;
 
@@ -111,7 +116,9 @@ public final class Peers implements AutoCloseable {
     ClientCalls.asyncUnaryCall(call, question, completing(answer));
     answer.whenComplete(
         (unused, failure) -> {
-          if (answer.isCancelled()) {
+          if (failure == null) {
+            answeredNanos.put(address, System.nanoTime());
+          } else if (answer.isCancelled()) {
             call.cancel("The answer is no longer wanted", null);
           }
         });
@@ -130,14 +137,17 @@ public final class Peers implements AutoCloseable {
    * Like {@link #call}, but if it times out, its connection is closed, and all calls on that fail.
    * After a partition TCP may leave an old connection silent for minutes. Pings would not notice,
    * since none is sent on a connection that is being written to.
+   *
+   * @param silence for which no call at all was answered, since a probe waits behind the others
    */
   <Q, A> CompletableFuture<A> probe(
-      String address, MethodDescriptor<Q, A> method, Q question, Duration timeout) {
+      String address, MethodDescriptor<Q, A> method, Q question, Duration silence) {
     try (ClientRequestContextCaptor captor = Clients.newContextCaptor()) {
-      CompletableFuture<A> answer = call(address, method, question, timeout);
+      CompletableFuture<A> answer = call(address, method, question, LONGEST_PROBE);
       if (captor.isEmpty()) {
         return answer;
       }
+      failOnSilence(answer, address, silence, System.nanoTime(), captor.get().eventLoop());
       RequestLogAccess log = captor.get().log();
       return answer.whenComplete(
           (unused, failure) -> {
@@ -149,6 +159,24 @@ public final class Peers implements AutoCloseable {
             }
           });
     }
+  }
+
+  private void failOnSilence(
+      CompletableFuture<?> probe,
+      String address,
+      Duration silence,
+      long sinceNanos,
+      ScheduledExecutorService loop) {
+    Runnable look =
+        () -> {
+          long lastNanos = answeredNanos.getOrDefault(address, sinceNanos);
+          if (!probe.isDone() && lastNanos - sinceNanos > 0) {
+            failOnSilence(probe, address, silence, lastNanos, loop);
+          } else if (!probe.isDone()) {
+            probe.completeExceptionally(Status.DEADLINE_EXCEEDED.asRuntimeException());
+          }
+        };
+    loop.schedule(look, sinceNanos + silence.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
   /**

@@ -15,6 +15,8 @@ import io.fencepost.protocol.CoordinatorGrpc;
 import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeHealth;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.AllowedHosts;
@@ -31,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -45,6 +48,7 @@ class DirectoryTest {
   private final List<Long> knownVersions = new CopyOnWriteArrayList<>();
   private final AtomicReference<SocketAddress> firstCaller = new AtomicReference<>();
   private volatile boolean failsFirstConnection;
+  private volatile long questionsWaitMillis;
   private volatile ClusterMap peersMap = ClusterMap.getDefaultInstance();
 
   @Test
@@ -62,6 +66,30 @@ class DirectoryTest {
       await()
           .atMost(PATIENCE)
           .until(() -> proxy.connections() > before && directory.view().reachable().contains("b"));
+    }
+  }
+
+  @Test
+  void aPeerThatAnswersOtherCallsIsNotSilentThoughEachQuestionWaitsBehindThem() {
+    questionsWaitMillis = 2_000;
+    try (Server server = startPeer();
+        Peers peers = new Peers(AllowedHosts.ANY);
+        Directory directory = directoryOf(server, peers)) {
+      String address = directory.charter().getMembers(0).getAddress();
+      directory.start();
+
+      await("the busy peer to count as reachable")
+          .atMost(PATIENCE)
+          .until(
+              () -> {
+                var unused =
+                    peers.call(
+                        address,
+                        CoordinatorGrpc.getCallMethod(),
+                        Request.getDefaultInstance(),
+                        PATIENCE);
+                return directory.view().reachable().contains("b");
+              });
     }
   }
 
@@ -234,7 +262,21 @@ class DirectoryTest {
               return;
             }
             knownVersions.add(request.getKnownVersion());
-            answer.onNext(peersMap);
+            ClusterMap map = peersMap;
+            Runnable reply =
+                () -> {
+                  answer.onNext(map);
+                  answer.onCompleted();
+                };
+            var unused =
+                ServiceRequestContext.current()
+                    .eventLoop()
+                    .schedule(reply, questionsWaitMillis, TimeUnit.MILLISECONDS);
+          }
+
+          @Override
+          public void call(Request request, StreamObserver<Response> answer) {
+            answer.onNext(Response.getDefaultInstance());
             answer.onCompleted();
           }
         };
