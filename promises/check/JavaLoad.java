@@ -218,7 +218,8 @@ public class JavaLoad {
     log(write.put("k", "write").put("id", id).put("e", key).put("t", clock()));
     ObjectNode call = begin("patch", key, options).put("id", id);
     return fencepost.patchAsync(key, options, patch).handle((result, error) -> {
-      if (error == null) call.put("out", "saved").put("version", result.version()).put("changed", fingerprint(result, targets));
+      // A repeat leaves out the parts that were deleted since. The judge decides whether it may.
+      if (error == null) call.put("out", "saved").put("version", result.version()).put("changed", fingerprint(result, targets.stream().filter(name -> result.part(name).isPresent()).toList()));
       end(error == null ? call : failed(call, error));
       return null;
     });
