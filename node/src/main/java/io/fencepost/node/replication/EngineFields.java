@@ -7,17 +7,23 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.ReplicatorGroupImpl;
 import com.alipay.sofa.jraft.option.ReplicatorOptions;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.SnapshotExecutor;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.reflect.Reflection;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** What is needed of JRaft's private fields. Its version is pinned. */
 final class EngineFields {
   private static final Field ELECTION_TIMER = field("electionTimer");
   private static final Field CONFIGURATION = field("conf");
   private static final Field LOG = field("logManager");
+  private static final Field SNAPSHOTS = field("snapshotExecutor");
   private static final Field REPLICATORS = field("replicatorGroup");
   private static final Field REPLICATOR_OPTIONS = field(ReplicatorGroupImpl.class, "commonOptions");
 
@@ -44,12 +50,13 @@ final class EngineFields {
   static void promoteLearner(NodeImpl node, Configuration next, Closure done) {
     ConfigurationEntry present = (ConfigurationEntry) read(CONFIGURATION, node);
     Configuration voters = new Configuration(present.getConf().listPeers());
-    write(node, new ConfigurationEntry(present.getId(), voters, present.getOldConf()));
+    write(
+        CONFIGURATION, node, new ConfigurationEntry(present.getId(), voters, present.getOldConf()));
     try {
       // It writes nothing yet: it first waits for a word from the new voter, and for this lock.
       node.changePeers(next, done);
     } finally {
-      write(node, present);
+      write(CONFIGURATION, node, present);
     }
   }
 
@@ -63,6 +70,33 @@ final class EngineFields {
     ReplicatorOptions options =
         (ReplicatorOptions) read(REPLICATOR_OPTIONS, read(REPLICATORS, node));
     options.setLogManager(reads.watch(options.getLogManager()));
+  }
+
+  /**
+   * After one late heartbeat JRaft takes the same leader for a new one, and calls off the copy of
+   * its snapshot. From now on only a new term does.
+   */
+  static void keepCopiesWithinTerm(NodeImpl node) {
+    SnapshotExecutor snapshots = (SnapshotExecutor) read(SNAPSHOTS, node);
+    AtomicLong lastTerm = new AtomicLong(-1);
+    InvocationHandler filter =
+        (proxy, method, arguments) ->
+            method.getName().equals("interruptDownloadingSnapshots")
+                    && arguments[0] instanceof Long term
+                    && lastTerm.getAndSet(term) == term
+                ? null
+                : forward(snapshots, method, arguments);
+    write(SNAPSHOTS, node, Reflection.newProxy(SnapshotExecutor.class, filter));
+  }
+
+  /** For a proxy. */
+  static @Nullable Object forward(Object target, Method method, Object[] arguments)
+      throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException thrown) {
+      throw thrown.getCause();
+    }
   }
 
   /** Whether JRaft can tell the term of that entry. */
@@ -127,9 +161,9 @@ final class EngineFields {
     }
   }
 
-  private static void write(NodeImpl node, ConfigurationEntry configuration) {
+  private static void write(Field field, NodeImpl node, Object value) {
     try {
-      CONFIGURATION.set(node, configuration);
+      field.set(node, value);
     } catch (IllegalAccessException e) {
       throw otherVersion(e);
     }

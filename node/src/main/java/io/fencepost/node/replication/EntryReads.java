@@ -3,12 +3,9 @@ package io.fencepost.node.replication;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's reads of entries for its followers. JRaft first looks whether it has an entry, then
@@ -26,11 +23,11 @@ final class EntryReads {
         LogManager.class,
         (proxy, method, arguments) -> {
           if (!method.getName().equals("getEntry")) {
-            return call(log, method, arguments);
+            return EngineFields.forward(log, method, arguments);
           }
           lock.readLock().lock();
           try {
-            return call(log, method, arguments);
+            return EngineFields.forward(log, method, arguments);
           } finally {
             lock.readLock().unlock();
           }
@@ -40,15 +37,6 @@ final class EntryReads {
   void awaitThoseUnderWay() {
     if (Uninterruptibles.tryLockUninterruptibly(lock.writeLock(), PATIENCE)) {
       lock.writeLock().unlock();
-    }
-  }
-
-  private static @Nullable Object call(LogManager log, Method method, Object[] arguments)
-      throws Throwable {
-    try {
-      return method.invoke(log, arguments);
-    } catch (InvocationTargetException thrown) {
-      throw thrown.getCause();
     }
   }
 }

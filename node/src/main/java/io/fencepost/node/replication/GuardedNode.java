@@ -264,7 +264,8 @@ final class GuardedNode extends NodeImpl {
   }
 
   @Override
-  public Message handleInstallSnapshot(InstallSnapshotRequest request, RpcRequestClosure done) {
+  public @Nullable Message handleInstallSnapshot(
+      InstallSnapshotRequest request, RpcRequestClosure done) {
     if (!hears(request.getServerId()) || !guard.mayFollow(request.getTerm())) {
       return NOT_NOW;
     }
@@ -278,9 +279,20 @@ final class GuardedNode extends NodeImpl {
     if (!client().checkConnection(leader)) {
       return NOT_NOW; // A new replica has no wire to fetch on yet. The leader tries again.
     }
-    snapshotTargetIndex = endIndex;
+    // A snapshot holds only what is committed, so no shorter log can win an election.
+    client()
+        .beginCopy(request, done, () -> storage.syncedMark().logIndex() >= endIndex)
+        .ifPresent(copy -> install(PeerClient.fetchable(request, leader), copy));
+    return null;
+  }
+
+  private void install(InstallSnapshotRequest request, IncomingCopy copy) {
+    snapshotTargetIndex = request.getMeta().getLastIncludedIndex();
     try {
-      return super.handleInstallSnapshot(PeerClient.fetchable(request, leader), done);
+      Optional.ofNullable(super.handleInstallSnapshot(request, copy)).ifPresent(copy::sendResponse);
+    } catch (RuntimeException | Error e) {
+      copy.sendResponse(NOT_NOW);
+      throw e;
     } finally {
       snapshotTargetIndex = 0;
     }

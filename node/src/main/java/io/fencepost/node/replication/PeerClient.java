@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
@@ -81,6 +82,7 @@ class PeerClient implements RpcClient {
   private final Map<Endpoint, Boolean> reached = new ConcurrentHashMap<>();
 
   private final Set<Endpoint> failingTls = ConcurrentHashMap.newKeySet();
+  private final Set<IncomingCopy> copies = ConcurrentHashMap.newKeySet();
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new NamedThreadFactory("replication-out-", true));
@@ -109,6 +111,20 @@ class PeerClient implements RpcClient {
     return request.toBuilder()
         .setUri(request.getUri().replace(host, host.replace(":", COLON_IN_HOST)))
         .build();
+  }
+
+  /** Empty if a copy that is under way has adopted the offer, and will answer its call. */
+  synchronized Optional<IncomingCopy> beginCopy(
+      InstallSnapshotRequest offer, RpcRequestClosure call, BooleanSupplier couldLead) {
+    copies.removeIf(IncomingCopy::isAnswered);
+    for (IncomingCopy underWay : copies) {
+      if (underWay.adopt(offer, call)) {
+        return Optional.empty();
+      }
+    }
+    IncomingCopy copy = new IncomingCopy(offer, call, couldLead);
+    copies.add(copy);
+    return Optional.of(copy);
   }
 
   /** Until this is called, the replica asks for no votes. */
@@ -321,34 +337,56 @@ class PeerClient implements RpcClient {
       callback.executor().execute(() -> callback.complete(NO_VOTE, null));
       return;
     }
-    if (silent.getAsBoolean()
-        && !(request instanceof ReplicaCall call
-            && call.getPurpose() == ReplicaCall.Purpose.LEARN_MARK)) {
-      throw new RemotingException("This replica stands aside");
+    if (request instanceof GetFileRequest part) {
+      fetch(peer, part, callback, timeoutMs);
+      return;
     }
     // A heartbeat has neither. A probe has empty data, and keeps its place among the entries.
     boolean stream =
         request instanceof AppendEntriesRequest append
             && (append.hasData() || append.getEntriesCount() > 0);
-    OpenCalls calls = usable(new Route(peer, stream || request instanceof GetFileRequest));
-    if (calls == null) {
-      throw new RemotingException("Not connected to " + peer);
-    }
+    OpenCalls calls = callsFor(request, new Route(peer, stream));
     if (request instanceof InstallSnapshotRequest install) {
       sendingSnapshot.accept(install.getMeta().getLastIncludedIndex());
     }
-    if (request instanceof GetFileRequest part) {
-      if (!mayFetch.getAsBoolean()) {
-        throw new RemotingException("The disk cannot take the snapshot");
+    // The answer to a heartbeat takes the stream's lock, which is held while old entries are read.
+    calls.make((Message) request, callback, stream || request instanceof ReplicaCall, timeoutMs);
+  }
+
+  private void fetch(Endpoint peer, GetFileRequest part, InvokeCallback engine, long timeoutMs)
+      throws RemotingException {
+    IncomingCopy copy =
+        copies.stream()
+            .filter(each -> each.owns(part))
+            .findAny()
+            .orElseThrow(() -> new RemotingException("The copy is over"));
+    InvokeCallback retrying = copy.retrying(engine);
+    try {
+      if (copy.isGivenUp() || !mayFetch.getAsBoolean()) {
+        copy.giveUp();
+        throw new RemotingException("The copy is given up");
       }
+      OpenCalls calls = callsFor(part, new Route(peer, true));
       SnapshotPart.fetch(
           part,
           requireNonNull(fetchingInto),
-          callback,
-          whenDone -> calls.make(part, whenDone, false, timeoutMs));
-      return;
+          retrying,
+          whenDone -> calls.make(copy.fromLatestReader(part), whenDone, false, timeoutMs));
+    } catch (RemotingException unsent) {
+      engine.executor().execute(() -> retrying.complete(null, unsent));
     }
-    // The answer to a heartbeat takes the stream's lock, which is held while old entries are read.
-    calls.make((Message) request, callback, stream || request instanceof ReplicaCall, timeoutMs);
+  }
+
+  private OpenCalls callsFor(Object request, Route route) throws RemotingException {
+    if (silent.getAsBoolean()
+        && !(request instanceof ReplicaCall call
+            && call.getPurpose() == ReplicaCall.Purpose.LEARN_MARK)) {
+      throw new RemotingException("This replica stands aside");
+    }
+    OpenCalls calls = usable(route);
+    if (calls == null) {
+      throw new RemotingException("Not connected to " + route.peer());
+    }
+    return calls;
   }
 }

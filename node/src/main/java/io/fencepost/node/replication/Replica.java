@@ -176,6 +176,7 @@ final class Replica implements ReplicatedLog {
       throw new IOException("The replica will not start; the lines logged before this say why.");
     }
     EngineFields.sendEntriesThrough(storage.reads(), node);
+    EngineFields.keepCopiesWithinTerm(node);
     EngineFields.startElectionTimerIfLearner(node);
     machine.started();
   }

@@ -40,6 +40,11 @@ final class Snapshotter {
   private volatile boolean underWay;
   private volatile boolean cutForRoom;
   private long sent;
+  private long copiedBytes;
+
+  /** Of the last snapshot from which a part was sent. */
+  private long copiedIndex;
+
   private long lastUnstalledNanos = System.nanoTime();
 
   Snapshotter(
@@ -69,6 +74,10 @@ final class Snapshotter {
       request(); // Only a snapshot releases restarts from asking those who have left.
     }
     long previousIndex = storage.snapshotIndex();
+    if (copies.bytes() != copiedBytes) {
+      copiedBytes = copies.bytes();
+      copiedIndex = previousIndex;
+    }
     if (wanted.get() && previousIndex > 0 && keepsLogAfter(previousIndex, nowNanos)) {
       return;
     }
@@ -94,7 +103,7 @@ final class Snapshotter {
   }
 
   private boolean keepsLogAfter(long index, long nowNanos) {
-    LongSummaryStatistics behind = followers.needing(index, toleratedSilence());
+    LongSummaryStatistics behind = followers.needing(index, toleratedSilence(index));
     boolean lacksRoom = behind.getCount() > 0 && !machine.hasRoomForLog();
     if (lacksRoom && !cutForRoom) {
       LOG.warn("Shard {}: {}", shard, NO_ROOM);
@@ -110,8 +119,11 @@ final class Snapshotter {
         && nowNanos - lastUnstalledNanos < patience.toNanos();
   }
 
-  /** A small snapshot is sent in seconds, so no log is kept to spare a follower that is away. */
-  private Duration toleratedSilence() {
-    return storage.snapshotBytes() < SMALL_SNAPSHOT_BYTES ? PAUSE : RESTART;
+  /**
+   * A small snapshot is sent in seconds, so no log is kept to spare a follower that is away, unless
+   * it may be in the middle of that copy.
+   */
+  private Duration toleratedSilence(long index) {
+    return storage.snapshotBytes() < SMALL_SNAPSHOT_BYTES && index != copiedIndex ? PAUSE : RESTART;
   }
 }

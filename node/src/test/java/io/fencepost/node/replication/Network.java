@@ -14,7 +14,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The real transport, but a test can drop the requests of one replica to another. */
@@ -30,6 +32,9 @@ public final class Network extends PeerRpcFactory {
 
   /** How long a replica waits before it fetches each part of a snapshot. */
   static volatile Duration copyPause = Duration.ZERO;
+
+  /** Sees each request for a part of a snapshot. It may keep the means to send it, and say yes. */
+  static volatile BiPredicate<GetFileRequest, Callable<?>> holdsPart = (part, send) -> false;
 
   private static final Set<String> SWALLOWING = ConcurrentHashMap.newKeySet();
 
@@ -71,6 +76,14 @@ public final class Network extends PeerRpcFactory {
         }
         if (request instanceof GetFileRequest) {
           Uninterruptibles.sleepUninterruptibly(copyPause);
+        }
+        Callable<Boolean> send =
+            () -> {
+              super.invokeAsync(peer, request, context, callback, timeoutMs);
+              return true;
+            };
+        if (request instanceof GetFileRequest part && holdsPart.test(part, send)) {
+          return;
         }
         String detour = DETOURS.get(peer.toString());
         Endpoint reached = detour == null ? peer : Group.peer(detour).getEndpoint();

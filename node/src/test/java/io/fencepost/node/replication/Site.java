@@ -102,11 +102,14 @@ final class Site {
 
   /** A leader whose clock stands still never notices that it has lost its majority. */
   void stopClock() throws ReflectiveOperationException {
-    Group group = new Group(new Roster(charter), charter.getShards(0), member);
     Field timer = NodeImpl.class.getDeclaredField("stepDownTimer");
     timer.setAccessible(true);
-    ((RepeatedTimer) timer.get(NodeManager.getInstance().get(group.id(), Group.peer(group.self()))))
-        .stop();
+    ((RepeatedTimer) timer.get(engine())).stop();
+  }
+
+  GuardedNode engine() {
+    Group group = new Group(new Roster(charter), charter.getShards(0), member);
+    return (GuardedNode) NodeManager.getInstance().get(group.id(), Group.peer(group.self()));
   }
 
   void stop() {
