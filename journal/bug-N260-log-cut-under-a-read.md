@@ -9,4 +9,4 @@ A learner that a sole voter begins to serve while it is still starting is not co
 
 **Test.** `EntryReadsTest`, which stands in for JRaft, and the mutant `log-cut-under-a-read`.
 
-An independent check read the fix and found no fault. No test shows that a running JRaft reads through the watched log.
+An independent check read the fix and found no fault. `aRunningLeaderReadsThroughTheWatchedLog` was added later, with the mutant `leader-reads-unwatched-log`, and shows that a running JRaft reads through the watched log.

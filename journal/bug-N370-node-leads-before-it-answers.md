@@ -12,6 +12,6 @@ Earlier versions do not say so. Among those alone, the node waits until it has h
 Elections, and a leader that hands over because it stops, are as they were. It costs no format or protocol. A slow node gets its shards back later, and the others serve them meanwhile.
 
 **Test.** `HealthTest.aNodeThatStartsIsReachedOnlyOnceAnotherSaysSo`, with the mutant `node-leads-before-it-is-reached`, and `aNodeDoesNotWaitForEarlierVersionsToSayWhomTheyReach`.
-They test the rule, and not that a replica heeds it. The gap itself was seen only once, and was not brought about again.
+`FirstCallTest`, with the mutant `replica-ignores-first-call`, shows that a shard's replica heeds the rule, and `ReplicationTest` that its log heeds the replica. The gap itself was seen only once, and was not brought about again.
 
 An independent check read the change, ran nothing, and found no fault. The rule holds back only the request for a hand-back, so a lone node and an election do not wait for it, and a move waits for a hand-back for 15 s at most. A node that no peer can call never asks, which is what is meant.

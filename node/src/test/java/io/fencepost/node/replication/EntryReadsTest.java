@@ -8,8 +8,10 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.common.reflect.Reflection;
 import io.fencepost.node.health.FailureLatch;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,5 +43,25 @@ class EntryReadsTest {
     assertThat(read).as("the entry that was being read").isNotNull();
     assertThat(log.getEntry(1)).isNull();
     log.close();
+  }
+
+  @Test
+  void aRunningLeaderReadsThroughTheWatchedLog(@TempDir Path root) throws Exception {
+    try (Sites sites = new Sites(root, 3)) {
+      sites.found();
+      Site leader = sites.leader();
+      ReplicaStorage storage = (ReplicaStorage) leader.engine().getServiceFactory();
+      Field field = EntryReads.class.getDeclaredField("lock");
+      field.setAccessible(true);
+      ReentrantReadWriteLock lock = (ReentrantReadWriteLock) field.get(storage.reads());
+
+      lock.writeLock().lock();
+      try {
+        leader.propose("second");
+        Sites.await().alias("a read that a cut would wait for").until(lock::hasQueuedThreads);
+      } finally {
+        lock.writeLock().unlock();
+      }
+    }
   }
 }
