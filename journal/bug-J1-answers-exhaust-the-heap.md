@@ -14,8 +14,8 @@ A pipelined answer is handed to Armeria only in its turn, since by its source Ar
 It costs availability for large records: in the case J1, whose clients are slow, 240 of 6,000 reads were served and the rest were told `BUSY`. The record is still read before it is
 charged, one at a time, since its size is not known before. A forwarded answer is charged only when all of it has come; until then the leader's budget bounds it.
 
-**Test.** `SingleCallTest`, `AnswerRoomTest` and `CallLimitsTest`. Of the last, the three tests of unread answers ran a node out of memory without the fix; the test of readers did not,
-so J1 is shown by its case and by the first. The mutants are `answered-caller-keeps-answer`, `saved-patch-without-room-refused`, `grant-without-room-kept` and `one-reader-takes-all-room`.
+**Test.** `SingleCallTest`, `AnswerRoomTest` and `CallLimitsTest`. Of the last, the three tests of unread answers ran a node out of memory without the fix. The test of readers at first did not,
+since its record was still in memory, where all answers share one copy of it. Now later records push it to the disk, and that test too runs the leader out of memory on the commit before the fix. The mutants are `answers-of-readers-uncounted`, `answered-caller-keeps-answer`, `saved-patch-without-room-refused`, `grant-without-room-kept` and `one-reader-takes-all-room`.
 `cases/run J1 J2` says `gone`. The client of J2 now loses its connection for pipelining too much, so `unreadGrantsAreReleasedAndShutNobodyOut` stays below that limit.
 
 An independent check left 1,000 reads of a 1 MB record unread, at the leader and through a follower, with TLS and heaps of 256 MB. Other callers were served meanwhile.

@@ -16,6 +16,8 @@ public class Application {
     } catch (RefusedException refused) {
       System.out.println("refused " + refused.code());
     }
-    System.out.println("epoll " + io.fencepost.shaded.io.netty.channel.epoll.Epoll.isAvailable());
+    // By name, so that this also compiles with a client that does not hide its Netty.
+    Class<?> epoll = Class.forName("io.fencepost.shaded.io.netty.channel.epoll.Epoll");
+    System.out.println("epoll " + epoll.getMethod("isAvailable").invoke(null));
   }
 }

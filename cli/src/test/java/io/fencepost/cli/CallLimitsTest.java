@@ -55,12 +55,15 @@ class CallLimitsTest {
       CLUSTER.processes().process(CLUSTER.processes().leaderOf("large"));
   private final HttpNode http = new HttpNode(leader);
 
+  /** Later ones push it to the disk. In memory, all its readers would share one copy of it. */
   @BeforeAll
   static void aRecordIsLarge() {
     HttpNode http = new HttpNode(CLUSTER.processes().nodes().get(0));
     String part = '"' + "x".repeat(LARGE_BYTES / 2) + '"';
     String parts = "{\"records\": %s, \"pharmacy\": %s}".formatted(part, part);
-    eventually().untilAsserted(() -> http.commit("large", http.lock("large"), parts).ok());
+    for (String key : List.of("large", "a", "b", "c", "d", "e", "f")) {
+      eventually().untilAsserted(() -> http.commit(key, http.lock(key), parts).ok());
+    }
   }
 
   @AfterEach
