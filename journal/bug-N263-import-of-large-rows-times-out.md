@@ -1,6 +1,8 @@
 # N263. An import of very large rows ran out of time
 
-**How it showed.** Once [the nodes survived a table with thousands of rows of megabytes](bug-D8-import-of-large-rows-stops-nodes.md), `import` gave up with "no answer in time" before it had listed them. Found by the developer of that fix, by running its case.
+**How it showed.** Once [the nodes survived a table with thousands of rows of megabytes](bug-D8-import-of-large-rows-stops-nodes.md), `import` gave up with "no answer in time" before it had listed them.
+
+**Who found it.** Found by the developer of that fix, by running its case.
 
 **Cause.** A page of keys was answered whole or not at all, and the command waits 20 s for that. Nothing remembers that a row was unfit, so each try read the same gigabytes again.
 Smaller pages could not help: a shard reads rows in the order in which they were asked for, so they waited behind the pages that had run out of time.

@@ -1,6 +1,8 @@
 # N500. Abandoned requests added up over a node's shards
 
-**How it showed.** Costly patches of 7 MB for 64 shards came on connections that then closed. They stopped a node with 1 GiB of heap. Found by a developer, by reading the fix of C8.
+**How it showed.** Costly patches of 7 MB for 64 shards came on connections that then closed. They stopped a node with 1 GiB of heap.
+
+**Who found it.** Found by a developer, by reading the fix of C8.
 
 **Cause.** The node's account lets go of a request when its caller has gone, while a shard keeps it until it gets to it. [C8](bug-C8-abandoned-copies-exhaust-the-heap.md) bounded each place where it can wait, but for each shard.
 

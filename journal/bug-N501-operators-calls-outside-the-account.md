@@ -1,7 +1,9 @@
 # N501, N502, N503. Long lists, and the work of cancelled calls, were outside the memory account
 
 **How it showed.** Three hundred calls of `Admin/OverrideGuard`, each with a list of 130,000 tiny elements, left their answers unread, and a node with 512 MiB of heap served nobody (N501). So did commits of 130,000 empty updates (N503).
-Calls of `Admin/Report` and scrapes of `/metrics` that were cancelled could queue any amount of work for a thread that was held up (N502). Found by a developer, by reading.
+Calls of `Admin/Report` and scrapes of `/metrics` that were cancelled could queue any amount of work for a thread that was held up (N502).
+
+**Who found it.** Found by a developer, by reading.
 
 **Cause.** Only a request's parts were charged at what they cost to hold. And a call's charge, like a page's place, ended with the call, while its work and its request stayed in some queue.
 

@@ -1,6 +1,8 @@
 # N504. A budget that shrank below a parked chain refused all of a healthy database's updates
 
-**How it showed.** Found by an independent check, by reading the fix of [C6](bug-C6-one-parked-entity-refuses-all.md), and then shown by a test: once the budget had shrunk to an eighth, one parked entity had all others refused with `BACKLOG_FULL`.
+**How it showed.** Once the budget had shrunk to an eighth, one parked entity had all others refused with `BACKLOG_FULL`.
+
+**Who found it.** Found by an independent check, by reading the fix of [C6](bug-C6-one-parked-entity-refuses-all.md).
 
 **Cause.** The others' room was measured from the budget, which follows the disks and the number of replicas, while a parked chain stays as large as it is.
 
