@@ -10,4 +10,4 @@
 the last quarter of which is for commits, renewals and releases. That is twice what the API lets in, so callers who wait cannot fill it by themselves.
 It costs two atomic operations for each request, and `BUSY` for others while abandoned requests fill it. The metric `kept_bytes` is new. No format changed.
 
-**Test.** `KeptRequestsTest` of the module `node`, and the mutant `kept-requests-unbounded`. After each of its floods, `CallLimitsTest` now also checks that `kept_bytes` returns to 0. The case N500 says `gone`.
+**Test.** `KeptRequestsTest` of the module `node`, and the mutants `kept-requests-unbounded` and `shards-keep-requests-uncounted`. After each of its floods, `CallLimitsTest` now also checks that `kept_bytes` returns to 0. The case N500 says `gone`.
