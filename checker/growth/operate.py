@@ -57,6 +57,7 @@ class Operator:
         if not status:
             self.session.report("did not become balanced", self.members, self.session.any_status())
             raise Stuck
+        self.emptied.clear()  # Every replica is whole again, so no lost disk excuses an override.
         rules.check_layout(status, self.session.report)
         return status
 

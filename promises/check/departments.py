@@ -3,12 +3,11 @@ import json
 import signal
 import time
 
-from drill import Drill, increment
+from drill import ALARM, Drill, increment
 from plans import DELIVER
 from rig import clock, need, together, wait_for
 from ward import Ward, key
 
-ALARM = 15  # seconds until status must raise an alarm
 PARK = 25  # seconds until an update that keeps failing must be parked: the 10 that are promised, and the first tries
 
 # A value of each type that is easily spoilt on its way through JSON.
@@ -47,6 +46,7 @@ class Departments(Drill):
                 command.kill()
             for command in [self.begin("import", name, "--wait", 30) for name in names * 2]:
                 self.verdict(command.wait(150) == 0, "an import did not end", "P52", detail=command.stdout.read()[-500:])
+        self.withdraw("importing", *names)
 
     def rows_behind_its_back(self, name):
         keys = [f"late/{name}/{number}" for number in range(2)]
@@ -64,6 +64,7 @@ class Departments(Drill):
         together(*(lambda at=at: self.rig.command("database", "reconcile", name, keys[at], "--if-version", versions[at], "--keep", "row") for at in range(len(keys))))
         for each in keys:
             self.verdict((parts := self.read(each)[1])[name]["n"] == 70, "reconciling did not keep the row", "P69", detail=parts)
+        self.withdraw("parking", name)
 
     def column_types(self, name):
         """Each row is imported, deleted around Fencepost, and written again from its part."""
@@ -78,6 +79,7 @@ class Departments(Drill):
         self.declare("importing", name)
         self.order("database", "add", *self.describe(name, columns={"table": "samples", "key_column": "entity", "key_prefix": f"{name}/", "fields": {each: each for each in ["n", *columns]}}), "--import")
         self.order("import", name)
+        self.withdraw("importing", name)
         yield
         for entity in "full", "null":
             self.save(f"{name}/{entity}", increment(name))
@@ -103,6 +105,8 @@ class Departments(Drill):
         ward.start()
         self.import_under_faults(names)
         self.around(lambda: self.stop_leader(signal.SIGKILL), *map(self.rows_behind_its_back, names))
+        with self.outage(self.server(self.random.choice(names)), "kill"):  # no part may be unknown any more
+            self.serve(self.everyone(), "P52", "P12", at_least=5)
 
     # Restores
 
@@ -162,6 +166,8 @@ class Departments(Drill):
         for name in names:
             self.verify(name)
             self.verdict(wait_for(lambda: self.state(name).get("restore_alarms") == [], ALARM), "a resync did not clear the alarm", "P49", "P51", detail=self.state(name))
+            self.withdraw("restored", name)
+            self.withdraw("parking", name)
             counts = [row["part"] and row["part"][1] for row in self.server(name).history(name) if row["e"] == "spoilt"]
             self.verdict(counts == [1, -1, 1], "a write around Fencepost was not undone just once", "P70", detail=[name, counts])
 
@@ -171,6 +177,7 @@ class Departments(Drill):
         e = key(number)
         mine = lambda: [row for row in self.state(name).get("parked_chains", []) if row["entity"] == e]
         words = lambda token: ("database", "give-up", name, e, "--token", token, "--reason", "a check", "--yes")
+        self.declare("parking", name)
         self.sql(name, f"insert into refuse values ('{e}')")
         first, second, third = (need("a write", lambda: ward.patch(e, [name], f"refused-{number}-{self.random.random()}")) for _ in range(3))
         need("a parked update", mine, 30)
@@ -184,6 +191,7 @@ class Departments(Drill):
         self.verdict(wait_for(lambda: [row["token"] for row in mine()] == [second], ALARM), "the chain did not go on to its next update", "P48", detail=mine())
         self.sql(name, f"delete from refuse where entity = '{e}'")
         self.order("database", "retry", name, e)
+        self.withdraw("parking", name)
         self.given_up[name] = [(e, first, "a check")]
 
     def keeps_failing(self, ward, name, number):
@@ -191,6 +199,7 @@ class Departments(Drill):
         write = lambda: need("a write", lambda: ward.patch(e, [name], f"stuck-{number}-{self.random.random()}"))
         write()
         need("the row", lambda: self.sql(name, f"select count(*) from patients where entity = '{e}'") == "1", 30)
+        self.declare("parking", name)
         session = self.server(name).hold_rows(name, [e])
         tokens = [write() for _ in range(5)]
         failing = lambda: [row["token"] for row in self.state(name).get("parked_chains", []) if (row["entity"], row["reason"]) == (e, "FAILING")]
@@ -198,6 +207,7 @@ class Departments(Drill):
         yield
         session.communicate()
         self.verdict(wait_for(lambda: self.state(name).get("parked") == 0, ALARM), "an update that kept failing did not go on by itself", "P73", detail=self.state(name))
+        self.withdraw("parking", name)
 
     def missing_fence(self, name):
         fence = self.tables(name)[0]
@@ -215,7 +225,6 @@ class Departments(Drill):
         ward = Ward(self, names, 250, "P48", "P70", "P71", "P73")
         ward.active = range(240)
         self.add(*names)
-        self.declare("parking", *names)
         ward.start()
         self.around(lambda: self.stop_leader(signal.SIGKILL), *(self.give_up(ward, name, 240 + index) for index, name in enumerate(names)))
         self.around(self.split, self.keeps_failing(ward, "pg_ward_columns", 248), self.keeps_failing(ward, "my_ward_columns", 249))

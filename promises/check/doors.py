@@ -209,7 +209,7 @@ class Doors(Drill):
         ward.start()
         self.other_origins()
         self.declare("parking", *names)
-        self.save("rejected", increment(*names).replace('"op": "increment", "path": "/n", "value": 1', f'"op": "add", "path": "/n", "value": "{VALUE}"'))
+        rejected = self.save("rejected", increment(*names).replace('"op": "increment", "path": "/n", "value": 1', f'"op": "add", "path": "/n", "value": "{VALUE}"'))
         for name in names:
             rig.undeliverable[name] = 1
             need("the value is rejected", lambda: self.parked(name), 30)
@@ -224,6 +224,11 @@ class Doors(Drill):
             self.verdict((done := rig.command("database", "check", name)).returncode == 0, "database check found a problem in a sound database", "P54", detail=done.stdout)
         self.unsound_tables()
         self.thefts()
+        for name in names:
+            self.verdict([row["entity"] for row in self.parked(name)] == ["rejected"], "other chains were parked than the one that was rejected", "P47", detail=name)
+            self.order("database", "give-up", name, "rejected", "--token", rejected, "--reason", "a check", "--yes")
+            self.withdraw("parking", name)
+            rig.undeliverable[name] = 0
         watching.clear()
         self.verdict(not (found := self.holding("canary", *self.logs())), "a password or a value is in a node's log", "P63", detail=found)
         for password in PASSWORD, DECOY, OUTSIDE, IN_URL:

@@ -5,8 +5,10 @@ import subprocess
 import time
 from urllib.parse import quote
 
-from plans import REPLACE, Plan
+from plans import REPLACE, SERVE, Plan
 from rig import Store, clock, need, wait_for
+
+ALARM = 15  # seconds until status must raise an alarm, or take it back
 
 
 def path(key, verb=""):
@@ -59,6 +61,15 @@ class Drill(Plan):
     def declare(self, kind, *databases):
         for name in databases:
             self.rig.note(kind, database=name, t=clock())
+
+    def withdraw(self, kind, *databases):
+        """The cause of what was declared is gone. So must its signs be, and they may not return."""
+        sign = {"parking": "parked", "restored": "restore_alarms"}.get(kind)
+        for name in databases:
+            if sign:
+                gone = wait_for(lambda: (state := self.state(name)) and not state[sign], ALARM)
+                self.verdict(gone, "an alarm or a parked chain outlasted its cause", "P47", detail=[name, self.state(name)])
+            self.rig.note("withdrawn", what=kind, database=name, t=clock() + (0 if sign else SERVE))  # a shard hears of an import's end once it serves
 
     def state(self, database):
         return next((each for each in self.rig.status().get("databases", []) if each["name"] == database), {})

@@ -99,9 +99,14 @@ class Judge:
         """The calls that began in it."""
         return self.calls[bisect.bisect_right(self.starts, window["t0"]):bisect.bisect_left(self.starts, window["t1"])]
 
-    def declared(self, kind, database, before):
-        """Whether the plan had said that of this one database."""
-        return any(event["database"] == database and event["t"] < before for event in self.events[kind])
+    def withdrawn(self, kind, declaration):
+        """When it ended, if ever."""
+        return min((event["t"] for event in self.events["withdrawn"]
+                    if (event["what"], event["database"]) == (kind, declaration["database"]) and event["t"] > declaration["t"]), default=float("inf"))
+
+    def declared(self, kind, database, span):
+        """Whether the plan had said that of this one database, and had not withdrawn it before a call or a status began."""
+        return any(event["database"] == database and event["t"] < span["t1"] and span["t0"] < self.withdrawn(kind, event) for event in self.events[kind])
 
     def count(self, promises, number=1):
         for promise in promises:
@@ -368,7 +373,8 @@ class Judge:
             self.count(["P83"] * typescript + ["P67"] * (call["k"] == "empty commit"))
             for name in call.get("unknown", ()):
                 self.count(["P68"])
-                if not self.declared("importing", name, call["t1"]):
+                first = self.entities[call["e"]].writes[call["id"]]["t"] if "copy" in call else call["t0"]  # a copy gets the first one's answer
+                if not self.declared("importing", name, {**call, "t0": first}):
                     self.breach("a part was unknown although its database was not importing", ["P68", "P25"], call["t0"], call=call)
             if call["k"] in ("commit", "patch") or "id" in call:
                 self.count(["P41"])
@@ -458,8 +464,8 @@ class Judge:
         for status in samples:
             self.count(["P47"])
             for name, said in status["databases"].items():
-                if (said["restore_alarms"] and not self.declared("restored", name, status["t1"])
-                        or said["parked"] and status["t1"] < rejecting and not self.declared("parking", name, status["t1"])):
+                if (said["restore_alarms"] and not self.declared("restored", name, status)
+                        or said["parked"] and status["t1"] < rejecting and not self.declared("parking", name, status)):
                     self.breach("a false alarm, or parked although nothing was rejected", ["P47"], status["t0"], database=name, said=said)
 
     def described(self):

@@ -115,6 +115,7 @@ class Overrides(Drill):
         for key in KEYS:
             tokens = [row["token"] for row in history if row["e"] == key]
             self.verdict(tokens == sorted(set(tokens)) and tokens[-1] == versions[key], "a store's tokens went back, or it lacks the last", "P40", "P4", detail=[key, tokens])
+        self.withdraw("parking", "far")
 
     def plan_override(self):
         """Overrides that may lose nothing: with one node silent and then another, with a database down, and after two disks are lost."""
@@ -156,6 +157,7 @@ class Overrides(Drill):
             ward.start()
             versions = self.mend(kept=1)
             self.order("import", name)
+            self.withdraw("importing", name)
         self.comes_back(silent, [behind, forgetful])
         self.bridge(store, versions, n=2)
 

@@ -116,18 +116,28 @@ def of_an_import(_, events):
         "an unknown part is written": ("P68", lambda: calls(out="saved")[0].update(blind=[database["database"]])),
         "a part is unknown unasked": ("P68", lambda: calls(out="seen", allowed=False)[0].update(unknown=[database["database"]])),
         "a caller that allows unknown parts is refused": ("P68", lambda: read_meanwhile().update(out="BUSY")),
+        "a part is unknown after the import has ended": ("P68", lambda: next(each for each in reversed(calls(out="seen", allowed=True))).update(unknown=[database["database"]])),
         "a read waits for a database that is away": ("P68", lambda: read_meanwhile().update(t1=away["t1"] - 0.1)),
     }
 
 
 def of_a_resync(_, events):
-    database, rows, _ = of_the_ward(events)
+    database, rows, calls = of_the_ward(events)
+    name, status = database["database"], next(each for each in reversed(events) if each["k"] == "status")
+    restored = next(each for each in events if each["k"] == "restored" and each["database"] == name)
+    ended = max(each["t"] for each in events if each["k"] == "withdrawn" and each["database"] == name)
+    writes = [each for each in calls(out="saved") if name in each.get("patch", ())]
+    lost = {each["e"] for each in writes if restored["since"] < each["t0"] < restored["t"]}
+    later = next(each for each in writes if each["e"] in lost and each["t0"] > ended)
     hurt = next(row for row in database["history"] if row["e"] == "patient/0")
     return {
         "a resync skips an update of an entity that merely lags": ("P51", lambda: database["history"].remove(rows[-2])),
+        "an entity that was behind misses an update after the resync": ("P51", lambda: database["history"].remove(next(row for row in database["history"] if row["part"] == later["parts"][name]))),
+        "an alarm returns after the resync": ("P47", lambda: status["databases"][name].update(restore_alarms=[1])),
+        "a chain is parked after the resync": ("P47", lambda: status["databases"][name].update(parked=1)),
         "a resync writes twice": ("P70", lambda: database["history"].append(hurt)),
         "a resync leaves an entity behind": ("P51", lambda: database["table"].update({"patient/0": ["old", 1, 0]})),
-        "an alarm is raised for a database that was not restored": ("P47", lambda: next(each for each in reversed(events) if each["k"] == "status")["databases"]["stock"].update(restore_alarms=[1])),
+        "an alarm is raised for a database that was not restored": ("P47", lambda: status["databases"]["stock"].update(restore_alarms=[1])),
     }
 
 

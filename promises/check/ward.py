@@ -167,7 +167,7 @@ def replay(court, promises, calls, state, due):
             court.count(promises)
             if any(call["parts"].get(name) != state.get(name) for name in (state.keys() | call["parts"].keys()) - going - set(call["unknown"])):
                 wrong("the ward was shown other parts than its rows and writes add up to", *promises)
-            if any(not call["allowed"] or not court.declared("importing", name, call["t1"]) for name in call["unknown"]):
+            if any(not call["allowed"] or not court.declared("importing", name, call) for name in call["unknown"]):
                 wrong("a part was unknown to a caller that did not allow it", "P68")
         court.count(["P68"] * bool(call.get("blind")))
         if call.get("lock") is False and any(away["t0"] < call["t0"] and call["t1"] < away["t1"] for away in court.events["away"]):
@@ -178,22 +178,25 @@ def replay(court, promises, calls, state, due):
 
 
 def arrivals(court, promises, name, e, present, due, rows, table):
-    """One entity's history in one database. It is every write, less those given up. If a restore lost one, it may skip to a later one."""
+    """One entity's history in one database. It is every write, less those given up. If a restore lost one, it may skip those from the backup until the resync ended."""
     given_up = {each["token"] for each in court.events["given up"] if (each["database"], each["e"]) == (name, e)}
-    hurt = any(each["database"] == name and each["since"] < write["t"] < each["t"] for each in court.events["restored"] for write in due)
+    losses = [each for each in court.events["restored"] if each["database"] == name and any(each["since"] < write["t"] < each["t"] for write in due)]
+    hurt = lambda write: any(each["since"] < write["t"] < court.withdrawn("restored", each) for each in losses)
     expected = []
     for write in due:
         if write["token"] not in given_up:
-            if write["part"] or present or hurt or not name.endswith("columns"):  # deleting a row that is not there fires no trigger
+            if write["part"] or present or hurt(write) or not name.endswith("columns"):  # deleting a row that is not there fires no trigger
                 expected.append(write)
             present = write["part"]
-    left = iter(expected)
-    in_order = all(any(write["part"] == row["part"] and row["token"] in (None, write["token"]) for write in left) for row in rows)
+    fits = lambda write, row: write["part"] == row["part"] and row["token"] in (None, write["token"])
+    writes_left, rows_left = iter(expected), iter(rows)
+    in_order = all(any(fits(write, row) for write in writes_left) for row in rows)
+    whole = all(any(fits(write, row) for row in rows_left) for write in expected if not hurt(write))
     court.count(promises, len(rows))
     evidence = {"database": name, "entity": e, "due": [(write["token"], write["part"]) for write in expected][-12:], "got": [(row["token"], row["part"]) for row in rows][-12:]}
     if not in_order:
         court.breach("a database of the ward got a write twice, out of order, or that it must not get", [*promises, "P3"], **evidence)
-    elif len(rows) < len(expected) and not hurt:
+    elif not whole:
         court.breach("a database of the ward lacks a write", [*promises, "P2"], **evidence)
     elif table is not None and table.get(e) != present:
         court.breach("a table of the ward does not hold the latest part", promises, holds=table.get(e), latest=present, **evidence)
