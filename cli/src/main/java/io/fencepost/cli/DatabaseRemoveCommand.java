@@ -1,7 +1,10 @@
 package io.fencepost.cli;
 
+import com.google.common.base.Throwables;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.CompareRequest;
+import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.PlacementChange;
 import java.io.IOException;
@@ -9,6 +12,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -19,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "remove",
     description = {
       "Takes a database off the list. Its parts leave every record; its own tables stay as they are.",
-      "Updates that name it are refused first, and it goes only once all earlier ones have been delivered."
+      "Updates that name it are refused first, and it goes only once all earlier ones have been delivered, and a comparison has found them there."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
@@ -32,6 +36,10 @@ import picocli.CommandLine.Parameters;
       "  fencepost database remove lab --discard-backlog"
     })
 final class DatabaseRemoveCommand implements Callable<Integer> {
+  private static final String LACKS =
+      "%1$s lacks updates whose only copy is in the records. %2$s Run `fencepost database resync %1$s` first, or give --discard-backlog to lose them.";
+  private static final String KEPT = "It was not removed, and is listed as before.";
+
   @Mixin private Endpoints endpoints;
   @Mixin private Question question;
 
@@ -84,14 +92,35 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
         list.record(
             PlacementChange.newBuilder().setReplaceDatabase(database.toBuilder().setClosed(true)));
     Database closed = DatabaseList.named(name, charter);
-    if (list.await(charter, Duration.ofSeconds(waitSeconds), this::isDrained)) {
+    try {
+      if (!list.await(charter, Duration.ofSeconds(waitSeconds), this::isDrained)) {
+        throw refusal(new StatusSource(endpoints).fetch(), KEPT);
+      }
+      if (lacksAny()) {
+        throw new IllegalStateException(LACKS.formatted(name, KEPT));
+      }
       return closed;
+    } catch (IllegalStateException refused) {
+      list.record(
+          PlacementChange.newBuilder()
+              .setReplaceDatabase(closed.toBuilder().setClosed(database.getClosed())));
+      throw refused;
     }
-    ClusterStatus status = new StatusSource(endpoints).fetch();
-    list.record(
-        PlacementChange.newBuilder()
-            .setReplaceDatabase(closed.toBuilder().setClosed(database.getClosed())));
-    throw refusal(status, "It was not removed, and is listed as before.");
+  }
+
+  /** An empty queue and no alarm do not tell: it may have been restored while nobody looked. */
+  private boolean lacksAny() throws InterruptedException {
+    Tally tally = new Tally(0);
+    try (ComparisonCalls calls = new ComparisonCalls(endpoints);
+        Sweep sweep = new Sweep(calls, name, 0)) {
+      sweep.records(CompareRequest.getDefaultInstance(), tally);
+    } catch (ExecutionException failed) {
+      throw new IllegalStateException(
+          "%s could not be compared with the records, so it may lack updates. %s Mend it, or give --discard-backlog to lose whatever it lacks. %s"
+              .formatted(name, KEPT, Throwables.getRootCause(failed).getMessage()),
+          failed);
+    }
+    return tally.count(Standing.BEHIND, Standing.DIFFERENT, Standing.UNADOPTED) > 0;
   }
 
   private boolean isDrained(ClusterStatus status) {
@@ -109,9 +138,7 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
 
   private IllegalStateException refusal(ClusterStatus status, String outcome) {
     if (queueIn(status).filter(ClusterStatus.Database::wentBack).isPresent()) {
-      return new IllegalStateException(
-          "%1$s lacks updates whose only copy is in the records. %2$s Run `fencepost database resync %1$s` first, or give --discard-backlog to lose them."
-              .formatted(name, outcome));
+      return new IllegalStateException(LACKS.formatted(name, outcome));
     }
     return new IllegalStateException(
         "%s %s Let its backlog drain, or give --discard-backlog to lose it."

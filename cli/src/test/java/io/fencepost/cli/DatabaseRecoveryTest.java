@@ -66,6 +66,27 @@ class DatabaseRecoveryTest {
   }
 
   @Test
+  void aDatabaseThatWasRestoredWhilePausedIsRemovedOnlyAfterAResync() throws Exception {
+    LocalCluster processes = cluster.processes();
+    deliver("a", "1");
+    processes.stop("pharmacy");
+    cluster.backUp("pharmacy");
+    processes.start("pharmacy");
+    deliver("a", "2");
+    run("database", "pause", "pharmacy");
+    processes.stop("pharmacy");
+    cluster.restore("pharmacy");
+    processes.start("pharmacy");
+
+    assertThat(database("remove", "pharmacy", "--yes", "--wait-seconds=120").err())
+        .as("the answer to the removal")
+        .contains("only copy", "listed as before");
+
+    run("database", "resync", "pharmacy");
+    database("remove", "pharmacy", "--yes", "--wait-seconds=120").assertSucceeded();
+  }
+
+  @Test
   void aDatabaseThatIsAheadIsReportedAgainUntilItIsRestored() throws Exception {
     LocalCluster processes = cluster.processes();
     long first = deliver("a", "1");
