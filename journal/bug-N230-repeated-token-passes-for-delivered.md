@@ -11,6 +11,7 @@ It costs no time and no format, and a reign reserves its second block a little s
 
 This is not exact. With the default block, an update meets the lost token of its entity by chance at most once in 2.5 million, and is then missed only if its first answer is lost too. It does not help where a machine's memory goes back as well (R15),
 since no reign begins then. An exact rule needs a digest beside each token. That is a new column in a table which an account from before stamps may not alter, and which leaders of commit cffc0f2 would not keep up, so it was not built.
+[N440](bug-N440-lost-token-is-drawn-again.md) has since narrowed what remains.
 
 **Test.** `TakenTokenTest.twoReignsThatGoOnFromTheSameLogDoNotGiveTheSameTokens`, and `cases/run N230`. Mutant: `reign-begins-at-its-block`.
 

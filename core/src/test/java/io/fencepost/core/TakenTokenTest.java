@@ -51,6 +51,17 @@ class TakenTokenTest {
   }
 
   @Test
+  void oneThatMayHaveBeenOfferedRaisesAnAlarmIfTheDatabaseHoldsAnotherValue() {
+    stale.setHoldsOther(true);
+    shard.ask(patch("a", increment("pharmacy")));
+    shard.interruptReign(Duration.ZERO, Duration.ZERO);
+    hearStale();
+
+    assertThat(shard.pharmacyQueue().hasAlarm()).as("An alarm is raised").isTrue();
+    assertThat(shard.pharmacyQueue().getPending()).isZero();
+  }
+
+  @Test
   void twoReignsThatGoOnFromTheSameLogDoNotGiveTheSameTokens() {
     List<Long> tokens = new ArrayList<>();
     for (long noise : List.of(0L, 7L, -7L, Long.MIN_VALUE)) {

@@ -14,16 +14,22 @@ public final class FenceRule {
 
   /** The answer to a write, given the token and the value that the database holds. */
   public static Answer judge(Write write, long held, ByteString value) {
-    boolean differs = write.getKind() == Write.Kind.RESTORE && !write.getValue().equals(value);
-    return judge(write, held, !value.isEmpty(), differs);
+    boolean compared = write.getKind() == Write.Kind.RESTORE || seemsRepeated(write, held);
+    return judge(write, held, !value.isEmpty(), compared && !write.getValue().equals(value));
+  }
+
+  /** Whether it is an update under the very token that the database has. */
+  public static boolean seemsRepeated(Write write, long held) {
+    return write.getKind() == Write.Kind.UPDATE && write.getToken() == held;
   }
 
   /**
    * The same, for a database that reads values only where they matter.
    *
    * @param hasRow need only be right for a first write of an entity without a token
-   * @param differs whether the write is a restore, and the database is known to hold another value.
-   *     Only that lets a write pass under the token that the database has, and so only once.
+   * @param differs whether the write is a restore or {@link #seemsRepeated}, and the database is
+   *     known to hold another value. Only that lets a restore pass under the token that the
+   *     database has, and so only once.
    */
   public static Answer judge(Write write, long held, boolean hasRow, boolean differs) {
     if (write.getFirst() && write.getPrevious() == 0 && held == 0 && hasRow) {
@@ -38,8 +44,11 @@ public final class FenceRule {
       return answer.setVerdict(Verdict.REJECTED).setMessage(flaw).build();
     }
     boolean restores = write.getKind() == Write.Kind.RESTORE;
-    if (differs ? write.getToken() < held : write.getToken() <= held) {
-      return answer.setVerdict(Verdict.STALE).build();
+    if (restores && differs ? write.getToken() < held : write.getToken() <= held) {
+      return answer
+          .setVerdict(Verdict.STALE)
+          .setHoldsOther(differs && seemsRepeated(write, held))
+          .build();
     }
     if (!restores && write.getPrevious() != held) {
       return answer.setVerdict(Verdict.GAP).build();

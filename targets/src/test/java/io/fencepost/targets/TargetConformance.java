@@ -81,8 +81,25 @@ public abstract class TargetConformance extends TargetFixture {
   void refusesARepeatAndAnOlderToken() {
     offer(write("a", 5, 0));
     assertThat(offer(write("a", 5, 0, "\"repeat\""), write("a", 4, 5), write("a", 5, 5)))
-        .containsExactly(answer(STALE, 5), answer(STALE, 5), answer(STALE, 5));
+        .containsExactly(staleWithAnotherValue(5), answer(STALE, 5), answer(STALE, 5));
     assertThat(valueOf("a")).isEqualTo("5");
+  }
+
+  @Test
+  void tellsARepeatFromAnotherUpdateWithTheSameToken() {
+    offer(write("a", 5, 0), write("b", 5, 0), write("gone", 4, 0), write("gone", 5, 4, ""));
+    assertThat(offer(write("a", 5, 0), write("gone", 4, 0), write("gone", 5, 4, "")))
+        .containsOnly(answer(STALE, 5));
+    assertThat(offer(of(Kind.TOKEN_ONLY, write("a", 5, 0, "")))).containsOnly(answer(STALE, 5));
+
+    assertThat(offer(write("a", 5, 0, "50"), write("b", 5, 0, ""), write("gone", 5, 4)))
+        .containsOnly(staleWithAnotherValue(5));
+    assertThat(offer(write("a", 5, 0, "50"), write("a", 6, 5), write("a", 6, 5)))
+        .containsExactly(staleWithAnotherValue(5), answer(APPLIED, 6), answer(STALE, 6));
+  }
+
+  private Answer staleWithAnotherValue(long token) {
+    return answer(STALE, token).toBuilder().setHoldsOther(givesValuesBack()).build();
   }
 
   @Test

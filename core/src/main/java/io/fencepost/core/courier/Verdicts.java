@@ -61,6 +61,10 @@ final class Verdicts {
             lookout.tokenWasTaken(entry, held);
             return false;
           }
+          if (answer.getHoldsOther()) {
+            // It is not parked, since someone may merely have changed the row after its delivery.
+            lookout.tokenWasTaken(entry, held);
+          }
           chains.confirm(chain, entry);
           ledger.confirmed(chain, entry);
           return true;

@@ -2,6 +2,8 @@ package io.fencepost.targets.jdbc;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.HeldRow;
@@ -15,6 +17,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * One transaction: hold the stamp, lock the fences, judge the writes, advance the fences, change
@@ -50,11 +54,17 @@ final class Attempt {
     List<Write> passed = new ArrayList<>(writes.size());
     List<Write> withData = new ArrayList<>(writes.size());
     Set<String> withRows = firstsWithRows(connection);
+    Set<Write> falseRepeats =
+        unlikeTheirRows(
+            connection,
+            writes.stream().filter(it -> FenceRule.seemsRepeated(it, tokenBefore(it))).toList());
     for (Write write : writes) {
       long held = advanced.getOrDefault(write.getEntity(), tokenBefore(write));
-      Answer answer =
-          FenceRule.judge(
-              write, held, withRows.contains(write.getEntity()), restores.differs(write));
+      boolean differs =
+          FenceRule.seemsRepeated(write, held)
+              ? falseRepeats.contains(write)
+              : restores.differs(write);
+      Answer answer = FenceRule.judge(write, held, withRows.contains(write.getEntity()), differs);
       answers.add(answer);
       if (answer.getVerdict() == Verdict.APPLIED) {
         advanced.put(write.getEntity(), write.getToken());
@@ -122,6 +132,31 @@ final class Attempt {
         throw new Unfit(
             "It began from a deleted part, but no deletion was ever delivered, so the row is kept. An earlier import may have misread it. Commit what the row should be, and give this update up.");
       }
+    }
+  }
+
+  private Set<Write> unlikeTheirRows(Connection connection, List<Write> some) throws SQLException {
+    if (some.isEmpty()) {
+      return Set.of();
+    }
+    try {
+      List<HeldRow> rows =
+          way.read(connection, Lists.transform(some, Write::getEntity), /* withValues= */ true);
+      return IntStream.range(0, some.size())
+          .filter(
+              i ->
+                  rows.get(i).hasValue()
+                      && !way.matches(some.get(i).getValue(), rows.get(i).getValue()))
+          .mapToObj(some::get)
+          .collect(Collectors.toSet());
+    } catch (Ration.Exceeded tooMany) {
+      if (some.size() == 1) {
+        return Set.copyOf(some); // Several large rows have its key.
+      }
+      int half = some.size() / 2;
+      return Sets.union(
+          unlikeTheirRows(connection, some.subList(0, half)),
+          unlikeTheirRows(connection, some.subList(half, some.size())));
     }
   }
 

@@ -90,7 +90,8 @@ class OnceTest extends OnEachServer {
 
     assertThat(offer(target, write("a", 2, 1), write("b", 2, 0)))
         .as("Answers to late copies")
-        .containsExactly(answer(STALE, 3), answer(STALE, 2));
+        .containsExactly(
+            answer(STALE, 3), answer(STALE, 2).toBuilder().setHoldsOther(true).build());
 
     assertThat(effects()).containsExactly("a 1");
   }
