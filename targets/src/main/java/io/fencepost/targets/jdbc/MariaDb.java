@@ -2,11 +2,12 @@ package io.fencepost.targets.jdbc;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
-import com.google.common.collect.Lists;
+import java.math.BigDecimal;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,6 +27,9 @@ record MariaDb(String url) implements Dialect {
   static final int NO_SUCH_TABLE = 1146;
   private static final int LOCK_WAIT_TIMEOUT = 1205;
   private static final int SIGNALLED = 1644;
+
+  private static final int MAX_DECIMAL_DIGITS = 65;
+  private static final int MAX_DECIMAL_PLACES = 38;
 
   /** A table's lock gives the same error as a row's, so the length of the wait tells them apart. */
   private static final int TABLE_WAIT_SECONDS = 3;
@@ -167,11 +171,16 @@ record MariaDb(String url) implements Dialect {
     if (refusal.isPresent()) {
       throw new SQLException(refusal.get());
     }
+    List<List<@Nullable Object>> bound = new ArrayList<>();
+    for (List<JsonNode> run : runs) {
+      List<@Nullable Object> arguments = new ArrayList<>();
+      for (JsonNode value : run) {
+        arguments.add(isBeyondLong(value) ? numberOf(value) : bound(value));
+      }
+      bound.add(arguments);
+    }
     try {
-      updateEach(
-          connection,
-          withoutDo(sql),
-          Lists.transform(runs, run -> run.stream().map(MariaDb::bound).toList()));
+      updateEach(connection, withoutDo(sql), bound);
     } catch (SQLException failure) {
       throw withoutSplicedData(sql, failure);
     }
@@ -306,6 +315,27 @@ record MariaDb(String url) implements Dialect {
       return value.asLong();
     }
     return Fields.text(value);
+  }
+
+  static boolean isBeyondLong(JsonNode value) {
+    return value.isNumber() && !(value.isIntegralNumber() && value.canConvertToLong());
+  }
+
+  /** A statement would compare two texts letter by letter, and compute with them inexactly. */
+  private static Number numberOf(JsonNode value) throws Unfit {
+    BigDecimal given = value.decimalValue();
+    BigDecimal exact = new BigDecimal(given.unscaledValue(), given.scale());
+    long whole = Math.max(1, (long) exact.precision() - exact.scale());
+    if (exact.scale() <= MAX_DECIMAL_PLACES
+        && whole + Math.max(0, exact.scale()) <= MAX_DECIMAL_DIGITS) {
+      return exact;
+    }
+    double near = exact.doubleValue();
+    if (Double.isFinite(near) && BigDecimal.valueOf(near).compareTo(exact) == 0) {
+      return near;
+    }
+    throw new Unfit(
+        "Neither a DECIMAL nor a DOUBLE can hold one of its numbers. Round it, or save it as a string.");
   }
 
   /** A procedure may splice data into SQL of its own, which the server's complaint then quotes. */

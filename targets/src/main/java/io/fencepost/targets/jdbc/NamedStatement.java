@@ -119,7 +119,7 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
   Optional<String> uncastNumberAmong(List<JsonNode> arguments) {
     return IntStream.range(0, parameters.size())
         .filter(i -> parameters.get(i).startsWith(FIELD) && !cast.contains(i))
-        .filter(i -> arguments.get(i).isIntegralNumber() || arguments.get(i).isBoolean())
+        .filter(i -> arguments.get(i).isNumber() || arguments.get(i).isBoolean())
         .mapToObj(parameters::get)
         .findFirst();
   }

@@ -58,7 +58,7 @@ final class Positions {
         String parameter = statement.parameters().get(i);
         if (!List.of("token", "previous").contains(parameter)
             && type.mayGet(destinations.get().get(i))
-            && isPosition(String.valueOf(MariaDb.bound(arguments.get(i))), type)) {
+            && isPosition(arguments.get(i), statement.cast().contains(i), type)) {
           return Optional.of(NO_MEMBER.formatted(parameter, type.owner()));
         }
       }
@@ -66,7 +66,13 @@ final class Positions {
     return Optional.empty();
   }
 
-  private static boolean isPosition(String text, Enumeration type) {
+  private static boolean isPosition(JsonNode value, boolean isCast, Enumeration type) {
+    if (MariaDb.isBeyondLong(value) && !isCast) {
+      // The server rounds it.
+      int members = type.members().size();
+      return Math.abs(value.doubleValue()) < (type.isSet() ? Math.pow(2, members) : members + 1);
+    }
+    String text = String.valueOf(MariaDb.bound(value));
     if (!DIGITS.matcher(text).matches() || type.members().contains(text.replaceFirst(" +$", ""))) {
       return false;
     }

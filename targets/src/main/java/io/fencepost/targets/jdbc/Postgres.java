@@ -61,6 +61,15 @@ record Postgres(String url) implements Dialect {
         AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
       LIMIT 1""";
 
+  /** What is set for the account or the database, or NULL. */
+  private static final String OWN_SETTING =
+      """
+      (SELECT split_part(entry, '=', 2) FROM pg_db_role_setting, unnest(setconfig) AS entry
+        WHERE lower(split_part(entry, '=', 1)) = '%s'
+          AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+          AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+        ORDER BY setrole DESC, setdatabase DESC LIMIT 1)""";
+
   @Override
   public Properties driverProperties() {
     Properties properties = new Properties();
@@ -84,7 +93,8 @@ record Postgres(String url) implements Dialect {
    *
    * <p>The driver sets the node's own time zone, in which a statement would mean another moment on
    * each node. The server's default is out of sight by then, so the zone is the one that is set for
-   * the account or the database, or else that of the server's log, which begins as the same.
+   * the account or the database, or else that of the server's log, which begins as the same. The
+   * driver's style of dates likewise hides the order of day and month that is set for either.
    *
    * <p>The server looks for a deadlock after a second. A lock's time-out must come later, or a
    * deadlock would pass for a row that stays locked.
@@ -96,15 +106,18 @@ record Postgres(String url) implements Dialect {
         SET statement_timeout = '%ss'; SET jit = off; SET random_page_cost = 1.1;
         SET client_min_messages = warning; SET extra_float_digits = 3; SET bytea_output = hex;
         SET IntervalStyle = postgres; SET xmloption = content; SET array_nulls = on;
-        SELECT set_config('TimeZone', coalesce((
-          SELECT substr(entry, 10) FROM pg_db_role_setting, unnest(setconfig) AS entry
-          WHERE lower(left(entry, 9)) = 'timezone='
-            AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
-            AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-          ORDER BY setrole DESC, setdatabase DESC LIMIT 1), current_setting('log_timezone')), false);
+        SELECT set_config('TimeZone', coalesce(%s, current_setting('log_timezone')), false);
+        SELECT set_config('DateStyle', CASE WHEN it ~* 'ymd' THEN 'ISO, YMD'
+          WHEN it ~* 'mdy|us|noneuro' THEN 'ISO, MDY' WHEN it ~* 'dmy|euro|german' THEN 'ISO, DMY'
+          ELSE 'ISO' END, false) FROM (SELECT %s AS it) AS own;
         SELECT set_config('synchronous_commit', 'on', false)
         WHERE current_setting('synchronous_commit') = 'off'"""
-        .formatted(IDLE_SECONDS, LOCK_TIMEOUT_MILLIS, Calls.DEADLINE_SECONDS);
+        .formatted(
+            IDLE_SECONDS,
+            LOCK_TIMEOUT_MILLIS,
+            Calls.DEADLINE_SECONDS,
+            OWN_SETTING.formatted("timezone"),
+            OWN_SETTING.formatted("datestyle"));
   }
 
   @Override

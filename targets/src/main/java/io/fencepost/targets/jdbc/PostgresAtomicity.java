@@ -5,6 +5,8 @@ import java.sql.SQLException;
 
 /** A transaction holds a lock on every table that it has written, by whatever means. */
 final class PostgresAtomicity implements Atomicity {
+  static final String RUN_DEFERRED = "SET CONSTRAINTS ALL IMMEDIATE; ".repeat(8);
+
   /** A temporary table promises nothing beyond its session, so it may serve as scratch. */
   private static final String FRAGILE_AND_WRITTEN =
       """
@@ -18,14 +20,15 @@ final class PostgresAtomicity implements Atomicity {
    * A deferred trigger may defer another, and the server does not say whether one is left. So they
    * are run several times over, and whatever is left for the commit after that can write nothing.
    *
-   * <p>A procedure, or a reload of the server's settings, may have turned the commit's sync off.
+   * <p>A procedure, or a reload of the server's settings, may have turned the commit's sync off. It
+   * is set even if it is on, since another reload may come before the commit.
    */
   private static final String END_OF_WRITING =
-      "SET CONSTRAINTS ALL IMMEDIATE; ".repeat(8)
+      RUN_DEFERRED
           + """
           SET TRANSACTION READ ONLY;
-          SELECT set_config('synchronous_commit', 'on', true)
-          WHERE current_setting('synchronous_commit') = 'off'""";
+          SELECT set_config('synchronous_commit', replace(it, 'off', 'on'), true)
+          FROM current_setting('synchronous_commit') AS it""";
 
   @Override
   public void requireBeforeCommit(Connection connection) throws SQLException {

@@ -1,10 +1,12 @@
 package io.fencepost.targets.jdbc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
+import java.nio.charset.Charset;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -15,16 +17,22 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.postgresql.util.PSQLWarning;
 
 /** Each statement takes its rows as arrays. */
 final class PostgresFence implements FenceTable {
+  private static final Pattern ESCAPED = Pattern.compile("\1\4(\\p{XDigit}{6})");
+
   private final String name;
   private final boolean keepsValues;
   private final String lock;
   private final String insert;
   private final String update;
+
+  /** The database's, as of the latest statement. */
+  private volatile Charset encoding = UTF_8;
 
   PostgresFence(String name, boolean keepsValues) {
     this.name = name;
@@ -89,6 +97,7 @@ final class PostgresFence implements FenceTable {
   @Override
   public Map<String, Long> lock(Connection connection, List<String> sortedEntities)
       throws SQLException {
+    encoding = PostgresEncoding.of(connection);
     Map<String, Long> tokens = new HashMap<>();
     Sql.query(
         connection,
@@ -100,6 +109,7 @@ final class PostgresFence implements FenceTable {
 
   @Override
   public void insert(Connection connection, List<Write> writes) throws SQLException {
+    encoding = PostgresEncoding.of(connection);
     if (!writes.isEmpty()) {
       expect(writes, Sql.update(connection, insert, arrays(writes)));
     }
@@ -107,6 +117,7 @@ final class PostgresFence implements FenceTable {
 
   @Override
   public void update(Connection connection, List<List<Write>> rounds) throws SQLException {
+    encoding = PostgresEncoding.of(connection);
     int[] changed =
         Sql.updateEach(connection, update, Lists.transform(rounds, this::arraysWithPrevious));
     for (int i = 0; i < changed.length; i++) {
@@ -137,6 +148,7 @@ final class PostgresFence implements FenceTable {
   @Override
   public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException {
+    encoding = PostgresEncoding.of(connection);
     String sql = select(withValues) + " WHERE entity = ANY(?::text[])";
     return rows(connection, sql, Collections.singletonList(keys(entities)), withValues);
   }
@@ -144,6 +156,7 @@ final class PostgresFence implements FenceTable {
   @Override
   public List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
       throws SQLException {
+    encoding = PostgresEncoding.of(connection);
     String sql =
         "%s WHERE entity > ? AND (token > 0%s) ORDER BY entity LIMIT ?"
             .formatted(select(withValues), keepsValues ? " OR value IS NOT NULL" : "");
@@ -152,7 +165,8 @@ final class PostgresFence implements FenceTable {
 
   @Override
   public Comparator<String> order() {
-    return Comparator.comparing(entity -> keyOf(entity).getBytes(UTF_8), Arrays::compareUnsigned);
+    return Comparator.comparing(
+        entity -> keyOf(entity).getBytes(encoding), Arrays::compareUnsigned);
   }
 
   private void expect(List<Write> writes, int changedRows) throws Unfit {
@@ -196,16 +210,31 @@ final class PostgresFence implements FenceTable {
     return arrays;
   }
 
-  private static String[] keys(List<String> entities) {
-    return entities.stream().map(PostgresFence::keyOf).toArray(String[]::new);
+  private String[] keys(List<String> entities) {
+    return entities.stream().map(this::keyOf).toArray(String[]::new);
   }
 
-  /** Text cannot hold character 0. It is kept as 1 3, and character 1 as 1 2. */
-  private static String keyOf(String entity) {
-    return entity.replace("\1", "\1\2").replace("\0", "\1\3");
+  /**
+   * Text cannot hold character 0. It is kept as 1 3, and character 1 as 1 2. One that the encoding
+   * lacks is kept as 1 4 and its number.
+   */
+  private String keyOf(String entity) {
+    String key = entity.replace("\1", "\1\2").replace("\0", "\1\3");
+    return PostgresEncoding.holds(encoding, key)
+        ? key
+        : key.codePoints().mapToObj(this::spell).collect(joining());
+  }
+
+  private String spell(int codePoint) {
+    String plain = Character.toString(codePoint);
+    return PostgresEncoding.holds(encoding, plain) ? plain : "\1\4%06x".formatted(codePoint);
   }
 
   private static String entityOf(String key) {
-    return key.replace("\1\3", "\0").replace("\1\2", "\1");
+    return ESCAPED
+        .matcher(key)
+        .replaceAll(it -> Character.toString(Integer.parseInt(it.group(1), 16)))
+        .replace("\1\3", "\0")
+        .replace("\1\2", "\1");
   }
 }

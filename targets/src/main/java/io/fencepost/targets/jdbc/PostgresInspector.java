@@ -60,7 +60,12 @@ final class PostgresInspector implements Inspector {
     if (is(connection, "transaction_read_only", "on")) {
       findings.add(Findings.problem("rights", "The server is read-only. Name the primary."));
     }
-    if (!is(connection, "server_encoding", "UTF8")) {
+    if (PostgresEncoding.known(connection).isEmpty()) {
+      findings.add(
+          Findings.problem(
+              "mapping",
+              "One key that the database's encoding lacks would stop verify and resync. Use UTF8."));
+    } else if (!is(connection, "server_encoding", "UTF8")) {
       findings.add(
           Findings.warning(
               "mapping", "The database's encoding is not UTF8, so some text may be rejected."));

@@ -52,6 +52,7 @@ final class RowWriter {
     List<String> present = keys.stream().filter(held::containsKey).toList();
     if (!present.isEmpty()) {
       requireOneRowEach(table.delete(present), present.size());
+      table.runDeferredTriggers();
       if (!table.find(present).isEmpty()) {
         throw new Unfit(
             "After the deletion, %s still had the row. A trigger, rule or policy kept it without an error."
@@ -80,6 +81,7 @@ final class RowWriter {
       table.insert(inserts);
     }
     if (!rows.isEmpty()) {
+      table.runDeferredTriggers();
       readBack(rows);
     }
   }

@@ -42,6 +42,9 @@ interface Rows {
 
   void noteDeleted(List<String> keys) throws SQLException;
 
+  /** Runs the triggers that would otherwise change rows at the commit. */
+  default void runDeferredTriggers() throws SQLException {}
+
   /** The statements on the department's table that a delivery needs the rights for. */
   List<String> statements();
 }

@@ -124,6 +124,106 @@ class WholeEffectTest extends OnEachServer {
   }
 
   @Test
+  void aRowThatAPolicyMayHideNeverPassesForAbsent() {
+    if (server == Server.POSTGRES) {
+      server.execute("CREATE TABLE t (id int PRIMARY KEY, v int)");
+      Target target = connect(MAPPING);
+      offer(target, write("1", 1, 0, json("{'v':5}")));
+      server.execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
+
+      for (String policy :
+          List.of(
+              "CREATE POLICY others ON t TO pg_monitor USING (true)",
+              "CREATE POLICY some_of_it ON t USING (v <> 5)",
+              "CREATE POLICY narrow ON t AS RESTRICTIVE FOR SELECT USING (v <> 5)",
+              "CREATE POLICY all_of_it ON t USING (true)")) {
+        server.execute(policy);
+        assertThatThrownBy(() -> target.read(List.of("1"), true).join())
+            .hasMessageContaining("may hide rows");
+        assertThatThrownBy(() -> offer(connect(MAPPING), write("1", 2, 1, "")))
+            .hasMessageContaining("may hide rows");
+        assertThat(problemsOf(target)).contains("may hide rows");
+      }
+
+      server.execute("DROP POLICY narrow ON t");
+      assertThat(verdicts(target, write("1", 2, 1, ""))).containsExactly(APPLIED);
+      assertThat(server.query("SELECT id FROM t")).isEmpty();
+    }
+  }
+
+  @Test
+  void whatADeferredTriggerUndoesIsRejected() {
+    if (server == Server.POSTGRES) {
+      server.execute(
+          "CREATE TABLE t (id int PRIMARY KEY, v int)",
+          """
+          CREATE FUNCTION cap() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE t SET v = 100 WHERE v > 100;
+            IF TG_OP = 'DELETE' THEN INSERT INTO t VALUES (OLD.*); END IF;
+            RETURN NULL;
+          END $$""",
+          """
+          CREATE CONSTRAINT TRIGGER cap AFTER INSERT OR DELETE ON t INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION cap()""");
+      Target target = connect(MAPPING);
+
+      assertThat(
+              verdicts(
+                  target, write("1", 1, 0, json("{'v':250}")), write("2", 1, 0, json("{'v':5}"))))
+          .containsExactly(REJECTED, APPLIED);
+      assertThat(verdicts(target, write("2", 2, 1, ""))).containsExactly(REJECTED);
+    }
+  }
+
+  @Test
+  void aStatementGetsAFractionAsANumber() {
+    if (server == Server.MARIADB) {
+      server.execute(
+          "CREATE TABLE t (lesser decimal(9, 2), cost decimal(9, 2), huge double)",
+          "CREATE TABLE kinds (kind ENUM('a', 'b', 'c'))",
+          "CREATE TABLE doses (dose ENUM('2.5', '1.5'))");
+      Target target =
+          connect(
+              statement(
+                  "INSERT INTO t VALUES (LEAST(:value.a, :value.b), :value.c * 3, :value.d)"));
+
+      assertThat(
+              verdicts(
+                  target,
+                  write("1", 1, 0, json("{'a':10.5,'b':9.5,'c':1.005,'d':1e300}")),
+                  write("2", 1, 0, json("{'d':1e999999999}"))))
+          .containsExactly(APPLIED, REJECTED);
+      assertThat(server.query("SELECT CONCAT_WS(' ', lesser, cost, huge) FROM t"))
+          .containsExactly("9.50 3.02 1e300");
+      for (String table : List.of("kinds", "doses")) {
+        Target listed = connect(statement("INSERT INTO %s VALUES (:value.a)".formatted(table)));
+        assertThat(verdicts(listed, write(table, 1, 0, json("{'a':1.5}"))))
+            .containsExactly(REJECTED);
+      }
+      offer(
+          connect(statement("INSERT INTO doses VALUES (CAST(:value.a AS CHAR))")),
+          write("doses", 1, 0, json("{'a':1.5}")));
+      assertThat(server.query("SELECT dose FROM doses")).containsExactly("1.5");
+    }
+  }
+
+  @Test
+  void aStatementReadsADateInTheOrderThatIsSetForTheAccount() {
+    if (server == Server.POSTGRES) {
+      server.execute(
+          "CREATE TABLE t (born date)", "ALTER ROLE CURRENT_USER SET DateStyle = 'ISO, DMY'");
+      try {
+        offer(
+            connect(statement("INSERT INTO t VALUES (:value.born)")),
+            write("1", 1, 0, json("{'born':'04/01/1990'}")));
+      } finally {
+        server.execute("ALTER ROLE CURRENT_USER RESET DateStyle");
+      }
+      assertThat(server.query("SELECT born::text FROM t")).containsExactly("1990-01-04");
+    }
+  }
+
+  @Test
   void aKeyThatNamesSeveralRowsIsNeitherAdoptedNorWritten() {
     server.execute("CREATE TABLE t (id int, v int)", "INSERT INTO t VALUES (7, 1), (7, 2), (8, 3)");
     if (server == Server.POSTGRES) {

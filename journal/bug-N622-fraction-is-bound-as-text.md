@@ -1,0 +1,12 @@
+# N622. MariaDB's statements got a fraction as text
+
+**How it showed.** With no fault at all, `LEAST(:value.dose, :value.most)` of 10.5 and 9.5 stored 10.5, and 1.005 times 3 stored 3.01.
+
+**Who found it.** An independent tester of the clients and connectors, on real processes.
+
+**Cause.** A fraction was bound as text, to keep its digits. The server compares two texts letter by letter, and computes with them as doubles.
+
+**Fix.** A number is bound as a `DECIMAL`, or beyond that type's range as a `DOUBLE` that has the same digits. Any other is rejected. The rules that keep a whole number from being taken for an `ENUM`'s position now hold for every number.
+The cost is those rejections, and that a text column which is given the number `1e3` holds `1000`.
+
+**Test.** `WholeEffectTest.aStatementGetsAFractionAsANumber`, the mutant `fraction-bound-as-text`, and the case N622.
