@@ -2,6 +2,7 @@ package io.fencepost.core;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.MemoryTables;
@@ -59,6 +60,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private final List<Runnable> unsynced = new ArrayList<>();
   private final List<Runnable> heldAnswers = new ArrayList<>();
   private final Map<Long, Response> responses = new HashMap<>();
+  private final Set<ByteString> backlogRowsRead = new HashSet<>();
   private int recordsRead;
   private final MemoryTables tables =
       new MemoryTables() {
@@ -66,6 +68,20 @@ final class LoneShard implements Log, Databases, Workers, Caller {
         public byte @Nullable [] get(Table table, byte[] key) {
           recordsRead += table == Table.RECORDS ? 1 : 0;
           return super.get(table, key);
+        }
+
+        @Override
+        public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
+          return super.scan(
+              table,
+              from,
+              until,
+              (key, row) -> {
+                if (table == Table.BACKLOG) {
+                  backlogRowsRead.add(ByteString.copyFrom(key));
+                }
+                return visitor.visit(key, row);
+              });
         }
       };
   private final Supplier<Shard> newShard;
@@ -286,6 +302,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   void restartFrom(Consumer<ShardImage.Builder> change) {
     ShardImage.Builder image = shard.image().get().toBuilder();
     change.accept(image);
+    backlogRowsRead.clear();
     shard = newShard.get();
     shard.restore(image.build());
     shard.beganLeading(3, 0);
@@ -364,8 +381,18 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     return tables.rows(Storage.Table.BACKLOG).size();
   }
 
+  /** Since the last restart. Each counts once. */
+  int backlogRowsRead() {
+    return backlogRowsRead.size();
+  }
+
   QueueReport pharmacyQueue() {
     return shard.report().orElseThrow().getQueues(1);
+  }
+
+  /** With it go all others but "records". */
+  void takePharmacyDown() {
+    pharmacyUp = false;
   }
 
   void bringPharmacyBack() {

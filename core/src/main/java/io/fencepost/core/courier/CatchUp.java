@@ -19,7 +19,6 @@ final class CatchUp {
   /** The sweep leaves room in hand, and in the database's own queue, for fresh updates. */
   private static final int MAX_ENTRIES_IN_HAND_TO_SWEEP = 3 * Batch.MAX_ENTRIES / 2;
 
-  private static final long MAX_BYTES_IN_HAND = 16 << 20;
   private static final long REST_NANOS = 100_000_000;
 
   /** With parked chains, a sweep can pass over much and find nothing to do. */
@@ -29,15 +28,19 @@ final class CatchUp {
   private final Chains chains;
   private final Pace pace;
   private final Ports ports;
+  private final Hands hands;
   private final Runnable onFetched;
   private String sweptTo;
   private long restUntilNanos;
+  private int bytesBeingRead;
 
-  CatchUp(ApplyQueue queue, Chains chains, Pace pace, Ports ports, Runnable onFetched) {
+  CatchUp(
+      ApplyQueue queue, Chains chains, Pace pace, Ports ports, Hands hands, Runnable onFetched) {
     this.queue = queue;
     this.chains = chains;
     this.pace = pace;
     this.ports = ports;
+    this.hands = hands;
     this.onFetched = onFetched;
     sweptTo = queue.sweptTo();
   }
@@ -46,10 +49,17 @@ final class CatchUp {
     return sweptTo;
   }
 
-  void fetchIfDue(long nowNanos) {
-    if (chains.isFetching()
-        || chains.fetchedEntries() >= MAX_ENTRIES_IN_HAND
-        || chains.fetchedBytes() >= MAX_BYTES_IN_HAND) {
+  /** With what the read in flight may bring. */
+  long bytesInHand() {
+    return chains.fetchedBytes() + bytesBeingRead;
+  }
+
+  void fetchIfDue(long nowNanos, boolean mayBeDown) {
+    if (chains.isFetching() || chains.fetchedEntries() >= MAX_ENTRIES_IN_HAND) {
+      return;
+    }
+    int bytes = hands.roomToRead(queue.bytes(), chains.fetchedBytes(), mayBeDown);
+    if (bytes == 0) {
       return;
     }
     int allowance = chains.fetchedEntries() < MAX_ENTRIES_IN_HAND_TO_SWEEP ? pace.allowance() : 0;
@@ -62,7 +72,7 @@ final class CatchUp {
         queue.backlogCount() > 0 && nowNanos >= restUntilNanos && chains.behindOld.isEmpty();
     int sweepEntries = sweeps ? allowance : 0;
     if (!named.isEmpty() || sweepEntries > 0) {
-      fetch(named, onlyAsking, sweepEntries);
+      fetch(named, onlyAsking, sweepEntries, bytes);
     }
   }
 
@@ -79,8 +89,9 @@ final class CatchUp {
   /**
    * @param onlyAsking how many of the first chains read nothing, and so cost nothing of the cap
    */
-  private void fetch(List<Chain> named, int onlyAsking, int sweepEntries) {
-    Fetch fetch = new Fetch();
+  private void fetch(List<Chain> named, int onlyAsking, int sweepEntries, int bytes) {
+    Fetch fetch = new Fetch(bytes);
+    bytesBeingRead = (int) Math.min(bytes, queue.bytes());
     for (Chain chain : named) {
       int most =
           fetch.named.size() < onlyAsking
@@ -98,6 +109,7 @@ final class CatchUp {
   }
 
   private void take(List<Chain> named, Fetch fetch) {
+    bytesBeingRead = 0;
     int pulledForward = 0;
     for (int i = 0; i < named.size(); i++) {
       pulledForward += named.get(i).fresh.isEmpty() ? 0 : fetch.named.get(i).entries.size();

@@ -11,8 +11,8 @@ import java.util.List;
 
 /**
  * Carries one apply queue to its database, for one reign. Batches run side by side on disjoint
- * entities. It shares nothing with other couriers and waits for nothing, so a database that is down
- * or slow delays only itself.
+ * entities. It shares only spare memory with other couriers and waits for nothing, so a database
+ * that is down or slow delays only itself.
  *
  * <p>It never needs to know whether it is deposed: it delivers only what was committed, and the
  * database's own check makes a repeat harmless.
@@ -63,7 +63,12 @@ public final class Courier {
   private long peakPending;
 
   public Courier(
-      ApplyQueue queue, long firstTokenOfReign, Settings settings, Ports ports, ProgressLog log) {
+      ApplyQueue queue,
+      long firstTokenOfReign,
+      Settings settings,
+      Ports ports,
+      ProgressLog log,
+      Hands hands) {
     this.queue = queue;
     this.settings = settings;
     this.ports = ports;
@@ -78,7 +83,8 @@ public final class Courier {
     retries = new Retries(queue, chains, ledger, health, ports, log);
     verdicts = new Verdicts(queue, chains, offers, ledger, retries, lookout);
     pace = new Pace(settings);
-    catchUp = new CatchUp(queue, chains, pace, ports, this::sendFetched);
+    catchUp = new CatchUp(queue, chains, pace, ports, hands, this::sendFetched);
+    hands.add(catchUp);
     shedder = new Shedder(queue, ports.fetchers(), log);
     arrivals = new Rate(queue.line().end());
   }
@@ -186,7 +192,7 @@ public final class Courier {
       chains.takeUpLine();
       sendIfUp();
     }
-    catchUp.fetchIfDue(nowNanos);
+    catchUp.fetchIfDue(nowNanos, mayBeDown());
   }
 
   /**
@@ -198,10 +204,15 @@ public final class Courier {
       nextDeliveryNanos = nowNanos + PROBE_NANOS;
       if (chains.ready() < LEAST_CHAINS_TO_PROBE_WITH || health.failsEachUpdate()) {
         chains.takeUpLine();
-        catchUp.fetchIfDue(nowNanos);
+        catchUp.fetchIfDue(nowNanos, mayBeDown());
       }
       send(1, 1);
     }
+  }
+
+  /** A new leader does not know until the database has confirmed something. */
+  private boolean mayBeDown() {
+    return health.isDown() || confirmed == 0;
   }
 
   /** In an outage only a probe reads, and what it has read is part of that probe. */

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** One bounded read of a backlog: some named chains, then the sweep's next stretch. */
 final class Fetch {
   private static final int MAX_ENTRIES = 2 * Batch.MAX_ENTRIES;
-  private static final int FULL_BYTES = 4 << 20;
 
   /** Some of one entity's entries, from its oldest unconfirmed one on. */
   static final class Found {
@@ -38,8 +37,13 @@ final class Fetch {
   /** Where the sweep got to: empty if it reached the end, null if it did not run. */
   @Nullable String sweptTo;
 
+  private final int fullBytes;
   private int entries;
   private long bytes;
+
+  Fetch(int fullBytes) {
+    this.fullBytes = fullBytes;
+  }
 
   /** Runs on a worker, which has this object to itself until it is done. */
   Fetch read(Backlog backlog, String sweepAfter, int sweepEntries, boolean anyParked) {
@@ -103,6 +107,6 @@ final class Fetch {
   }
 
   private boolean isFull() {
-    return entries >= MAX_ENTRIES || bytes >= FULL_BYTES;
+    return entries >= MAX_ENTRIES || bytes >= fullBytes;
   }
 }
