@@ -15,6 +15,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.ImportBookmark;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.Read;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
@@ -100,6 +101,21 @@ final class ImportTest {
 
     tables.down.clear();
     assertThat(ask(other).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aPausedDatabaseIsNotAskedForRowsAndEndsNoImport() {
+    pause(true);
+
+    assertThat(ask(read("patient/restored")).getFailure().getDetail()).contains("It is paused");
+    List<Object> end = send(List.of(), true);
+    await(end);
+    assertThat(((Failure) end.get(0)).getCode()).isEqualTo(Code.PRECONDITION_FAILED);
+
+    tables.put("records", "patient/restored", 0, "{\"n\":7}");
+    pause(false);
+    assertThat(ask(read("patient/restored")).getRecord().getPartsList())
+        .containsExactly(part("records", "{\"n\":7}"));
   }
 
   @Test
@@ -301,6 +317,14 @@ final class ImportTest {
       world.pass(20);
       assertThat(adoptIn(world.leaderOf(PATIENT), page).getBookmark()).isEqualTo(again);
     }
+  }
+
+  private void pause(boolean paused) {
+    List<Object> outcome = new ArrayList<>();
+    QueueControl control =
+        QueueControl.newBuilder().setDatabase("records").setPaused(paused).build();
+    world.leaderOf(PATIENT).control(control, outcome::add);
+    await(outcome);
   }
 
   private static Request.Builder read(String entity) {

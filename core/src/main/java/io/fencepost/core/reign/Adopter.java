@@ -34,6 +34,7 @@ final class Adopter {
   private static final int MAX_BYTES_BEHIND_LOCKS = 16 << 20;
   private static final long RETRY_MILLIS = 5;
   private static final long PATIENCE_NANOS = 10_000_000_000L;
+  private static final Adoption PAUSED = Adoption.unavailable("It is paused.");
 
   private record Wanted(
       String entity, boolean urgent, long sinceNanos, List<Consumer<Adoption>> waiting) {}
@@ -76,6 +77,7 @@ final class Adopter {
   private long bytesBehindLocks;
   private int batchRows = FIRST_BATCH_ROWS;
   private long bulkRowsDone;
+  private long pausesSeen;
 
   Adopter(Context reign, Database database) {
     this.reign = reign;
@@ -90,7 +92,12 @@ final class Adopter {
 
   /** As far as is known without asking it. */
   boolean isAway() {
-    return probe.isAway();
+    return isPaused() || probe.isAway();
+  }
+
+  /** It may then be in the middle of a restore, and lack any row. */
+  boolean isPaused() {
+    return reign.state().queues().withId(database.getId()).isPaused();
   }
 
   /** Calls back once, later, unless the reign ends first. */
@@ -119,6 +126,10 @@ final class Adopter {
 
   /** Sends on what has gathered. */
   void advance() {
+    if (isPaused()) {
+      pausesSeen++;
+      unread.take(unread.size()).forEach(wanted -> finish(wanted, PAUSED));
+    }
     while (unchecked.size() > 0 && checksInFlight < MAX_CHECKS_IN_FLIGHT) {
       check(unchecked.take(MAX_CHECK_ENTITIES));
     }
@@ -150,6 +161,8 @@ final class Adopter {
   private void checked(Wanted wanted, boolean hasPart) {
     if (hasPart) {
       finish(wanted, Adoption.HAD_PART);
+    } else if (isPaused()) {
+      finish(wanted, PAUSED);
     } else if (unread.size() >= MAX_UNREAD) {
       finish(wanted, Adoption.unavailable("Too many rows wait to be read from it."));
     } else {
@@ -159,6 +172,7 @@ final class Adopter {
 
   private void read(List<Wanted> batch) {
     batchesInFlight++;
+    long pausesBefore = pausesSeen;
     Timers.Timer watch = probe.watchRead();
     reign
         .ports()
@@ -170,7 +184,12 @@ final class Adopter {
             rows -> {
               reign.timers().cancel(watch);
               probe.answered();
-              takeTurns(batch, rows);
+              if (isPaused() || pausesSeen != pausesBefore) {
+                batchesInFlight--;
+                batch.forEach(wanted -> finish(wanted, PAUSED));
+              } else {
+                takeTurns(batch, rows);
+              }
             },
             error -> {
               reign.timers().cancel(watch);

@@ -33,6 +33,8 @@ final class Imports {
 
   private static final long LONGEST_WAIT_MILLIS = 2_000;
   private static final Adoption OVERDUE = Adoption.unavailable("The row has not come in time.");
+  private static final String PAUSED =
+      "The database is paused, and so may be in the middle of a restore. Resume it first.";
   private static final String LEAPT =
       "The restart guard was overridden meanwhile, so rows that were adopted may have been lost.";
 
@@ -81,6 +83,9 @@ final class Imports {
             .orElse(null);
     if (adopter == null) {
       failed.accept(Failures.busy(Failures.OTHER_DESCRIPTION));
+    } else if (adopter.isPaused()) {
+      // Not BUSY, or the command would go on later from a listing that may have lacked rows.
+      failed.accept(Failures.ofThisCopy(Code.PRECONDITION_FAILED, PAUSED));
     } else if (isFromBeforeALeap(request)) {
       failed.accept(Failures.ofThisCopy(Code.PRECONDITION_FAILED, LEAPT));
     } else if (pages.size() >= ImportPage.MAX_OPEN) {
