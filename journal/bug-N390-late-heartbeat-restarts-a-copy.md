@@ -4,7 +4,7 @@
 
 **Who found it.** Found by the independent check of the promises.
 
-**Cause.** When a follower's election timer fires, after about half a second, JRaft forgets the leader. It takes that leader's next heartbeat for a new leader's, and calls off the copy, whose files are deleted. In the record, each cancellation was logged by a thread that takes heartbeats. By reading, this is no regression: it is JRaft's own behaviour, and no wire or limit has a part in it. The leader in the record was short of processor time, and [its peers made that worse](bug-N480-busy-peer-taken-for-silent.md).
+**Cause.** When a follower's election timer fires, after about half a second, JRaft forgets the leader. It takes that leader's next heartbeat for a new leader's, and calls off the copy, whose files are deleted. In the record, each cancellation was logged by a thread that takes heartbeats. By reading, this is no regression: it is JRaft's own behaviour, and no wire or limit has a part in it. The leader in the record was probably late because of [N481](bug-N481-engine-loads-before-its-settings.md), and [its peers made that worse](bug-N480-busy-peer-taken-for-silent.md).
 
 **Fix.** JRaft's order to call off a copy now passes only once for each term (`EngineFields.keepCopiesWithinTerm`). A term has one leader, so its files stay good. The timers, the votes and the follower's idea of who leads are untouched, and a new term ends the copy as before. It cost nothing, but it uses one more of JRaft's private fields.
 

@@ -44,6 +44,11 @@ import org.slf4j.LoggerFactory;
 
 /** A node's replicas, and the one port on which they talk to their peers. */
 public final class Replication implements AutoCloseable {
+  static {
+    // Every use of JRaft begins in this class, and even the check of an address loads its settings.
+    Engine.prepareProcess();
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
   private static final long TICK_MS = 100;
   private static final Duration HAND_OVER_WAIT = Duration.ofSeconds(2);
@@ -90,7 +95,6 @@ public final class Replication implements AutoCloseable {
    */
   public static Replication start(
       Charter charter, Member self, String listenHost, ConnectionPolicy policy, Health health) {
-    Engine.prepareProcess();
     return new Replication(charter, self, listenHost, policy, health);
   }
 
