@@ -99,6 +99,26 @@ class ReceiptsTest {
   }
 
   @Test
+  void waitingForTheLockUsesUpNoneOfAReceiptsTime() {
+    Request.Builder holder = lock(PATIENT);
+    holder.getLockBuilder().setWaitMs(60_000);
+    IntStream.range(0, 10).forEach(n -> shard.send(holder));
+    Request.Builder patch = patch("", increment("records"));
+    patch.getPatchBuilder().setWriteId(WriteId.newBuilder().setClient(7).setSequence(1));
+    long id = shard.send(patch);
+    shard.pass(ofSeconds(21));
+    Saved saved = shard.answerTo(id).getSaved();
+    assertThat(saved.getVersion()).isPositive();
+
+    shard.restartWithFoundingList();
+    shard.pass(ofSeconds(8));
+
+    assertThat(shard.ask(patch).getSaved()).as("the repeat's answer").isEqualTo(saved);
+    shard.pass(ofSeconds(10));
+    assertThat(shard.ask(patch).getFailure().getCode()).isEqualTo(Code.TOO_OLD);
+  }
+
+  @Test
   void aRefusedPatchStaysRefusedOnceItsConditionHolds() {
     Request.Builder patch = patch("second", increment("records"));
     patch.getPatchBuilder().setIfVersion(2);

@@ -14,6 +14,7 @@ import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.ReceiptsReport;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Saved;
+import io.fencepost.protocol.WriteId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +110,14 @@ final class Patches implements Turns {
   /** How many have had their wait for the lock, and are not yet replayed. */
   int begun() {
     return running.size() - costly.waitingPatches() + inLog;
+  }
+
+  /** Of the write ids that have yet to get their receipts. */
+  LongStream births() {
+    return open.keySet().stream()
+        .map(Identity::id)
+        .filter(WriteId.class::isInstance)
+        .mapToLong(id -> ((WriteId) id).getBornMs());
   }
 
   ReceiptsReport receiptsReport() {

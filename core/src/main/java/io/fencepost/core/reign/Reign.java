@@ -15,6 +15,7 @@ import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LeaderReport;
+import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReceiptHorizon;
 import io.fencepost.protocol.Request;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /**
  * One replica's time as its shard's leader, and all that it keeps in memory for that: locks, rounds
@@ -273,8 +275,17 @@ public final class Reign {
     long nowMillis = context.state().timeMillis();
     long stepMillis = settings.receiptMillis() / HORIZON_STEPS;
     // The margin is for writes that were saved a while after they got their identity.
-    long oldestMillis = nowMillis - settings.receiptMillis() - settings.maxHoldMillis();
-    if (movingHorizon || oldestMillis <= horizon.getBornMs() + stepMillis) {
+    long usualMillis = nowMillis - settings.receiptMillis() - settings.maxHoldMillis();
+    if (movingHorizon || usualMillis <= horizon.getBornMs() + stepMillis) {
+      return;
+    }
+    // A patch may wait for its lock much longer, but no caller keeps receipts from going for ever.
+    long oldestMillis =
+        LongStream.concat(
+                patches.births(), receipts.birthsOfThoseSince(nowMillis - settings.receiptMillis()))
+            .map(bornMillis -> Math.max(bornMillis, usualMillis - Limits.MAX_WAIT_MILLIS))
+            .reduce(usualMillis, Math::min);
+    if (oldestMillis <= horizon.getBornMs() + stepMillis) {
       return;
     }
     ReceiptHorizon.Builder next =

@@ -12,6 +12,7 @@ import io.fencepost.protocol.WriteId;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class Receipts {
   private final Storage storage;
   private final CommitReceipts commits;
   private final TreeMap<Long, Long> tokenAtMillis;
+  private final TreeMap<Long, Long> bornMillisBySecond;
   private final BytesByAge ofKeys;
   private final BytesByAge withParts;
   private ReceiptHorizon horizon;
@@ -40,6 +42,7 @@ public final class Receipts {
     this.storage = storage;
     commits = new CommitReceipts(storage, image.getUnfiledList());
     tokenAtMillis = new TreeMap<>(image.getTokenAtMsMap());
+    bornMillisBySecond = new TreeMap<>(image.getBornMsBySecondMap());
     horizon = image.getHorizon();
     highestToken = image.getHighestToken();
     ofKeys = new BytesByAge(image.getBytesByKeyPeriodMap());
@@ -101,8 +104,16 @@ public final class Receipts {
     return mark == null ? 0 : mark.getValue();
   }
 
+  /** The births of the oldest write ids that got their receipts since that log time. */
+  public LongStream birthsOfThoseSince(long timeMillis) {
+    return bornMillisBySecond.tailMap(timeMillis / 1_000).values().stream().mapToLong(it -> it);
+  }
+
   void put(String entity, Receipt receipt, long timeMillis) {
     store(entity, receipt);
+    if (receipt.hasWriteId()) {
+      bornMillisBySecond.merge(timeMillis / 1_000, receipt.getWriteId().getBornMs(), Math::min);
+    }
     highestToken = Math.max(highestToken, receipt.getToken());
     if (tokenAtMillis.isEmpty() || timeMillis >= tokenAtMillis.lastKey() + MARK_EVERY_MILLIS) {
       tokenAtMillis.put(timeMillis, highestToken);
@@ -127,6 +138,7 @@ public final class Receipts {
     reclaim(BY_WRITE_ID, next.getBornMs(), withParts.dropBelow(next.getBornMs() / 1_000));
     reclaim(BY_KEY, next.getKeyPeriod() - 1, ofKeys.dropBelow(next.getKeyPeriod() - 1));
     tokenAtMillis.values().removeIf(token -> token <= next.getToken());
+    bornMillisBySecond.headMap(next.getBornMs() / 1_000).clear();
     boolean beginsPeriod = next.getKeyPeriod() > horizon.getKeyPeriod();
     horizon = beginsPeriod ? next.toBuilder().setKeyPeriodFromMs(timeMillis).build() : next;
   }
@@ -137,6 +149,7 @@ public final class Receipts {
         .setHighestToken(highestToken)
         .addAllUnfiled(commits.unfiled())
         .putAllTokenAtMs(tokenAtMillis)
+        .putAllBornMsBySecond(bornMillisBySecond)
         .putAllBytesByKeyPeriod(ofKeys.image())
         .putAllBytesByBornSecond(withParts.image())
         .build();
