@@ -127,7 +127,7 @@ child on replay, as a snapshot at index 1 ([far higher after an override](overri
 | --- | --- |
 | the node has a replica or tombstone of the child | Do nothing to it. `never_found_over_a_replica` |
 | the record's index is **above** the log index of the first floor that the parent took at this start | Found the child, **with no guard**: it has the origin for its floor. `first_founding_needs_no_guard` |
-| otherwise, or if the parent's guard was overridden | Found it, and run the guard, as on any old disk. It has `REBUILDING` if the parent had at this start. `guard_when_founding_again` |
+| otherwise, or if the parent's guard was overridden and the record is [from before that](bug-N646-split-after-an-override.md) | Found it, and run the guard, as on any old disk. It has `REBUILDING` if the parent had at this start. `guard_when_founding_again` |
 
 If this node had replayed the record before this start, the record was committed, and so is within the parent's floor. A record above the floor is
 therefore met for the first time, and a split needs no word from a node that is down. Replay that runs before the parent has a floor falls under the last row. A node

@@ -221,7 +221,7 @@ final class Replica implements ReplicatedLog {
   /** What the child of the split record at that index takes over from this replica. */
   Child.Parent asParentAt(long recordIndex) {
     return new Child.Parent(
-        guard.mayHaveReplayedBefore(recordIndex),
+        guard.mayHaveReplayedBefore(recordIndex, EngineFields.termAt(node, recordIndex)),
         startedRebuilding && guard.hasHeardOf(recordIndex),
         node.isLeader(false));
   }

@@ -47,6 +47,7 @@ final class RestartGuard {
   private List<String> lostBesideDoubted = List.of();
   private @Nullable Mark markBeforeLoss;
   private long firstFloorIndex = Long.MAX_VALUE;
+  private long firstUnusedTerm;
   private Mark heard = Mark.ORIGIN;
   private long overrideTerm;
   private boolean founding;
@@ -142,9 +143,14 @@ final class RestartGuard {
     take(Mark.ORIGIN);
   }
 
-  /** Rule guard_when_founding_again: whether an earlier start can have replayed that entry. */
-  synchronized boolean mayHaveReplayedBefore(long index) {
-    return index <= firstFloorIndex;
+  /**
+   * Rule guard_when_founding_again: whether an earlier start can have replayed that entry. After an
+   * override a silent node's log may be longer than any that was heard, so the term must tell too.
+   *
+   * @param term the entry's, or 0 if that is not known
+   */
+  synchronized boolean mayHaveReplayedBefore(long index, long term) {
+    return index <= firstFloorIndex || term < firstUnusedTerm;
   }
 
   /** Whether some log reached that index before this replica had its floor. */
@@ -203,6 +209,8 @@ final class RestartGuard {
       return false;
     }
     take(best.merge(leapFrom(heard.term())));
+    firstFloorIndex = best.logIndex();
+    firstUnusedTerm = floor().term();
     return true;
   }
 
