@@ -253,6 +253,7 @@ Every run is listed. Each `storm` has 9 changes and 18 faults, and each `grow` r
 | `paused` 2, zones | `fc4501b` | 69 | 71,607 | 34,958 |  | 331 | none |
 | `headless` 3 | `fc4501b` | 150 | 68,602 | 31,133 |  | 4 | none |
 | `storm` 8, zones, fast | `fc4501b` | 291 | 911,832 | 532,796 | 13 | 1,212 | none |
+| `storm` 110, with one override | `b74ebf5` | 788 | 120,441 | 59,019 | 12 | 1,356 | none |
 
 The runs marked *fast* had `--rest-ms 3`. `local` is the earlier plan, with its own 12 clients.
 
