@@ -72,6 +72,7 @@ that it is arithmetic or somebody else's.
 | [Witnesses, and giving up](witness.md) | One remembered write misses a restore under traffic. The last of each quarter second, kept until it is read back, does not |
 | [The independent check](independent-check.md) | A checker written from the documents alone, on separate machines, and what it found |
 | [The independent trials](independent-trials.md) | The same checker on Java callers, previews, sick disks, stuck rows and unknown parts |
+| [The tests that changed](changed-tests.md) | Every test and check that lost a line since commit cffc0f2, read by someone who wrote none of them |
 | [The console](console.md) | 400 samples a second give rates, waits and the busiest entities at any load. Keys stay out of the advice, and other sites out of the API |
 | [Bugs](bugs.md) | Each one that a fault test found: how, its fix, and what keeps it found |
 | [The bugs, one by one](bug-index.md) | A file for each bug that the reviews and the independent checks found |

@@ -5,7 +5,7 @@
 **Cause.** Any damage that a shard met marked the whole replica, and so did JRaft's report of an entry that it could not find.
 
 **Fix.** Damage in the state only stops the node. The next start makes the state anew, and its checks tell whether the snapshot is damaged too. JRaft's report only makes the replicas open anew, since the log reports its own damage.
-It costs nothing. A damaged stamp still counts as a lost disk, which is the open bug N161. `Replication.markDamaged` lost its last caller, so `RebuildTest` now marks the folder directly, with the same effect.
+It costs nothing. A damaged stamp still counted as a lost disk, which has since been fixed as [N161](bug-N161-damaged-stamp.md). `Replication.markDamaged` lost its last caller, so `RebuildTest` now marks the folder directly, with the same effect.
 
 **Test.** `RottenStateTest` and `FailedDiskTest.anEntryThatWasCutOffAsItWasReadIsNoDamage`. `cases/run R10` says `gone`.
 
