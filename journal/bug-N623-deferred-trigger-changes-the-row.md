@@ -6,6 +6,6 @@
 
 **Cause.** Deferred triggers ran just before the commit, and the row was read back before that.
 
-**Fix.** They now run before a written row is read back, and before a deleted one is looked for. It costs a round trip for each. A deferred constraint is thus checked after each step of a batch, as it always was when the updates came in separate batches.
+**Fix.** They now run after a batch's last write, and its rows are then read back again. The first fix ran them after each step, which was [N671](bug-N671-deferred-triggers-stay-immediate.md). That file has the cost.
 
 **Test.** `WholeEffectTest.whatADeferredTriggerUndoesIsRejected`, the mutant `read-back-before-deferred-triggers`, and the case N623.

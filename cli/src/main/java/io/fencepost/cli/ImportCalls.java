@@ -71,6 +71,8 @@ final class ImportCalls implements AutoCloseable {
         return rows.getRowsList().stream().map(HeldRow::getEntity).toList();
       } catch (ExecutionException failed) {
         pause(sinceNanos, explain(failed));
+        // It throws if the database has been paused, in which a listing might make tables.
+        adopt(List.of(), ImportBookmark.getDefaultInstance());
       }
     }
   }

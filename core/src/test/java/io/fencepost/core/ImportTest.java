@@ -119,6 +119,18 @@ final class ImportTest {
   }
 
   @Test
+  void norIsItProbed() {
+    tables.down.add("records");
+    ask(read("patient/7"));
+    pause(true);
+    int reads = tables.reads;
+
+    world.pass(1_000);
+
+    assertThat(tables.reads).as("Reads of a paused database").isEqualTo(reads);
+  }
+
+  @Test
   void aDatabaseThatHangsIsNotWaitedForAndACopyStillFindsItsReceipt() {
     Request.Builder rowless = patch("a", increment("pharmacy")).setEntity("patient/none");
     Response first = ask(rowless);

@@ -47,6 +47,11 @@ final class Probe {
   }
 
   private void send() {
+    if (reign.state().queues().withId(database.getId()).isPaused()) {
+      // A read would make the tables of a database that has never been used.
+      reign.timers().after(PAUSE_MILLIS, this::send);
+      return;
+    }
     Timers.Timer patience = reign.timers().after(PATIENCE_MILLIS, () -> away = true);
     reign
         .ports()

@@ -146,7 +146,7 @@ final class Attempt {
           .filter(
               i ->
                   rows.get(i).hasValue()
-                      && !way.matches(some.get(i).getValue(), rows.get(i).getValue()))
+                      && way.contradicts(some.get(i).getValue(), rows.get(i).getValue()))
           .mapToObj(some::get)
           .collect(Collectors.toSet());
     } catch (Ration.Exceeded tooMany) {

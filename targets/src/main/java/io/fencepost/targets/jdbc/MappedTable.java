@@ -116,6 +116,7 @@ final class MappedTable implements Way {
     for (List<Write> round : Rounds.of(writes)) {
       writeRound(table.key(), writer, round);
     }
+    writer.finish();
   }
 
   /** The key may be the very thing that was rejected. No row can have it, so none is missed. */
@@ -190,6 +191,24 @@ final class MappedTable implements Way {
       return same(forms, Fields.split(part, fields), Fields.split(held, fields));
     } catch (Unfit unreadable) {
       return false;
+    }
+  }
+
+  /** A column that is NULL may have been mapped since the row was written. */
+  @Override
+  public boolean contradicts(ByteString part, ByteString held) {
+    if (part.isEmpty() || held.isEmpty()) {
+      return !matches(part, held);
+    }
+    try {
+      List<JsonNode> wanted = Fields.split(part, fields);
+      List<JsonNode> found = Fields.split(held, fields);
+      List<Form> current = forms;
+      return IntStream.range(0, current.size())
+          .anyMatch(
+              i -> !found.get(i).isNull() && !current.get(i).same(wanted.get(i), found.get(i)));
+    } catch (Unfit unreadable) {
+      return true;
     }
   }
 

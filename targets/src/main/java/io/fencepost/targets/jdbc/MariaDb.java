@@ -174,8 +174,11 @@ record MariaDb(String url) implements Dialect {
     List<List<@Nullable Object>> bound = new ArrayList<>();
     for (List<JsonNode> run : runs) {
       List<@Nullable Object> arguments = new ArrayList<>();
+      // One number may keep its spelling as text, since it then meets others as a DOUBLE.
+      boolean hasRivals = run.stream().filter(MariaDb::isNoPlainDecimal).distinct().count() > 1;
       for (JsonNode value : run) {
-        arguments.add(isBeyondLong(value) ? numberOf(value) : bound(value));
+        boolean asNumber = isBeyondLong(value) && (hasRivals || !isNoPlainDecimal(value));
+        arguments.add(asNumber ? numberOf(value) : bound(value));
       }
       bound.add(arguments);
     }
@@ -321,13 +324,24 @@ record MariaDb(String url) implements Dialect {
     return value.isNumber() && !(value.isIntegralNumber() && value.canConvertToLong());
   }
 
+  static boolean fitsDecimal(BigDecimal number) {
+    long whole = Math.max(1, (long) number.precision() - number.scale());
+    return number.scale() <= MAX_DECIMAL_PLACES
+        && whole + Math.max(0, number.scale()) <= MAX_DECIMAL_DIGITS;
+  }
+
+  /** Such as 1e3 and -0, which a column of text would get in another spelling. */
+  private static boolean isNoPlainDecimal(JsonNode value) {
+    return isBeyondLong(value)
+        && !(fitsDecimal(value.decimalValue())
+            && value.decimalValue().toPlainString().equals(value.asText()));
+  }
+
   /** A statement would compare two texts letter by letter, and compute with them inexactly. */
   private static Number numberOf(JsonNode value) throws Unfit {
     BigDecimal given = value.decimalValue();
     BigDecimal exact = new BigDecimal(given.unscaledValue(), given.scale());
-    long whole = Math.max(1, (long) exact.precision() - exact.scale());
-    if (exact.scale() <= MAX_DECIMAL_PLACES
-        && whole + Math.max(0, exact.scale()) <= MAX_DECIMAL_DIGITS) {
+    if (fitsDecimal(exact)) {
       return exact;
     }
     double near = exact.doubleValue();

@@ -72,7 +72,13 @@ final class Positions {
       int members = type.members().size();
       return Math.abs(value.doubleValue()) < (type.isSet() ? Math.pow(2, members) : members + 1);
     }
-    String text = String.valueOf(MariaDb.bound(value));
+    boolean mayBeRespelled =
+        MariaDb.isBeyondLong(value) && MariaDb.fitsDecimal(value.decimalValue());
+    return isPosition(String.valueOf(MariaDb.bound(value)), type)
+        || (mayBeRespelled && isPosition(value.decimalValue().toPlainString(), type));
+  }
+
+  private static boolean isPosition(String text, Enumeration type) {
     if (!DIGITS.matcher(text).matches() || type.members().contains(text.replaceFirst(" +$", ""))) {
       return false;
     }

@@ -7,6 +7,15 @@ import java.sql.SQLException;
 final class PostgresAtomicity implements Atomicity {
   static final String RUN_DEFERRED = "SET CONSTRAINTS ALL IMMEDIATE; ".repeat(8);
 
+  /**
+   * A procedure, or a reload of the server's settings, may have turned the commit's sync off. It is
+   * set even if it is on, since another reload may come before the commit.
+   */
+  static final String KEEP_SYNC_ON =
+      """
+      SELECT set_config('synchronous_commit', replace(it, 'off', 'on'), true)
+      FROM current_setting('synchronous_commit') AS it""";
+
   /** A temporary table promises nothing beyond its session, so it may serve as scratch. */
   private static final String FRAGILE_AND_WRITTEN =
       """
@@ -19,16 +28,9 @@ final class PostgresAtomicity implements Atomicity {
   /**
    * A deferred trigger may defer another, and the server does not say whether one is left. So they
    * are run several times over, and whatever is left for the commit after that can write nothing.
-   *
-   * <p>A procedure, or a reload of the server's settings, may have turned the commit's sync off. It
-   * is set even if it is on, since another reload may come before the commit.
    */
   private static final String END_OF_WRITING =
-      RUN_DEFERRED
-          + """
-          SET TRANSACTION READ ONLY;
-          SELECT set_config('synchronous_commit', replace(it, 'off', 'on'), true)
-          FROM current_setting('synchronous_commit') AS it""";
+      RUN_DEFERRED + "SET TRANSACTION READ ONLY; " + KEEP_SYNC_ON;
 
   @Override
   public void requireBeforeCommit(Connection connection) throws SQLException {

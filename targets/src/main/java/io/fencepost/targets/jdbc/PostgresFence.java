@@ -125,9 +125,11 @@ final class PostgresFence implements FenceTable {
     }
   }
 
-  /** PostgreSQL shows a commit to others only once it is durable. */
+  /** PostgreSQL shows a commit to others only once it is durable, but a standby may lack it. */
   @Override
-  public void syncAtCommit(Connection connection) {}
+  public void syncAtCommit(Connection connection) throws SQLException {
+    Sql.run(connection, PostgresAtomicity.KEEP_SYNC_ON);
+  }
 
   /**
    * A cancelled wait for a synchronous standby is only a warning. When the write is offered again,

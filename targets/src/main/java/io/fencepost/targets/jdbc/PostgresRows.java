@@ -113,8 +113,12 @@ final class PostgresRows implements Rows {
   }
 
   @Override
-  public void runDeferredTriggers() throws SQLException {
+  public boolean runDeferredTriggers() throws SQLException {
+    if (Sql.text(connection, "SELECT 1 FROM pg_trigger WHERE tgdeferrable LIMIT 1").isEmpty()) {
+      return false;
+    }
     Sql.run(connection, PostgresAtomicity.RUN_DEFERRED);
+    return true;
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.fencepost.targets.jdbc.Rows.Row;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class RowWriter {
 
   /** The rows that exist. Small updates may replace megabytes, so no values are kept. */
   private final Map<String, Map<Integer, HashCode>> held = new HashMap<>();
+
+  private final Map<String, Row> lastPut = new HashMap<>();
+  private final Set<String> deleted = new HashSet<>();
 
   /**
    * A row that the collation finds under another spelling is not this key's. Inserting beside it
@@ -52,13 +56,10 @@ final class RowWriter {
     List<String> present = keys.stream().filter(held::containsKey).toList();
     if (!present.isEmpty()) {
       requireOneRowEach(table.delete(present), present.size());
-      table.runDeferredTriggers();
-      if (!table.find(present).isEmpty()) {
-        throw new Unfit(
-            "After the deletion, %s still had the row. A trigger, rule or policy kept it without an error."
-                .formatted(name));
-      }
+      requireGone(present);
       present.forEach(held::remove);
+      present.forEach(lastPut::remove);
+      deleted.addAll(present);
     }
   }
 
@@ -81,8 +82,27 @@ final class RowWriter {
       table.insert(inserts);
     }
     if (!rows.isEmpty()) {
-      table.runDeferredTriggers();
       readBack(rows);
+    }
+    for (Row row : rows) {
+      lastPut.put(row.key(), row);
+      deleted.remove(row.key());
+    }
+  }
+
+  /** After the last write, since a deferred trigger that has been run is deferred no longer. */
+  void finish() throws SQLException {
+    if (table.runDeferredTriggers()) {
+      requireGone(List.copyOf(deleted));
+      readBack(List.copyOf(lastPut.values()));
+    }
+  }
+
+  private void requireGone(List<String> keys) throws SQLException {
+    if (!table.find(keys).isEmpty()) {
+      throw new Unfit(
+          "After the deletion, %s still had the row. A trigger, rule or policy kept it without an error."
+              .formatted(name));
     }
   }
 

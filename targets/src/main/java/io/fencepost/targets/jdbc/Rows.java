@@ -42,8 +42,12 @@ interface Rows {
 
   void noteDeleted(List<String> keys) throws SQLException;
 
-  /** Runs the triggers that would otherwise change rows at the commit. */
-  default void runDeferredTriggers() throws SQLException {}
+  /**
+   * Runs the triggers that would otherwise change rows at the commit. False if there can be none.
+   */
+  default boolean runDeferredTriggers() throws SQLException {
+    return false;
+  }
 
   /** The statements on the department's table that a delivery needs the rights for. */
   List<String> statements();

@@ -85,6 +85,11 @@ interface Way {
         && page(connection, "", 1_000, false).stream().anyMatch(row -> row.getToken() == 0);
   }
 
+  /** Whether what is held cannot have come from that part, under this or an earlier mapping. */
+  default boolean contradicts(ByteString part, ByteString held) {
+    return !matches(part, held);
+  }
+
   default boolean matches(ByteString part, ByteString held) {
     return part.equals(held);
   }

@@ -37,6 +37,25 @@ class SynchronousStandbyTest extends OnEachServer {
     assertThat(verdicts(target, write("a", 2, 1))).containsExactly(STALE);
   }
 
+  @Test
+  void aRepeatWaitsForItAlsoAfterAReloadHasTurnedTheSyncOff() throws SQLException {
+    offer(connect("{}"), write("a", 1, 0));
+    requireStandby("absent");
+    try {
+      Target target = connect("{connections: 1}");
+      target.read(List.of("a"), false).join();
+      server.executeAsAdmin("ALTER SYSTEM SET synchronous_commit = off", "SELECT pg_reload_conf()");
+      await().until(() -> server.query("SHOW synchronous_commit").contains("off"));
+
+      var call = target.apply(List.of(write("a", 1, 0)));
+      await().until(() -> call.isDone() || !server.query(CANCEL_WAITS).isEmpty());
+      assertThatThrownBy(call::join).hasMessageContaining("standby");
+    } finally {
+      server.executeAsAdmin("ALTER SYSTEM RESET synchronous_commit");
+      requireStandby("");
+    }
+  }
+
   /** The setting counts only once the checkpointer has read it, which a restart makes sure of. */
   private void requireStandby(String name) throws SQLException {
     server.executeAsAdmin("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");

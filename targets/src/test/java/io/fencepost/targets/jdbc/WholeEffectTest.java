@@ -176,6 +176,42 @@ class WholeEffectTest extends OnEachServer {
   }
 
   @Test
+  void aDeferredTriggerStaysDeferredThroughoutABatch() {
+    if (server == Server.POSTGRES) {
+      server.execute(
+          "CREATE TABLE t (id int PRIMARY KEY, v int)",
+          "CREATE TABLE audit (v int)",
+          "CREATE TABLE totals (n int)",
+          """
+          CREATE FUNCTION add_up() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO totals SELECT sum(v) FROM audit; RETURN NULL;
+          END $$""",
+          """
+          CREATE CONSTRAINT TRIGGER add_up AFTER INSERT OR UPDATE ON t INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION add_up()""");
+      addTrigger("t", "INSERT INTO audit VALUES (NEW.v)");
+
+      offer(
+          connect(MAPPING), write("1", 1, 0, json("{'v':10}")), write("1", 2, 1, json("{'v':20}")));
+
+      assertThat(server.query("SELECT max(n) FROM totals")).containsExactly("30");
+    }
+  }
+
+  @Test
+  void aRepeatUnderAWiderMappingIsNotTakenForAnotherUpdate() {
+    server.execute("CREATE TABLE t (id int PRIMARY KEY, v int, w int)");
+    offer(connect(MAPPING), write("1", 1, 0, json("{'v':1,'w':2}")));
+    Target wider = connect(MAPPING.replace("v: v", "v: v, w: w"));
+
+    assertThat(offer(wider, write("1", 1, 0, json("{'v':1,'w':2}"))).get(0).getHoldsOther())
+        .as("A false alarm")
+        .isFalse();
+    assertThat(offer(wider, write("1", 1, 0, json("{'v':3,'w':2}"))).get(0).getHoldsOther())
+        .isTrue();
+  }
+
+  @Test
   void aStatementGetsAFractionAsANumber() {
     if (server == Server.MARIADB) {
       server.execute(
@@ -190,8 +226,8 @@ class WholeEffectTest extends OnEachServer {
       assertThat(
               verdicts(
                   target,
-                  write("1", 1, 0, json("{'a':10.5,'b':9.5,'c':1.005,'d':1e300}")),
-                  write("2", 1, 0, json("{'d':1e999999999}"))))
+                  write("1", 1, 0, json("{'a':1.05e1,'b':9.5e0,'c':1.005,'d':1e300}")),
+                  write("2", 1, 0, json("{'a':1e999999999,'b':2e0}"))))
           .containsExactly(APPLIED, REJECTED);
       assertThat(server.query("SELECT CONCAT_WS(' ', lesser, cost, huge) FROM t"))
           .containsExactly("9.50 3.02 1e300");
@@ -204,6 +240,13 @@ class WholeEffectTest extends OnEachServer {
           connect(statement("INSERT INTO doses VALUES (CAST(:value.a AS CHAR))")),
           write("doses", 1, 0, json("{'a':1.5}")));
       assertThat(server.query("SELECT dose FROM doses")).containsExactly("1.5");
+      assertThat(
+              verdicts(
+                  connect(
+                      statement(
+                          "INSERT INTO kinds SELECT CAST(:value.a AS CHAR) FROM DUAL WHERE :value.b")),
+                  write("kinds", 1, 0, json("{'a':2e0,'b':1e3}"))))
+          .containsExactly(REJECTED);
     }
   }
 
