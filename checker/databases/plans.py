@@ -205,13 +205,14 @@ def restores(session, faults, servers):
         session.command("database", "verify", name, code=3)
     for name in names:
         session.facts[name].resyncing = session.clock.now()
-    interrupted = [session.begin("database", "resync", name, "--rate", 300) for name in names]
+    resync = "database", "resync", "--deletions", "skip"  # No row is older than Fencepost.
+    interrupted = [session.begin(*resync, name, "--rate", 300) for name in names]
     sleep(6)
     for process in interrupted:
         process.kill()
         session.finish(process)
     names *= 2  # Two at once for each, which meet at the same rows.
-    resyncing = [session.begin("database", "resync", name, "--rate", 1500) for name in names]
+    resyncing = [session.begin(*resync, name, "--rate", 1500) for name in names]
     split_if_seed_is_even(session, faults)
     for how in ("pause", "kill"):
         sleep(4)

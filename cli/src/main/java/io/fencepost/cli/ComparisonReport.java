@@ -56,6 +56,7 @@ record ComparisonReport(
     if (restoring != null) {
       sources.put(Standing.RESTORED, restoring);
       sources.put(Standing.REJECTED, restoring);
+      sources.put(Standing.UNDECIDED, restoring);
     }
     VERIFIED.forEach(standing -> sources.put(standing, verified));
     Map<String, Long> counts = new LinkedHashMap<>();
@@ -122,6 +123,8 @@ record ComparisonReport(
     return switch (standing) {
       case RESTORED -> "were given their current state, without the steps that led to it";
       case REJECTED -> "the database refused their current state; --messages shows why";
+      case UNDECIDED ->
+          "deleted, but the database may still have them; decide with --deletions run|skip";
       case LAGGING -> "their updates are on the way";
       case PARKED ->
           "their updates are held back; see `fencepost database parked " + database + "`";

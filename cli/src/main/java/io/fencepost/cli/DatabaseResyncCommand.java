@@ -1,7 +1,9 @@
 package io.fencepost.cli;
 
+import io.fencepost.protocol.CompareRequest.Deletions;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,6 +34,11 @@ import picocli.CommandLine.Option;
       "  fencepost database resync pharmacy --rate 5000"
     })
 final class DatabaseResyncCommand implements Callable<Integer> {
+  private enum Choice {
+    run,
+    skip
+  }
+
   @Mixin private Verification verification;
 
   @Option(
@@ -45,8 +52,20 @@ final class DatabaseResyncCommand implements Callable<Integer> {
           "Also overwrites the rows that `verify` lists as unadopted. WHAT THEY HOLD IS LOST.")
   private boolean replaceUnadopted;
 
+  @Option(
+      names = "--deletions",
+      paramLabel = "run|skip",
+      description =
+          "Decides for the entities that are listed as undecided. `run` runs the `delete` statement"
+              + " for each, also if the database lacks it. `skip` says that it has none of them.")
+  private @Nullable Choice deletions;
+
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    return verification.resync(withMessages, replaceUnadopted);
+    Deletions decided = Deletions.DELETIONS_UNSPECIFIED;
+    if (deletions != null) {
+      decided = deletions == Choice.run ? Deletions.RUN : Deletions.SKIP;
+    }
+    return verification.resync(withMessages, replaceUnadopted, decided);
   }
 }

@@ -56,7 +56,7 @@ final class Verification {
     }
   }
 
-  int resync(boolean withMessages, boolean replaceUnadopted)
+  int resync(boolean withMessages, boolean replaceUnadopted, CompareRequest.Deletions deletions)
       throws InterruptedException, ExecutionException {
     try (ComparisonCalls calls = connect();
         Sweep sweep = new Sweep(calls, name, mostPerSecond)) {
@@ -65,6 +65,7 @@ final class Verification {
           CompareRequest.newBuilder()
               .setRestore(true)
               .setReplaceUnadopted(replaceUnadopted)
+              .setDeletions(deletions)
               .build(),
           restoring);
       retryParked(calls);

@@ -304,7 +304,8 @@ final class GuideExamplesTest {
     server.execute("DELETE FROM charges", "DELETE FROM bills WHERE entity LIKE 'patient/%'");
     // Until their confirmations are logged, they only seem to lag.
     eventually().until(() -> database("verify", billing).exitCode() == DIFFERS);
-    database("resync", billing).assertSucceeded();
+    assertThat(database("resync", billing).out()).containsPattern("patient/2 +undecided");
+    database("resync", billing, "--deletions=skip").assertSucceeded();
     assertThat(query(accounts)).containsExactly("patient/1 12");
   }
 

@@ -19,6 +19,11 @@ import io.fencepost.targets.Targets;
 import io.fencepost.testbed.DatabaseServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -167,6 +172,85 @@ class ResyncTest {
     CommandRun resync = run("resync", "billing");
     assertThat(resync.exitCode()).isEqualTo(1);
     assertThat(resync.err()).contains("billing cannot be resynced");
+  }
+
+  @Test
+  void aDeletionWithoutATokenIsDeliveredIfItWasQueuedAndOtherwiseLeftToTheOperator()
+      throws Exception {
+    postgres.execute("CREATE TABLE closed (entity text)");
+    add(
+        "accounts",
+        """
+        {"fence_table": "accounts_fence",
+         "statements": {"write": "SELECT CAST(:entity AS text)", "restore": "SELECT CAST(:entity AS text)",
+                        "delete": "INSERT INTO closed VALUES (:entity)"}}
+        """);
+    List<String> entities = patients(2);
+    put("accounts", entities, "1");
+    change(entities.subList(0, 1), Change.delete("accounts"));
+    awaitDelivery("accounts");
+    run("verify", "accounts").assertSucceeded();
+    postgres.execute("DROP TABLE accounts_fence", "DELETE FROM closed");
+    change(entities.subList(1, 2), Change.delete("accounts"));
+    run("pause", "accounts").assertSucceeded();
+    run("create-tables", "accounts", "--yes").assertSucceeded();
+
+    CommandRun undecided = run("resync", "accounts");
+    assertThat(undecided.exitCode()).as("A resync that cannot tell").isEqualTo(DIFFERS);
+    assertThat(undecided.out()).containsPattern(entities.get(0) + " +undecided");
+    assertThat(query("SELECT entity FROM closed")).containsExactly(entities.get(1));
+
+    run("resync", "accounts", "--deletions=run").assertSucceeded();
+    assertThat(query("SELECT entity FROM closed ORDER BY 1")).isEqualTo(entities);
+
+    postgres.execute("DELETE FROM accounts_fence WHERE entity = 'patient/0'", "DELETE FROM closed");
+    CommandRun skipped = run("resync", "accounts", "--deletions=skip", "--json").assertSucceeded();
+    assertThat(count(skipped, "restored")).isOne();
+    assertThat(query("SELECT entity FROM closed")).isEmpty();
+  }
+
+  @Test
+  void aLostFenceIsRepairedUnderQueuedUpdatesAndStrangersRowsAreKept() throws Exception {
+    postgres.execute("CREATE TABLE beds (id text PRIMARY KEY, n int)");
+    add(
+        "wards",
+        """
+        {"fence_table": "beds_fence",
+         "columns": {"table": "beds", "key_column": "id", "fields": {"n": ""}}}
+        """);
+    put("wards", List.of("own", "deleted", "idle"), "1");
+    change(List.of("deleted"), Change.delete("wards"));
+    awaitDelivery("wards");
+    postgres.execute(
+        "DROP TABLE beds_fence",
+        "UPDATE beds SET n = 7 WHERE id = 'idle'",
+        "INSERT INTO beds VALUES ('deleted', 7), ('new', 7)");
+    change(List.of("own", "deleted", "new"), Change.put("wards", "2"));
+    run("pause", "wards").assertSucceeded();
+    run("create-tables", "wards", "--yes").assertSucceeded();
+
+    run("resync", "wards");
+
+    assertThat(query("SELECT id || n FROM beds"))
+        .as("Rows after a lost fence")
+        .containsExactlyInAnyOrder("own2", "deleted7", "idle7", "new7");
+  }
+
+  private static List<String> query(String sql) throws SQLException {
+    List<String> found = new ArrayList<>();
+    try (Connection connection = postgres.connect();
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      while (rows.next()) {
+        found.add(rows.getString(1));
+      }
+    }
+    return found;
+  }
+
+  private void add(String database, String options) throws Exception {
+    Path file = Files.writeString(folder.resolve(database + ".json"), options);
+    run("add", database, postgres.url(), "--options=" + file).assertSucceeded();
   }
 
   private Writers busyWriters(String database) {

@@ -200,9 +200,10 @@ public final class Expectations {
   /** The oldest entry that the queue holds of an entity names the last that was confirmed. */
   private static List<Expected> expect(
       ApplyQueue queue, Map<String, StoredPart> parts, List<QueueEntry> line, boolean onDisk) {
-    Map<String, Long> confirmed = new HashMap<>();
-    parts.forEach((entity, part) -> confirmed.put(entity, part.getToken()));
-    line.forEach(entry -> lower(confirmed, entry));
+    Map<String, QueueEntry> oldest = new HashMap<>();
+    line.stream()
+        .filter(entry -> parts.containsKey(entry.entity()))
+        .forEach(entry -> keepOldest(oldest, entry));
     List<Expected> expected = new ArrayList<>();
     parts.forEach(
         (entity, part) -> {
@@ -212,12 +213,13 @@ public final class Expectations {
                 .readChain(
                     entity,
                     0,
-                    oldest -> {
-                      lower(confirmed, oldest);
+                    shelved -> {
+                      keepOldest(oldest, shelved);
                       return false;
                     });
           }
-          long reached = confirmed.getOrDefault(entity, 0L);
+          QueueEntry next = oldest.get(entity);
+          long reached = Math.min(part.getToken(), next == null ? Long.MAX_VALUE : next.previous());
           Optional<ParkedChain> parked =
               onDisk && reached < part.getToken()
                   ? queue.backlog().parkedChain(entity)
@@ -229,6 +231,7 @@ public final class Expectations {
                   part.getValue(),
                   RecordDraft.isFromUnfencedRow(part),
                   reached,
+                  reached < part.getToken() && next != null && !next.first(),
                   parked));
         });
     return expected;
@@ -258,9 +261,9 @@ public final class Expectations {
     return foreign;
   }
 
-  private static void lower(Map<String, Long> confirmed, QueueEntry queued) {
-    confirmed.computeIfPresent(
-        queued.entity(), (entity, token) -> Math.min(token, queued.previous()));
+  private static void keepOldest(Map<String, QueueEntry> oldest, QueueEntry queued) {
+    oldest.merge(
+        queued.entity(), queued, (one, other) -> one.previous() <= other.previous() ? one : other);
   }
 
   private Map<String, Latest> readLatest(int database, GivenUp givenUp, List<String> entities) {

@@ -15,6 +15,7 @@ import java.util.function.BiPredicate;
  * @param value of the committed part; empty if that is deleted
  * @param adopted whether the part began as a row without a token, and so may replace one
  * @param confirmed a token that the database had already confirmed, and so must have reached
+ * @param awaitsChange whether the oldest queued update began from a part, and so from its row
  */
 public record Expected(
     String entity,
@@ -22,6 +23,7 @@ public record Expected(
     ByteString value,
     boolean adopted,
     long confirmed,
+    boolean awaitsChange,
     Optional<ParkedChain> parked) {
 
   /**
@@ -43,7 +45,7 @@ public record Expected(
           ? Standing.IN_STEP
           : Standing.DIFFERENT;
     }
-    if (isUnadopted(row, matches)) {
+    if (isUnadopted(row, matches) && !isOwnAndOutdated(row)) {
       return Standing.UNADOPTED;
     }
     if (held < confirmed) {
@@ -52,6 +54,14 @@ public record Expected(
     return parked
         .map(chain -> isForeign(held, chain) ? Standing.AHEAD : Standing.PARKED)
         .orElse(Standing.LAGGING);
+  }
+
+  /**
+   * Whether the database has lost only the token of what it confirmed, and a queued update would
+   * have replaced or deleted that row if it had not.
+   */
+  public boolean isOwnAndOutdated(HeldRow row) {
+    return row.getFenceWasLost() && confirmed > 0 && awaitsChange;
   }
 
   public Write toRestore() {

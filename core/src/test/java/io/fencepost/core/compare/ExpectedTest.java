@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 final class ExpectedTest {
   @Test
   void aRowThatAnEarlierVersionAdoptedAsADeletionIsNotForResyncToDelete() {
-    Expected deleted = new Expected("patient/7", 0, ByteString.EMPTY, true, 0, Optional.empty());
+    Expected deleted =
+        new Expected("patient/7", 0, ByteString.EMPTY, true, 0, false, Optional.empty());
     HeldRow row = HeldRow.newBuilder().setValue(ByteString.copyFromUtf8("{}")).build();
 
     assertThat(deleted.standingOf(row, ByteString::equals)).isEqualTo(Standing.UNADOPTED);

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.fencepost.core.compare.Expectations.Latest;
 import io.fencepost.core.compare.Expectations.Page;
 import io.fencepost.core.compare.Expected;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.CompareRequest;
+import io.fencepost.protocol.CompareRequest.Deletions;
 import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.ComparedPage;
@@ -46,6 +48,7 @@ public final class Comparer {
   private static final int MAX_PAGE_RECORDS = 2_000;
   private static final int MAX_MESSAGE_CHARS = 500;
   private static final int INSPECTION_SECONDS = 3;
+  private static final int ALL = Integer.MAX_VALUE;
 
   /** The one failure that no later try can mend. */
   public static final class CannotRestore extends RuntimeException {
@@ -71,9 +74,22 @@ public final class Comparer {
     }
 
     /** If there was no row, one that is inserted before the write arrives must not be replaced. */
-    Write toRestore() {
+    Write toRestore(CompareRequest request) {
       boolean first = !expected.adopted() && row.getToken() == 0 && row.getValue().isEmpty();
-      return expected.toRestore().toBuilder().setFirst(first).build();
+      return expected.toRestore().toBuilder()
+          .setFirst(first)
+          .setMayBeHeld(mayBeHeld(request))
+          .build();
+    }
+
+    /** The row may be from before Fencepost, or may never have been there. No token tells which. */
+    boolean isUnfencedDeletion() {
+      return is(Standing.BEHIND) && expected.value().isEmpty() && row.getToken() == 0;
+    }
+
+    boolean mayBeHeld(CompareRequest request) {
+      return isUnfencedDeletion()
+          && (request.getDeletions() == Deletions.RUN || expected.isOwnAndOutdated(row));
     }
 
     boolean is(Standing standing) {
@@ -201,10 +217,15 @@ public final class Comparer {
                 .forEach(it -> it.result.setRow(it.row.getValue()).setMessage(it.row.getUnfit()));
           }
           boolean tokensOnly = !rows.stream().allMatch(HeldRow::hasValue);
+          if (restore && !request.hasReconcile()) {
+            leaveUndecided(page.database(), pairs, request);
+          }
           return lookAgain(page.database(), pairs)
               .thenCompose(done -> restore(restore ? pairs : List.of(), request, target))
-              .thenCompose(done -> getPastForeignToken(pairs, request, target))
-              .thenApply(done -> summarize(page, pairs).setTokensOnly(tokensOnly).build());
+              .thenCompose(
+                  done -> getPastForeignToken(pairs, request, target).thenApply(past -> done))
+              .thenApply(
+                  done -> summarize(page, pairs, done, request).setTokensOnly(tokensOnly).build());
         },
         worker);
   }
@@ -258,19 +279,41 @@ public final class Comparer {
             worker);
   }
 
-  private static CompletableFuture<Void> restore(
+  /** The department's `delete` need not be right for an entity that it does not have. */
+  private static void leaveUndecided(Database database, List<Pair> pairs, CompareRequest request) {
+    if (!database.getJdbc().getStatements().getDelete().isBlank()
+        && request.getDeletions() != Deletions.SKIP) {
+      pairs.stream()
+          .filter(it -> it.isUnfencedDeletion() && !it.mayBeHeld(request))
+          .forEach(it -> it.result.setStanding(Standing.UNDECIDED));
+    }
+  }
+
+  /** Says how many of the pairs are done with. A database that is short of time answers in part. */
+  private static CompletableFuture<Integer> restore(
       List<Pair> pairs, CompareRequest request, Target target) {
     List<Pair> wrong = pairs.stream().filter(it -> it.isToBeRestored(request)).toList();
     if (wrong.isEmpty()) {
-      return CompletableFuture.allOf();
+      return completedFuture(ALL);
     }
     return target
-        .apply(wrong.stream().map(Pair::toRestore).toList())
-        .thenAccept(
+        .apply(wrong.stream().map(it -> it.toRestore(request)).toList())
+        .thenApply(
             answers -> {
               for (int i = 0; i < wrong.size(); i++) {
                 note(answers.get(i), wrong.get(i).result);
               }
+              int open =
+                  Lists.transform(answers, Answer::getVerdict)
+                      .indexOf(Answer.Verdict.VERDICT_UNSPECIFIED);
+              if (open < 0 || request.hasReconcile()) {
+                return ALL;
+              }
+              // Every page must get somewhere. The verify that follows finds one that is passed
+              // over.
+              boolean isStuck =
+                  open == 0 && wrong.stream().noneMatch(it -> it.is(Standing.RESTORED));
+              return pairs.indexOf(wrong.get(open)) + (isStuck ? 1 : 0);
             });
   }
 
@@ -317,9 +360,27 @@ public final class Comparer {
     }
   }
 
-  private static ComparedPage.Builder summarize(Page page, List<Pair> pairs) {
-    ComparedPage.Builder summary =
-        ComparedPage.newBuilder().setNext(page.next()).setRecords(page.records());
+  /** The next page begins with the first pair that is not done with. */
+  private static ComparedPage.Builder summarize(
+      Page page, List<Pair> pairs, int done, CompareRequest request) {
+    if (done >= pairs.size()) {
+      return summarize(pairs).setNext(page.next()).setRecords(page.records());
+    }
+    RecordCursor next = request.getFrom();
+    if (done > 0) {
+      String last = pairs.get(done - 1).expected.entity();
+      next = RecordCursor.newBuilder().setHash(KeyHash.of(last)).setAfter(last).build();
+    }
+    ComparedPage.Builder summary = summarize(pairs.subList(0, done));
+    pairs.stream()
+        .skip(done)
+        .filter(it -> it.is(Standing.RESTORED))
+        .forEach(it -> summary.addOthers(it.result));
+    return summary.setNext(next).setRecords(done);
+  }
+
+  private static ComparedPage.Builder summarize(List<Pair> pairs) {
+    ComparedPage.Builder summary = ComparedPage.newBuilder();
     pairs.stream()
         .filter(it -> !it.is(Standing.IN_STEP))
         .forEach(it -> summary.addOthers(it.result));

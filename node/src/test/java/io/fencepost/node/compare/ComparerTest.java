@@ -78,6 +78,33 @@ class ComparerTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void oneResyncRestoresAllThoughTheDatabaseAnswersEachBatchInPart(int seed) {
+    Run run = new Run(seed);
+    run.drain();
+    run.shards.database.rows.clear();
+    run.shards.database.mostAnswers = 1;
+
+    assertThat(run.sweep(/* restore= */ true))
+        .as("Standings after late batches")
+        .containsOnly(Standing.RESTORED)
+        .hasSize(ENTITIES.size());
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aResyncEndsThoughNoWriteGetsAVerdict(int seed) {
+    Run run = new Run(seed);
+    run.drain();
+    run.shards.database.rows.clear();
+    run.shards.database.mostAnswers = 0;
+
+    assertThat(run.sweep(/* restore= */ true))
+        .containsOnly(Standing.BEHIND)
+        .hasSize(ENTITIES.size());
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void aChangedValueIsRestoredAndAForeignTokenIsLeftAlone(int seed) {
     Run run = new Run(seed);
     run.drain();

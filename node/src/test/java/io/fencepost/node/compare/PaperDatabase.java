@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A database in memory. A call and its answer each take as long as the executor likes. */
 final class PaperDatabase implements Target {
@@ -20,6 +21,9 @@ final class PaperDatabase implements Target {
 
   /** For couriers only, so that comparisons meet a backlog. */
   boolean refusesUpdates;
+
+  /** The rest of a batch gets no verdict, as when time runs short. */
+  int mostAnswers = Integer.MAX_VALUE;
 
   Runnable beforeRestore = () -> {};
 
@@ -31,7 +35,11 @@ final class PaperDatabase implements Target {
 
   @Override
   public CompletableFuture<List<Answer>> apply(List<Write> writes) {
-    return call(() -> writes.stream().map(this::apply).toList());
+    return call(
+        () ->
+            IntStream.range(0, writes.size())
+                .mapToObj(i -> i < mostAnswers ? apply(writes.get(i)) : Answer.getDefaultInstance())
+                .toList());
   }
 
   @Override

@@ -46,7 +46,7 @@ final class Attempt {
 
   List<Answer> commit(Connection connection) throws SQLException {
     atomicity.requireBeforeWriting(connection);
-    boolean neverHadRows = stamps.holdFor(connection, writes);
+    StampTable.Due due = stamps.holdFor(connection, writes);
     tokens.lock(connection);
     Restores restores = new Restores(way, connection, writes);
     Map<String, Long> advanced = new HashMap<>();
@@ -80,8 +80,11 @@ final class Attempt {
     tokens.advance(connection, passed);
     way.write(connection, withData);
     restores.requireRepaired();
-    if (neverHadRows) {
+    if (due.rows()) {
       stamps.noteRows(connection);
+    }
+    if (due.updates()) {
+      stamps.noteUpdates(connection, passed);
     }
     if (passed.isEmpty()) {
       way.fence().syncAtCommit(connection);

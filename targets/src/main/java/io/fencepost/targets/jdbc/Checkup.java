@@ -66,6 +66,14 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
               name
                   + " has no primary key, so two nodes could each apply an entity's first update. Add one on its column entity."));
     }
+    List<String> alterations = way.alterations(connection);
+    if (!alterations.isEmpty()) {
+      findings.add(
+          Findings.warning(
+              "mapping",
+              "The key column has changed, and the table of deleted keys must follow. Fencepost tries that by itself. If deletions or verify fail, have its owner run: "
+                  + String.join("; ", alterations)));
+    }
     findings.add(Findings.good("rights", name + " may be read and written."));
     return findings;
   }

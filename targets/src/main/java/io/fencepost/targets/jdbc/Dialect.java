@@ -61,6 +61,9 @@ interface Dialect {
   /** The statement that makes {@link Layout#deleted}, if it is missing. */
   String defineDeleted(Layout layout);
 
+  /** The statements that make its column a copy of the key column again. None, if it is one. */
+  List<String> alignDeleted(Connection connection, Layout layout) throws SQLException;
+
   /** Runs the statements and commits, although other nodes may be doing the same. */
   default void createTables(Connection connection, List<String> definition) throws SQLException {
     createTables(connection, definition, unused -> true);

@@ -37,6 +37,7 @@ public final class JdbcTarget implements StampedTarget {
   private final Dialect dialect;
   private final Way way;
   private final OwnTables tables;
+  private final Alterations alterations;
   private final StampTable stamps;
   private final Calls calls;
   private final Reading reading;
@@ -58,6 +59,7 @@ public final class JdbcTarget implements StampedTarget {
     stamps =
         new StampTable(dialect, way, DatabaseSpec.fenceTable(database.getJdbc()), owner.stamp());
     tables = new OwnTables(dialect, way, stamps, owner);
+    alterations = new Alterations(dialect, way, stamps);
     calls = new Calls(dialect, database);
     reading = new Reading(dialect, way);
     deliveries =
@@ -84,6 +86,9 @@ public final class JdbcTarget implements StampedTarget {
     }
     Delivery delivery = new Delivery(deliveries, writes, mayLead);
     return call(connection -> {
+          if (writes.stream().anyMatch(JdbcTarget::meetsDeletedKeys)) {
+            alterations.make(connection);
+          }
           tables.prepareFor(connection, writes);
           return delivery.run(connection);
         })
@@ -100,17 +105,21 @@ public final class JdbcTarget implements StampedTarget {
     return inSnapshot(
         connection ->
             withValues
-                ? reading.read(connection, entities)
+                ? explainMissingTokens(connection, reading.read(connection, entities))
                 : way.read(connection, entities, false));
   }
 
   @Override
   public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
-    return inSnapshot(
-        connection ->
-            withValues
-                ? reading.page(connection, after, mostRows)
-                : way.page(connection, after, mostRows, false));
+    return call(
+        connection -> {
+          alterations.make(connection);
+          dialect.beginSnapshot(connection);
+          stamps.requireOwn(connection);
+          return withValues
+              ? reading.page(connection, after, mostRows)
+              : way.page(connection, after, mostRows, false);
+        });
   }
 
   @Override
@@ -138,6 +147,7 @@ public final class JdbcTarget implements StampedTarget {
   public CompletableFuture<?> createTables() {
     return calls.submit(
         connection -> {
+          alterations.make(connection);
           tables.createAll(connection);
           return true;
         });
@@ -210,6 +220,16 @@ public final class JdbcTarget implements StampedTarget {
             done -> done ? CompletableFuture.completedFuture(true) : insist(change, sinceNanos));
   }
 
+  private List<HeldRow> explainMissingTokens(Connection connection, List<HeldRow> rows)
+      throws SQLException {
+    if (rows.stream().allMatch(row -> row.getToken() > 0) || !stamps.isMadeAnew(connection)) {
+      return rows;
+    }
+    return rows.stream()
+        .map(row -> row.toBuilder().setFenceWasLost(row.getToken() == 0).build())
+        .toList();
+  }
+
   /** An empty batch shows that the database is there, and makes a new one's tables. */
   private List<Answer> touch(Connection connection) throws SQLException {
     way.fence().read(connection, List.of(""), false);
@@ -251,6 +271,10 @@ public final class JdbcTarget implements StampedTarget {
             return work.run(connection);
           }
         });
+  }
+
+  private static boolean meetsDeletedKeys(Write write) {
+    return write.getValue().isEmpty() || write.getFirst() && write.getPrevious() > 0;
   }
 
   private static Dialect dialectOf(String url) {

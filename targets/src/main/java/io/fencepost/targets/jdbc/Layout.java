@@ -1,6 +1,11 @@
 package io.fencepost.targets.jdbc;
 
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * A column mapping's names, all quoted.
@@ -14,10 +19,19 @@ record Layout(String table, String key, List<String> columns, String deleted) {
     return key + ", " + String.join(", ", columns);
   }
 
+  /** As it is spelled now, which is the key column's old name if that has been renamed. */
+  String deletedKey(Connection connection, UnaryOperator<String> quote) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet none = statement.executeQuery("SELECT * FROM " + deleted + " WHERE 1 = 0")) {
+      return quote.apply(none.getMetaData().getColumnName(1));
+    }
+  }
+
   /** Its parameters are those of the condition and a limit, twice, and the limit once more. */
-  String pageOfKeys(String condition) {
+  String pageOfKeys(String deletedKey, String condition) {
     String some = "(SELECT %1$s FROM %2$s WHERE %1$s %3$s ORDER BY %1$s LIMIT ?)";
     return "%s UNION %s ORDER BY 1 LIMIT ?"
-        .formatted(some.formatted(key, table, condition), some.formatted(key, deleted, condition));
+        .formatted(
+            some.formatted(key, table, condition), some.formatted(deletedKey, deleted, condition));
   }
 }

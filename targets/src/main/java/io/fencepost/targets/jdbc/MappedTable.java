@@ -79,6 +79,18 @@ final class MappedTable implements Way {
   }
 
   @Override
+  public List<String> alterations(Connection connection) throws SQLException {
+    try {
+      return dialect.alignDeleted(connection, layout);
+    } catch (SQLException failure) {
+      if (dialect.troubleOf(failure) != Trouble.MISSING_TABLE) {
+        throw failure;
+      }
+      return List.of();
+    }
+  }
+
+  @Override
   public List<String> ownStatements() {
     String copy = "INSERT INTO %1$s SELECT * FROM %1$s".formatted(layout.deleted());
     return Stream.concat(Stream.of(copy), fence.statements().stream()).toList();

@@ -205,6 +205,11 @@ record MariaDb(String url) implements Dialect {
   }
 
   @Override
+  public List<String> alignDeleted(Connection connection, Layout layout) throws SQLException {
+    return MariaDbRows.alignDeleted(connection, layout);
+  }
+
+  @Override
   public void createTables(
       Connection connection, List<String> definition, Calls.Work<Boolean> isWanted)
       throws SQLException {

@@ -69,7 +69,8 @@ final class MariaDbRows implements Rows {
   public List<String> findDeleted(List<String> keys) throws SQLException {
     return select(
         keyColumn.selected(),
-        layout.deleted(),
+        "(SELECT %s AS %s FROM %s) AS deleted"
+            .formatted(deletedKey(), layout.key(), layout.deleted()),
         keys,
         new Ration(/* bounded= */ false),
         this::keyIn);
@@ -84,7 +85,8 @@ final class MariaDbRows implements Rows {
 
   @Override
   public List<String> keysAfter(@Nullable String after, int most) throws SQLException {
-    String page = layout.pageOfKeys(after == null ? "IS NOT NULL" : "> " + keyToFind());
+    String page =
+        layout.pageOfKeys(deletedKey(), after == null ? "IS NOT NULL" : "> " + keyToFind());
     return Sql.query(
         connection,
         "SELECT %s FROM (%s) AS page ORDER BY page.%s"
@@ -128,7 +130,7 @@ final class MariaDbRows implements Rows {
   public void noteDeleted(List<String> keys) throws SQLException {
     String sql =
         "INSERT INTO %1$s VALUES (?) ON DUPLICATE KEY UPDATE %2$s = VALUES(%2$s)"
-            .formatted(layout.deleted(), layout.key());
+            .formatted(layout.deleted(), deletedKey());
     MariaDb.updateEach(connection, sql, Lists.transform(keys, each -> List.of(bound(each))));
   }
 
@@ -139,6 +141,36 @@ final class MariaDbRows implements Rows {
         insertSql(1),
         updateSql(Set.of()),
         deleteSql());
+  }
+
+  /** See {@link Dialect#alignDeleted}. */
+  static List<String> alignDeleted(Connection connection, Layout layout) throws SQLException {
+    Description wanted = describe(connection, layout.table()).get(layout.key());
+    Map<String, Description> copy = describe(connection, layout.deleted());
+    if (wanted == null || copy.size() != 1) {
+      return List.of();
+    }
+    Description held = copy.get(layout.key());
+    if (held != null && typeOf(held).equals(typeOf(wanted))) {
+      return List.of();
+    }
+    return List.of(
+        "ALTER TABLE %s CHANGE %s %s %s NOT NULL"
+            .formatted(
+                layout.deleted(), deletedKey(connection, layout), layout.key(), typeOf(wanted)));
+  }
+
+  private static String typeOf(Description column) {
+    return column.declared()
+        + (column.collation().isEmpty() ? "" : " COLLATE " + column.collation());
+  }
+
+  private String deletedKey() throws SQLException {
+    return deletedKey(connection, layout);
+  }
+
+  private static String deletedKey(Connection connection, Layout layout) throws SQLException {
+    return layout.deletedKey(connection, name -> '`' + name.replace("`", "``") + '`');
   }
 
   /** By their quoted names, whose case does not count. */

@@ -44,9 +44,22 @@ final class PartsTable implements Way {
     return Optional.of(givenUp);
   }
 
-  /** Advancing the fence has written them. */
+  /** Advancing the fence has written them, unless a trigger put the old row back unnoticed. */
   @Override
-  public void write(Connection connection, List<Write> writes) {}
+  public void write(Connection connection, List<Write> writes) throws SQLException {
+    if (writes.isEmpty()) {
+      return;
+    }
+    Map<String, Long> wanted = new HashMap<>();
+    writes.forEach(write -> wanted.put(write.getEntity(), write.getToken()));
+    for (HeldRow row : fence.readEach(connection, List.copyOf(wanted.keySet()), false)) {
+      if (row.getToken() < wanted.getOrDefault(row.getEntity(), 0L)) {
+        throw new Unfit(
+            "After the write, %s did not have its token. A trigger or rule kept the old row without an error."
+                .formatted(fence.name()));
+      }
+    }
+  }
 
   @Override
   public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)

@@ -72,7 +72,8 @@ final class PostgresRows implements Rows {
 
   @Override
   public List<String> findDeleted(List<String> keys) throws SQLException {
-    String sql = "SELECT " + layout.key() + fromKeys(layout.deleted());
+    String column = deletedKey();
+    String sql = "SELECT " + column + fromKeys(layout.deleted(), column);
     return Sql.query(connection, sql, array(keys), this::keyIn);
   }
 
@@ -86,7 +87,7 @@ final class PostgresRows implements Rows {
   public List<String> keysAfter(@Nullable String after, int most) throws SQLException {
     return Sql.query(
         connection,
-        layout.pageOfKeys(after == null ? "IS NOT NULL" : "> ?::" + keyType),
+        layout.pageOfKeys(deletedKey(), after == null ? "IS NOT NULL" : "> ?::" + keyType),
         after == null ? List.of(most, most, most) : List.of(after, most, after, most, most),
         this::keyIn);
   }
@@ -161,11 +162,15 @@ final class PostgresRows implements Rows {
   }
 
   private String fromKeys() {
-    return fromKeys(layout.table());
+    return fromKeys(layout.table(), layout.key());
   }
 
-  private String fromKeys(String table) {
-    return " FROM %s WHERE %s = ANY(?::text[]::%s[])".formatted(table, layout.key(), keyType);
+  private String fromKeys(String table, String column) {
+    return " FROM %s WHERE %s = ANY(?::text[]::%s[])".formatted(table, column, keyType);
+  }
+
+  private String deletedKey() throws SQLException {
+    return layout.deletedKey(connection, name -> '"' + name.replace("\"", "\"\"") + '"');
   }
 
   private String givenRows() {

@@ -58,7 +58,7 @@ final class Restores {
       return true;
     }
     return write.getValue().isEmpty()
-        ? heldToken > 0 || way.deletesStrangers()
+        ? heldToken > 0 || write.getMayBeHeld() || way.deletesStrangers()
         : before == null || differs;
   }
 

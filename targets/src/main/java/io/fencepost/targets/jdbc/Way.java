@@ -19,6 +19,11 @@ interface Way {
     return fence().definition();
   }
 
+  /** Statements that make those tables follow a change to the department's. */
+  default List<String> alterations(Connection connection) throws SQLException {
+    return List.of();
+  }
+
   /** Where the tokens of updates that were given up go, if not into the fence. */
   default Optional<FenceTable> givenUpTokens() {
     return Optional.empty();

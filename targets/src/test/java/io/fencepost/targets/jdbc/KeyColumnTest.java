@@ -39,6 +39,37 @@ class KeyColumnTest extends OnEachServer {
   }
 
   @Test
+  void deletionsAndPagesGoOnAfterTheKeyColumnIsWidenedAndCollatedOtherwise() {
+    createTable("varchar(2)");
+    Target target = connect(MAPPING);
+    offer(target, write("p/a", 1, 0), write("p/a", 2, 1, ""));
+    server.execute(
+        server.either(
+            "ALTER TABLE t ALTER id TYPE varchar(9) COLLATE \"C\"",
+            "ALTER TABLE t MODIFY id varchar(9) COLLATE utf8mb4_unicode_ci"));
+    assertThat(target.check().join()).anyMatch(it -> it.getDetail().contains("ALTER TABLE"));
+
+    assertThat(verdicts(target, write("p/longer", 1, 0), write("p/longer", 2, 1, "")))
+        .as("Verdicts for a wider key")
+        .containsOnly(APPLIED);
+    assertThat(target.page("", 9, false).join()).hasSize(2);
+    assertThat(target.check().join()).noneMatch(it -> it.getDetail().contains("ALTER TABLE"));
+  }
+
+  @Test
+  void aRenamedKeyColumnNeedsOnlyItsNewMapping() {
+    createTable("int");
+    offer(connect(MAPPING), write("p/1", 1, 0), write("p/2", 1, 0), write("p/1", 2, 1, ""));
+    server.execute("ALTER TABLE t RENAME COLUMN id TO k");
+    Target target = connect(MAPPING.replace("key_column: id", "key_column: k"));
+
+    assertThat(problemsOf(target)).isEmpty();
+    assertThat(verdicts(target, write("p/2", 2, 1, ""))).containsOnly(APPLIED);
+    assertThat(target.page("", 9, false).join()).hasSize(2);
+    target.createTables().join();
+  }
+
+  @Test
   void aTriggerThatChangesTheKeyOrAFieldMakesARejection() {
     createTable("int");
     String change =

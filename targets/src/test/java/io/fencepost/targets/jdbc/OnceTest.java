@@ -198,6 +198,23 @@ class OnceTest extends OnEachServer {
   }
 
   @Test
+  void anUpdateIsRejectedIfATriggerPutsTheOldRowBack() {
+    Target target = connect("{}");
+    offer(target, write("a", 1, 0));
+    server.execute(
+        server.either(
+            "CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN OLD; END $$",
+            "DO 0"),
+        "CREATE TRIGGER keep BEFORE UPDATE ON fencepost_parts FOR EACH ROW "
+            + server.either(
+                "EXECUTE FUNCTION keep()", "SET NEW.token = OLD.token, NEW.value = OLD.value"));
+
+    assertThat(verdicts(target, write("a", 2, 1), write("b", 2, 0)))
+        .as("Verdicts under a trigger that keeps rows")
+        .containsExactly(REJECTED, APPLIED);
+  }
+
+  @Test
   void aRowThatLostOnlyItsTokenGetsOnlyItsToken() {
     addTrigger("doses", NOTE.formatted("NEW.mg"));
     Target target = connect(MAPPED);

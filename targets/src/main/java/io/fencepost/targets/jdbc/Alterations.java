@@ -1,0 +1,52 @@
+package io.fencepost.targets.jdbc;
+
+import io.fencepost.targets.NotStamped;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets Fencepost's own tables follow a change to the department's. If that fails, as for want of a
+ * right, only what needs it is to fail, and {@link Checkup} names the statements.
+ */
+final class Alterations {
+  /** One that fails may have held its table for long. */
+  private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final Dialect dialect;
+  private final Way way;
+  private final StampTable stamps;
+  private volatile long restsUntilNanos = System.nanoTime();
+
+  Alterations(Dialect dialect, Way way, StampTable stamps) {
+    this.dialect = dialect;
+    this.way = way;
+    this.stamps = stamps;
+  }
+
+  /** Outside a transaction. It begins none that lasts. */
+  void make(Connection connection) throws SQLException {
+    if (System.nanoTime() - restsUntilNanos < 0) {
+      return;
+    }
+    try {
+      List<String> statements = way.alterations(connection);
+      if (!statements.isEmpty()) {
+        stamps.requireOwn(connection);
+        dialect.createTables(connection, statements);
+      }
+    } catch (NotStamped mayBeAnothers) {
+      // The call that follows finds out whose they are.
+    } catch (SQLException failure) {
+      Trouble trouble = dialect.troubleOf(failure);
+      if (trouble != Trouble.LOCK_TIMEOUT) {
+        restsUntilNanos = System.nanoTime() + REST_NANOS;
+      }
+      if (trouble == Trouble.LOST_CONNECTION) {
+        throw failure;
+      }
+    }
+    connection.rollback();
+  }
+}
