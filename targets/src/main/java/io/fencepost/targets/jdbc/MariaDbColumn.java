@@ -129,7 +129,8 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
           case TEXT, JSON -> bounded(textOrBytes());
           case BYTES -> bounded("CONCAT(x'ff', CAST(%1$s AS BINARY))");
         };
-    return sql.formatted(name);
+    // Under sql_mode ORACLE, CONCAT passes over a NULL.
+    return ("IF(%1$s IS NULL, NULL, " + sql + ")").formatted(name);
   }
 
   JsonNode fieldOf(byte @Nullable [] selected) throws Unfit {
@@ -225,7 +226,7 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
    * A function whose result is beyond max_allowed_packet gives NULL, with no more than a warning.
    */
   private static String bounded(String sql) {
-    return "IF(%%1$s IS NULL, NULL, COALESCE(IF(LENGTH(%%1$s) > %d, NULL, %s), x'fe'))"
+    return "COALESCE(IF(LENGTH(%%1$s) > %d, NULL, %s), x'fe')"
         .formatted(4 * Limits.MAX_PART_BYTES, sql);
   }
 

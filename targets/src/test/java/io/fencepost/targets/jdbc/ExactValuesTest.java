@@ -143,6 +143,23 @@ class ExactValuesTest extends OnEachServer {
     }
   }
 
+  /** In that mode CONCAT passes over a NULL. */
+  @Test
+  void aNullIsReadAsNullInOraclesMode() {
+    if (server == Server.MARIADB) {
+      for (String type : List.of("int", "decimal(5,2)", "double", "date", "timestamp", "uuid")) {
+        createTable("v " + type + " NULL");
+        server.execute("DROP TABLE IF EXISTS fencepost_fence");
+        Target target =
+            connect(server.process().url() + "&sessionVariables=sql_mode='ORACLE'", MAPPING);
+        assertThat(verdicts(target, write("1", 1, 0, "{}")))
+            .as("A NULL of type %s", type)
+            .containsExactly(APPLIED);
+        assertThat(read(target, 1).getValue().toStringUtf8()).isIn("{}", json("{'v':null}"));
+      }
+    }
+  }
+
   private void createTable(String columns) {
     server.execute(
         "DROP TABLE IF EXISTS t", "CREATE TABLE t (id int PRIMARY KEY, " + columns + ")");
