@@ -96,15 +96,23 @@ final class BenchCommand implements Callable<Integer> {
       description = "A further option for each node's JVM. May be repeated.")
   List<String> nodeOptions = new ArrayList<>();
 
+  // It shows what a node without reserved_cores does. It is off because it gains no speed: in one
+  // pair of runs p99 was 49.5 ms against 7.0. Give it to compare with a system that is not pinned.
+  // See journal/pinning.md.
   @Option(
       names = "--no-pinning",
       description =
           "Reserves no cores for the nodes and the load, even on a machine of 32 or more.")
   boolean noPinning;
 
+  // It shows what TLS costs: about a tenth more processor time, and a median of 4.2 ms against 3.1.
+  // It is off because the recorded figures are without TLS. Give it to size a cluster that has it.
+  // See journal/bug-X7-no-port-asks-who-is-there.md.
   @Option(names = "--secure", description = "Runs the cluster that it starts with mutual TLS.")
   boolean secure;
 
+  // It leaves the logs to be read. It is off because they and the data take gigabytes, so give it
+  // to look into a run. No gain was measured, and it has no journal entry.
   @Option(names = "--keep", description = "Keeps the cluster's data and logs.")
   boolean keep;
 
@@ -122,11 +130,17 @@ final class BenchCommand implements Callable<Integer> {
       description = "Where --find-rate starts. Default: the workload's own rate.")
   double firstRate;
 
+  // It measures callers that lock first, as Settings.lockFirst describes with its figures. It is
+  // off because clients work ahead by default. Give it if yours do not. See
+  // journal/working-ahead.md.
   @Option(
       names = "--lock-first",
       description = "Updates take the lock before their function runs, and never work ahead.")
   boolean lockFirst;
 
+  // This and --alternate-with compare two variants under the same noise, which whole runs cannot.
+  // That gain has no figure. They are off because each variant gets only half the run, so give them
+  // only to compare. See journal/ruler.md.
   @Option(
       names = "--alternate-locking",
       description = "Compares working ahead, as variant a, with locking first, as b.")

@@ -66,12 +66,18 @@ final class BenchMachines implements GivenNodes.Admin {
       description = "With --nodes: keeps a busy database in N stores instead of one.")
   private Map<String, Integer> storeCounts = new LinkedHashMap<>();
 
+  // This and --no-load keep the databases and the load off each other's cores. They are off because
+  // another machine must take that part, so give them if one does. No gain was measured. See
+  // journal/measuring-across-machines.md.
   @Option(names = "--no-stores", description = "Hosts none of the databases on this machine.")
   private boolean noStores;
 
   @Option(names = "--no-load", description = "With --join: only hosts databases.")
   private boolean noLoad;
 
+  // It lets a workload with faults run on a cluster that the benchmark did not start. It is off
+  // because it trusts that you do them, so give it only if somebody does. No gain was measured. See
+  // journal/measuring-across-machines.md.
   @Option(
       names = "--faults-by-hand",
       description = "Says when to do the faults that it cannot do itself, and counts on you.")

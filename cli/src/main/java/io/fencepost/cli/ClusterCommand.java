@@ -89,6 +89,9 @@ final class ClusterCommand {
         description = "One of the settings in docs/configuration.md, for a new cluster's nodes.")
     Map<String, String> settings = new LinkedHashMap<>();
 
+    // It keeps other local users out. It is off because every client then needs a certificate, and
+    // it costs about a tenth more processor time. Give it on a shared machine, or to try TLS. The
+    // gain has no figure. See journal/bug-X7-no-port-asks-who-is-there.md.
     @Option(
         names = "--secure",
         description = "Makes a CA and certificates, and demands them on every port.")

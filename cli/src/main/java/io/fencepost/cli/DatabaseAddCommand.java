@@ -43,11 +43,17 @@ final class DatabaseAddCommand implements Callable<Integer> {
       description = "A JDBC URL without a password, or a stand-in store's host:port.")
   private String address;
 
+  // It keeps the rows that the table holds. It is off because requests wait for their rows until
+  // the import has ended. Give it for every table that is not empty. No gain was measured. See
+  // journal/import.md.
   @Option(
       names = "--import",
       description = "It holds rows already. Adopt them with `fencepost import` afterwards.")
   private boolean importing;
 
+  // It lists a database that is not ready. It is off because its updates may then only queue. Give
+  // it if you know the problem to be harmless or passing. No gain was measured. See
+  // journal/database-list.md.
   @Option(names = "--force", description = "Adds it even if the check finds a problem.")
   private boolean force;
 

@@ -26,6 +26,9 @@ final class DatabaseChecks {
   static final String NOT_TOLD_APART =
       "Nothing was changed. Another database is mapped to a table of the same name. Both servers, and a node of this version, must answer to tell them apart.";
 
+  // It lets the list change while a node is down. It is off because that node may lack the password
+  // or the route. Give it if the change cannot wait. No gain was measured. See
+  // journal/database-list.md.
   @Option(
       names = "--skip-silent-nodes",
       description = "A node that does not answer is no problem. Check again once it is back.")

@@ -49,6 +49,8 @@ final class DatabaseGiveUpCommand implements Callable<Integer> {
       description = "Who decided. Default: your login name.")
   private String by;
 
+  // It frees the updates behind this one. It is off because the database never gets this one. Give
+  // it if the cause cannot be repaired. No gain was measured. See journal/witness.md.
   @Option(names = "--yes", description = "Confirms that the database is to go without this update.")
   private boolean yes;
 

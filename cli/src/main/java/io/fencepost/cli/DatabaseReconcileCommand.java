@@ -68,6 +68,9 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     @Option(names = "--value", paramLabel = "JSON", description = "Takes this. null deletes.")
     @Nullable String value;
 
+    // It delivers each parked update in order. It is off because only an operator can know that the
+    // row should get them. Give it once you have looked at the row. No gain was measured. See
+    // journal/bug-G15-bridging-reorders-values.md.
     @Option(
         names = "--bridge",
         description =

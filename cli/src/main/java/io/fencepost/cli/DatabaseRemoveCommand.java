@@ -46,6 +46,8 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME")
   private String name;
 
+  // It ends a removal that would wait for ever. It is off because saved updates then never arrive.
+  // Give it if the database is gone for good. No gain was measured. See journal/database-list.md.
   @Option(
       names = "--discard-backlog",
       description =

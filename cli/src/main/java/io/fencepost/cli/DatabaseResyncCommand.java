@@ -41,11 +41,16 @@ final class DatabaseResyncCommand implements Callable<Integer> {
 
   @Mixin private Verification verification;
 
+  // It helps to find the cause of a refusal. It is off because a patient's data may end in a
+  // terminal or a log. Give it where that data may be seen. No gain was measured, and it has no
+  // journal entry.
   @Option(
       names = "--messages",
       description = "Shows why the database refused an entity. Its words may quote data.")
   private boolean withMessages;
 
+  // It makes such rows agree. It is off because they may hold the only copy of their data. Give it
+  // once you have seen that they do not. No gain was measured. See journal/unadopted-rows.md.
   @Option(
       names = "--replace-unadopted",
       description =

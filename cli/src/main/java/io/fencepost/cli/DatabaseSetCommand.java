@@ -51,15 +51,24 @@ final class DatabaseSetCommand implements Callable<Integer> {
       description = "Lets updates name it again, after a `remove` that was cut short.")
   private boolean reopen;
 
+  // It lets an urgent change through. It is off because the database may then take no updates. Give
+  // it if you know the problem to be harmless or passing. No gain was measured. See
+  // journal/database-list.md.
   @Option(names = "--force", description = "Changes it even if the check finds a problem.")
   private boolean force;
 
+  // It lets a column in use be mapped. It is off because the next update erases that column. Give
+  // it if the column was renamed, or its values are in the parts. No gain was measured. See
+  // journal/bug-D2-new-mapped-column-is-erased.md.
   @Option(
       names = "--overwrite-columns",
       description =
           "Consents to the loss of whatever newly mapped columns hold and the parts lack. --force does not.")
   private boolean overwriteColumns;
 
+  // It lets a move go ahead beside a silent server. It is off because only that server can show the
+  // tables to be two. Give it if you know so, and cannot wait. No gain was measured. See
+  // journal/bug-N461-set-beside-a-silent-database.md.
   @Option(
       names = "--separate-table",
       description =

@@ -102,6 +102,9 @@ public final class Main {
 
   private static int reportFailure(Exception thrown, CommandLine command, ParseResult parsed) {
     Throwable failure = unwrap(thrown);
+    // FENCEPOST_DEBUG shows where an expected failure came from. It is off because a stack trace
+    // buries the advice, so set it only to look into a failure. No gain was measured, and it has no
+    // journal entry.
     if (isBug(failure) || System.getenv("FENCEPOST_DEBUG") != null) {
       thrown.printStackTrace(command.getErr());
     } else {

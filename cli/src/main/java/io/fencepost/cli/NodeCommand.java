@@ -78,6 +78,8 @@ final class NodeCommand implements Runnable {
     @Option(names = "--tls", paramLabel = "FOLDER", description = "See docs/security.md.")
     private @Nullable Path tls;
 
+    // NodeConfig says what --insecure, --tls, --zone, --reserved-cores and the other switches gain,
+    // why they are off and when to turn them on, and names their journal entries.
     @Option(names = "--insecure", description = "Serves anybody, also beyond loopback.")
     private boolean insecure;
 

@@ -88,6 +88,9 @@ final class NodesCommand {
       @Mixin Rearrangement rearrangement,
       @Mixin Question question,
       @Parameters(paramLabel = "NAME", description = MEMBER) String name,
+      // It restores three replicas without the dead node. It is off because it cannot be taken
+      // back, and the node may only be restarting. Give it if the machine is lost. No gain was
+      // measured. See journal/placement.md.
       @Option(
               names = "--gone",
               description = "It is dead and will not return. Its replicas are made anew elsewhere.")

@@ -74,6 +74,9 @@ final class OverrideGuardCommand implements Callable<Integer> {
 
   @Mixin private Endpoints endpoints;
 
+  // It lets shards serve without a silent node. It is off because updates that only that node holds
+  // are lost. Give it if the node cannot be brought back. No gain was measured. See
+  // journal/override.md.
   @Option(names = "--yes", description = "Accepts the risk.")
   private boolean yes;
 

@@ -11,6 +11,8 @@ import picocli.CommandLine.Option;
 
 /** Asks before something that cannot be undone. */
 final class Question {
+  // It lets a script run the command. It is off because the step cannot be taken back, so give it
+  // only in scripts. No gain was measured, and it has no journal entry.
   @Option(names = "--yes", description = "Skips the question.")
   private boolean yes;
 

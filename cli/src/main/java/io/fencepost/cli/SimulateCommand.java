@@ -41,6 +41,10 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  // Each of these switches tries other code, and has no measured gain. They are off so that a seed
+  // alone replays the plain run. Give --grow after a change to splits or moves, --lock-first after
+  // one to grants, and --trace, which prints much, to follow a seed that failed. See
+  // journal/simulator.md.
   @Option(names = "--grow", description = "Also split shards and move their replicas.")
   boolean grow;
 

@@ -72,6 +72,11 @@ final class StoreCommand {
               paramLabel = "off|brief|full",
               description = "Keep no writes, each without its value, or each whole (the default).")
           HistoryMode history,
+      // --tls demands a certificate of every caller. It is off because it needs certificates, so
+      // give it whenever the nodes have tls. --insecure serves beyond loopback without them. It is
+      // off because anybody could then read and write every row, so give it only on a closed
+      // network. Neither was measured for a store alone. See
+      // journal/bug-X7-no-port-asks-who-is-there.md.
       @Option(names = "--tls", paramLabel = "FOLDER", description = "See docs/security.md.")
           Optional<Path> tls,
       @Option(names = "--insecure", description = "Serves anybody, also beyond loopback.")

@@ -35,6 +35,11 @@ final class TortureCommand implements Callable<Integer> {
   @Option(names = "--rate", paramLabel = "R", description = "Operations a second. Default: 1000.")
   int rate = Torture.DEFAULT_RATE;
 
+  // Each of these switches tries other code, and has no measured gain. They are off so that a seed
+  // alone gives the plain faults, and needs no database server. Give each after a change to what it
+  // names. See journal/fault-injection.md for --growth, journal/audit-table.md for
+  // --real-databases, journal/bug-X7-no-port-asks-who-is-there.md for --secure, and
+  // journal/override.md for --overrides.
   @Option(
       names = "--growth",
       description = "Also adds, drains, removes and replaces nodes, and splits shards.")

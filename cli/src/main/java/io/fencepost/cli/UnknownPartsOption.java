@@ -5,6 +5,9 @@ import picocli.CommandLine.Option;
 
 /** A script that reads {@code .parts.clinic} would take an unknown part for an absent one. */
 final class UnknownPartsOption {
+  // It gives an answer in place of BUSY. The command was not measured. It is off because a script
+  // would take an unknown part for an absent one, so give it only if the script reads
+  // "unknown_parts". See journal/unknown-parts.md.
   @Option(
       names = "--allow-unknown-parts",
       description =

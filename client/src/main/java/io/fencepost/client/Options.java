@@ -45,7 +45,11 @@ public record Options(Duration timeout, Duration lease, boolean autoRenew, boole
     return new Options(timeout, lease, autoRenew, lockFirst);
   }
 
-  /** Worth it for slow functions on busy entities, whose previews would lapse. */
+  /**
+   * Turn it on for slow functions on busy entities, whose previews would lapse: their p99 was 114
+   * to 161 ms with it, and 173 to 189 without. It is off because other updates lose by it: the
+   * peak's p99 was 33 to 44 ms against 20 to 33. See journal/working-ahead.md.
+   */
   public Options withLockFirst(boolean lockFirst) {
     return new Options(timeout, lease, autoRenew, lockFirst);
   }

@@ -105,7 +105,11 @@ public final class Patch {
         : flawed("The idempotency key must be valid Unicode.");
   }
 
-  /** Asks for the changed parts in the answer. */
+  /**
+   * Asks for the changed parts in the answer. That saves a read, which was not measured. It is off
+   * because the receipt must then hold them too. Turn it on if you need a result, such as an
+   * increment's. See journal/receipts.md.
+   */
   public Patch returningParts() {
     return with(message.toBuilder().setReturnParts(true));
   }

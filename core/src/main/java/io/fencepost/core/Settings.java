@@ -26,7 +26,11 @@ import io.fencepost.protocol.Limits;
  * @param receiptBudgetBytes what one shard's receipts of idempotency keys may hold, and likewise
  *     its other receipts that hold parts; 0 takes a share of the disk
  * @param snapshotBytes how much log is written between two snapshots
- * @param lockFirst whether callers who offer to work ahead get a grant all the same
+ * @param lockFirst whether callers who offer to work ahead get a grant all the same. No function
+ *     then runs on a preview, and slow ones gain: their p99 was 114 to 161 ms against 173 to 189.
+ *     It is off because the others lose: the peak's p99 was 33 to 44 ms against 20 to 33, and a
+ *     convoy made about a quarter as many updates. Turn it on if most functions are slow, and their
+ *     callers cannot ask for it themselves. See journal/working-ahead.md
  */
 public record Settings(
     int maxHoldMillis,

@@ -29,10 +29,22 @@ import java.util.Set;
  *
  * @param peers the API addresses of other nodes, where a node without a charter finds one
  * @param listenHost the interface that both ports are bound to
- * @param insecure whether they may be open to anybody beyond loopback
+ * @param insecure whether they may be open to anybody beyond loopback. That needs no certificates,
+ *     and saves what TLS costs: about a tenth of the processor time, and 1.1 ms of the median wait
+ *     at the peak. It is off because anybody could then read every record and remove every node.
+ *     Turn it on only where nothing untrusted can reach the ports. See
+ *     journal/bug-X7-no-port-asks-who-is-there.md
  * @param hostNames those that a request over HTTP or gRPC may be addressed to
- * @param clusterId if present, the only cluster that this node may belong to
- * @param reservedCores those kept for the threads on an update's way, or none
+ * @param clusterId if present, the only cluster that this node may belong to. The node then refuses
+ *     a folder or charter of another id, which gains safety and nothing that was measured. It is
+ *     off because only the operator knows the id. Set it on every node that is to last. See
+ *     journal/bug-G7-two-foundings-one-id.md
+ * @param reservedCores those kept for the threads on an update's way, or none. In one pair of runs
+ *     at the peak, on one virtual machine of 32 cores, p99 was 7.0 ms with them and 49.5 without,
+ *     though the first also had more compiler threads. In turns within a run it was 5.8 to 7.2 ms
+ *     against 9.8 to 13.6. Separate machines were not measured. It is off because a node cannot
+ *     know which cores others use. Turn it on with eight cores or more, if other programs can be
+ *     kept off four of them. See journal/pinning.md
  */
 public record NodeConfig(
     Member member,
@@ -111,6 +123,10 @@ public record NodeConfig(
                     "The replication_address", config.text("replication_address")))
             .setZone(
                 config
+                    // With zones, a shard's replicas do not share a rack or a room, so it outlasts
+                    // the loss of one. No gain was measured. It is off because only the operator
+                    // knows what fails together. Set it on every node if some share more than
+                    // others do. See journal/placement.md.
                     .optionalText("zone")
                     .map(it -> Charters.checkName("The zone", it))
                     .orElse(""))
@@ -164,8 +180,19 @@ public record NodeConfig(
   }
 
   private static ConnectionPolicy policy(ConfigObject config, Path file) {
+    // password_folder and password_variables let the node log in to databases with a password. They
+    // are off because a database's description comes over the network, and could name any secret.
+    // Set one when a database needs a password or a key. allowed_hosts keeps such a description
+    // from sending the node to any other host. It is off because no default could be right, so set
+    // it once the hosts are known. No gain was measured for any of them. See
+    // journal/connection-policy.md.
     Optional<Path> passwords =
         config.optionalText("password_folder").map(it -> file.resolveSibling(it).normalize());
+    // With tls, every caller must show a certificate, and traffic is encrypted. That gains safety,
+    // which has no figure: at the peak it costs about a tenth more processor time, and the median
+    // wait goes from 3.1 to 4.2 ms. It is off because it needs the operator's certificates. Turn it
+    // on for every node that listens beyond loopback. See
+    // journal/bug-X7-no-port-asks-who-is-there.md.
     Optional<Path> tls = config.optionalText("tls").map(it -> file.resolveSibling(it).normalize());
     if (tls.isPresent() && config.flag("insecure")) {
       throw new IllegalArgumentException("Give either \"tls\" or \"insecure\", not both.");

@@ -22,6 +22,8 @@ import java.util.OptionalLong;
  * never turned into a tree, so its numbers and strings keep the very bytes that the client sent.
  */
 final class Body {
+  // Off by default. Request.allow_unknown_parts in api.proto says what it gains, why it is off and
+  // when to turn it on. See journal/unknown-parts.md.
   static final String ALLOW_UNKNOWN_PARTS = "allow_unknown_parts";
 
   private static final int MAX_PARTS = 1024;

@@ -76,6 +76,9 @@ public final class Tls {
     environment.put(VARIABLE, ofProcess().map(tls -> tls.folder.toString()).orElse(""));
   }
 
+  // The variable gives this process's calls a certificate, and encrypts them. It is off because it
+  // needs the operator's certificates. Set it whenever the nodes have tls. The gain is safety,
+  // which has no figure. See journal/bug-X7-no-port-asks-who-is-there.md.
   private static Optional<Tls> ofEnvironment() {
     return Optional.ofNullable(System.getenv(VARIABLE))
         .filter(folder -> !folder.isEmpty())
