@@ -2,6 +2,8 @@
 
 **How it showed.** One of the two ids had an unknown protobuf field. The leader stopped with "Replay refused this leader's own intent".
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The leader compared whole messages, and replay compared three numbers.
 
 **Fix.** The leader already compared the ids without unknown fields. Those are now also [dropped as they arrive](bug-X1-one-patch-destroys-a-shard.md), at no further cost.

@@ -3,6 +3,8 @@
 **How it showed.** One entity had a backlog of 8,000, and the cap was 20 a second. The database got 2,001 updates within 3 s, and a fresh update of
 another entity had not arrived after 45 s.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A chain was read up to 2,000 entries at a time, whatever the allowance. Until that debt was paid no fresh chain was looked up, not even one
 without a backlog.
 

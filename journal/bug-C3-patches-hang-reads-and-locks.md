@@ -2,6 +2,8 @@
 
 **How it showed.** One client sent 2,000 small patches that are costly to carry out, and left. Ten seconds later no other entity could be read or locked.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Patches shared four threads and one queue with the reads of all the node's shards, and filled the 2,048 places of begun requests. Nothing that was queued there was ever dropped.
 
 **Fix.** A worker gives a patch up once it has gone through 128 KiB of JSON, and ends a turn after 1 MiB. Such a patch waits in its shard, where it does not count as begun, and then runs anew on one of two

@@ -2,6 +2,8 @@
 
 **How it showed.** After `database add lab lab_db:7500 --force`, every node stopped, and again at every start.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** gRPC refuses a host name with `_`, and the check of a description did not.
 
 **Fix.** Such an address was already refused, and a listed one counted as a database that is down. But each later change of the charter checked the whole list, so one such database blocked every change except its removal, and two blocked that too.

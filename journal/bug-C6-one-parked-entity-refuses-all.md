@@ -2,6 +2,8 @@
 
 **How it showed.** PostgreSQL rejected one dose. That entity's later updates filled the budget of 20 MB, and 50 of 50 other entities then got `BACKLOG_FULL`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A parked chain counted against its database's whole budget, and had no bound of its own.
 
 **Fix.** Parked entities are refused earlier than others, with a message that says why: from half of the budget if the entity has 32 updates or 1 MiB on disk, and from three

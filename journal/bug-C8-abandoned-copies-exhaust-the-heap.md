@@ -2,6 +2,8 @@
 
 **How it showed.** Small keyed patches waited for a lock. Requests of 8 MB came under the same keys, each on a connection that then closed, and stopped a leader with 1 GiB of heap.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A node stops counting a request when its caller has gone, but the shard kept up to eight copies of each waiting patch, whatever their size, until the original ended.
 
 **Fix.** A shard keeps at most 32 MiB of such copies, answers further ones with `BUSY`, and drops each second those whose caller has gone. The other places where a patch waits were bounded only in number, and now

@@ -3,6 +3,8 @@
 **How it showed.** After all nodes had been frozen for 20 s, an update that was 29.5 s old was reported as 10.6 s old. The case is
 `cases/C9-lag-forgets-a-pause`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The gap between reigns was capped by the time since a leader was last heard from, but log time stops at the last entry.
 
 **Fix.** `LeaderClock` follows the leader's log time by the entry that came soonest, so a new leader knows how old the last entry is, even if that came late. It

@@ -2,6 +2,8 @@
 
 **How it showed.** The guide's example mapped a column to the whole part. Where that column was `NULL`, the row was adopted as a deletion, and a resync deleted 99 of 100 rows.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The column for the whole part won over the other columns, and a row that read as `null` became a deleted part.
 
 **Fix.** A mapped row is adopted only if splitting its part gives back every column, which came with the [column types](column-types.md). Now no row of any kind is adopted as a deletion: the import lists it, and does not end.

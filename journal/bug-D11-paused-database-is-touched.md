@@ -2,6 +2,8 @@
 
 **How it showed.** A slow procedure's write was committed seconds after `database pause` had returned. With the tables dropped for a restore, a follower's restart made an empty fence table.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A pause was answered as soon as it was logged. A node's warm-up made whatever table was missing.
 
 **Fix.** A leader answers a pause once its batches for that database are back. So `pause` may take as long as a call to the database, which is 10 s, and it waits up to 30 s.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two databases had different columns of `patients`. Deleting one's part deleted the row, and with it the other's acknowledged allergy.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Only fence tables were compared.
 
 **Fix.** `init`, `add` and `set` refuse a mapped table that another listed database has, and nothing forces it. Two that share a table already still start, and can be removed. It cost nothing else.

@@ -2,6 +2,8 @@
 
 **How it showed.** On an Aria table, one rejected update made its batch halve and run again, and 31 good updates made 85 charges.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Nothing looked at the engine of a table that a department's statement writes.
 
 **Fix.** The check finds a problem in each table without transactions that a statement names after `INSERT`, `REPLACE`, `UPDATE` or `DELETE`, and warns of the schema's others, which a procedure, trigger, join or view might write.

@@ -4,6 +4,8 @@
 that had confirmed nothing. That left two faults. `DatabasePasswordTest` failed now and then, because `database check` on one node said that the table was missing while another was making it.
 And a table that had taken an update whose answer was lost still counted as never used.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A node looked for the table, then asked the shards whether it had been used, and judged by the older look. "Used" also followed the first write, instead of preceding it.
 
 **Fix.** There is now one order: the table is made, the shard logs that (`Progress.fence_made`), and only then is an update offered (`FirstUse`). Whoever misses the table asks the shards, and then

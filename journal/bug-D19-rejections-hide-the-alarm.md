@@ -2,6 +2,8 @@
 
 **How it showed.** Beside 25 rejected entities, one that was parked as `DATABASE_BEHIND` raised no alarm.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Status judged by each shard's first 20 parked chains, in key order.
 
 **Fix.** That sample holds one chain of each reason (`ParkedSample`). While more than 20 are parked, a leader that is asked for status reads them

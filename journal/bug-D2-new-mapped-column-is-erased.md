@@ -2,6 +2,8 @@
 
 **How it showed.** After `database set` had mapped the column `allergy`, an update of another field erased that patient's allergy, and a resync erased all 100.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Parts that were adopted earlier lack the new field, an absent field is written as `NULL`, and `set` never compared the old mapping with the new.
 
 **Fix.** `set` and `check` have the nodes look at each column that is newly mapped, or gets another field. It must be `NULL` in every row. With another table, key column or prefix, the table must be empty.

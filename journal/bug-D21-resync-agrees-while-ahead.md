@@ -2,6 +2,8 @@
 
 **How it showed.** Verify exited 3 for a row with a foreign token. A resync of the paused database then changed nothing, said that it agreed, and exited 0.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A foreign token below the part's counted as `ahead` only while its chain was parked, and resync unparks every chain first.
 
 **Fix.** A token between the confirmed one and the part's is looked up in the queue. It is `ahead` if a queued update follows an older token and is itself newer, parked or not. That costs one more question to the leader for a page that has such a token.

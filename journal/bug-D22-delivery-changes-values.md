@@ -2,6 +2,8 @@
 
 **How it showed.** The number 2 became `'1'` in an `ENUM('0','1','2','3')`, and a time without an offset became another moment by the zone of the node that led.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A bound number is an `ENUM`'s position, and PostgreSQL's driver gives each session the node's own zone.
 
 **Fix.** For mapped columns it came with the [column types](column-types.md): an `ENUM` gets text, and a value that does not read back is rejected. For statements, defaults and triggers, PostgreSQL's sessions now take the zone that is set for the account or the database, or else the server's `log_timezone`.

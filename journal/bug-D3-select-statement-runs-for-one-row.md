@@ -2,6 +2,8 @@
 
 **How it showed.** On PostgreSQL, `SELECT add_charge(...) FROM ...` made 10 charges of 30, and every update counted as delivered. On MariaDB, `DO add_charge(...)` lost an update that the function refused.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** In a batch, PostgreSQL's driver fetches one row and abandons the query. MariaDB's `DO` turns errors into warnings.
 
 **Fix.** On PostgreSQL, whatever is not an `INSERT`, `UPDATE`, `DELETE`, `MERGE` or `CALL` is run by itself and read to its end. That costs such statements one round trip for each update.

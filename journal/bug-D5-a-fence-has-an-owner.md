@@ -3,6 +3,8 @@
 **How it showed.** After a second `init`, or with two databases on one fence table under two addresses, an update met its own token in the fence and counted as delivered. After `database set --user`
 PostgreSQL got an empty fence in another schema, and updates ran twice. No alarm was raised.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Nothing said whose tokens a fence held.
 
 **Fix.** Each fence is stamped with the founding's and the database's id: a real database's in a table beside it (`StampTable`), a stand-in store's in its files. Every transaction checks it.

@@ -2,6 +2,8 @@
 
 **How it showed.** With 20,000 small rows and then 2,400 of 2 MB, the leader stopped with `OutOfMemoryError` on a heap of 2 GiB.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Four batches of up to 512 rows were read whole, and their size was judged by the rows before. Verify read in the same way.
 
 **Fix.** A read of values fetches eight rows at a time, and fails once it has 8 MiB and more rows come. Import and verify already ask for fewer after a failure, and an import no longer gives up the rows that wait for that reason.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one key that MariaDB's key column could not hold, resync exited 1 with 900 of 1,000 rows restored.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** That key failed every read that named it, and so its whole page.
 
 **Fix.** Such a key reads as having no row, and reads go around a row that cannot be read. This came with the fixes of

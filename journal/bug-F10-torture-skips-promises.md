@@ -3,6 +3,8 @@
 **How it showed.** By reading: torture said that it checks every promise, but gave the checker no samples of status and one outage of everything.
 Nothing noticed a client process that hung, or whose threads died.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Among overlapping faults nearly any lag has an excuse. And a client that prints nothing more breaks no rule about what it printed.
 
 **Fix.** After the healing, torture freezes one database by itself and saves twelve updates for all. The others must get them, and status must count

@@ -2,6 +2,8 @@
 
 **How it showed.** A sound node exited with 1 as it started, and blamed its temporary folder, while a process in another container started. It also failed tests at random.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Each start deleted the unpacked copies of RocksDB of every process that it could not see, and from another PID namespace that includes live ones.
 The victim then failed to load its copy, or to delete it.
 

@@ -3,6 +3,8 @@
 **How it showed.** On a small machine, `./fencepost test` stopped at the first module that failed, and on any machine at a failure of the models or of the checker's own tests.
 The nodes' logs stayed in files, and most tests could wait for ever.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Maven does not begin a module after one that it depends on has failed. No default time limit was set.
 
 **Fix.** Every machine now tests through `.ci/side-by-side`, a small one with one module at a time. A run with further arguments goes on after a failed test.

@@ -2,6 +2,8 @@
 
 **How it showed.** In `WorkloadFaultsTest.benchAddsANodeThatLaterFaultsCanHit` the new node took 18.5 s to start. The isolation that was planned for it began as placement asked it, and the run ended with "No node answers".
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Two faults were in `bench` itself: it took one unanswered question of 2 s as final, and it struck a node that had not yet joined.
 The tests were wrong to let every node touch 4 GB as it started, with several such tests at once, since they check nothing about memory.
 

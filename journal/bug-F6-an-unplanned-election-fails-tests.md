@@ -2,6 +2,8 @@
 
 **How it showed.** With all of a test's processes stopped now and then for 0.6 s, as on a busy virtual machine, tests lost a grant or found another leader than they had assumed.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The tests were wrong. A stall of 350 ms rightly changes the leader and voids every grant, and they assumed that none happens.
 
 **Fix.** The system property `fencepost.stall.patience.ms` is for tests, and is 0 otherwise, so a node behaves as before. While it is set, a follower waits that long before it asks for pre-votes against a leader

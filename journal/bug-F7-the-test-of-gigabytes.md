@@ -2,6 +2,8 @@
 
 **How it showed.** `aClientThatAsksForGigabytesAndReadsNothingLosesItsStream` once waited in vain in CI. And in a copy of its steps, the next call was refused with 429.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The test needs its requests to arrive together to break the node's budget, and freezing the node does not ensure that. We sent the first 60 requests 100 ms apart to see what happens otherwise.
 On gRPC the stream was closed after 30 s, by the limit for stalled streams. On the wire the test still timed out: the client was dropped first for answering no ping, and the node logged nothing of that.
 Second, once the stream was closed, the shard's thread still read a megabyte for each of its thousands of requests.

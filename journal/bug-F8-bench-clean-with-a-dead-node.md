@@ -2,6 +2,8 @@
 
 **How it showed.** A node was killed from outside in a workload without faults. It stayed dead, and the verdict was clean.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The other two nodes serve on, and nothing looked whether the processes still ran.
 
 **Fix.** The rule `stopped_by_itself` is broken by any node or store that the benchmark started on its own machine and that ended with no fault to

@@ -2,6 +2,8 @@
 
 **How it showed.** `nodes add` committed a member at `[fd00:10:4]:7401`. Every node stopped, and again at every start. An IPv6 `address`, even a correct one, made `init` fail obscurely.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The charter's check accepted what JRaft cannot parse, and a node stamped a charter before it tried it. Commands put an IPv6 address into a URI without escaping it.
 
 **Fix.** A new member's addresses are checked by the code that will use them: in its config file, at `init`, before placement commits, and in `Admin.Share`. A charter from a peer's answer has its shape checked before it is stamped.

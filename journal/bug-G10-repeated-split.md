@@ -3,6 +3,8 @@
 **How it showed.** The same command twice made three shards of one, although the page and the command's own error called it safe to repeat. The case is
 `cases/G10-repeated-split`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The command read the shard's range anew each time. A shard keeps its id, so a repeat looks just like a wish for a second split.
 
 **Fix.** `--until` names the range that is meant, and a repeat with it does nothing. When the outcome is unknown, the error gives that option with its value.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two emptied nodes took their first charter from a node that had missed a split. The child then went on from its lagging third replica, with no override.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Any shard that a later charter brought counted as newly born, though the first charter may be older than the lost disk.
 
 **Fix.** A node that starts with no replicas writes `shards/charter-unconfirmed`, and notes no newborns while that exists. It deletes the file once it has the charter that the placement group's confirmed leader gives.

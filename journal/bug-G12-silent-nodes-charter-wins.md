@@ -3,6 +3,8 @@
 **How it showed.** A database that was added after an override got the id of one that only the silent node knew. That node returned with a higher version, and the update went to the wrong database.
 If the silent node knew of a split, its return took the child's keys out of service.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Terms and tokens leapt at an override, but the charter's version and its ids did not.
 
 **Fix.** A leader of the placement group whose term has leapt first commits a charter in which the version, the version of the list of databases, and the next ids of databases and shards all leap (`Leaps`).

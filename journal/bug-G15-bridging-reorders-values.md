@@ -3,6 +3,8 @@
 **How it showed.** The guide said to write an entity's current part under its parked token. With three updates queued, the database got steps 3, 2, 3. The command worked only on stand-in stores.
 By reading: an entity whose row had a token above the shard's had no remedy at all; `database remove` dropped the only copy of what a restored database had lost; and `check` passed a fence without a primary key.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** No command offered the parked update itself. The others were checks that nobody had written.
 
 **Fix.** `database reconcile --bridge` offers that update with the database's token as `previous`, and the rest follow as usual. A decision of `reconcile` first raises the shard's tokens above the row's, if that is below 2^52.

@@ -2,6 +2,8 @@
 
 **How it showed.** The command counted the stranger as the member, mixed both clusters' ranges, and destroyed keys in both.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Administrative calls trusted addresses.
 
 **Fix.** Every gRPC call of a command or a node to a member names its cluster, with the founding if the caller knows it, and its node, in the headers `fencepost-cluster` and `fencepost-node`. Any other node answers `UNAVAILABLE`.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one node's replication port cut, status showed three nodes `up` and no warning. The first step of a rolling restart then stopped all writes.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A node was judged by its own report, and a replica that hears nothing does not know what it lacks.
 
 **Fix.** Each leader, also the placement group's, reports the voters that have acknowledged nothing for three seconds. Such a node is `catching_up`, and a warning says what to check.

@@ -3,6 +3,8 @@
 **How it showed.** `nodes drain` copied a shard of 350 MB to a node that had 330 MiB free. Writes to its other shard were refused, and it then
 stopped.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Neither placement nor the copy looked at the destination's room.
 
 **Fix.** Placement begins no move that its destination has no room for, and says so, and a copy leaves the reserve alone. This came with the fix of

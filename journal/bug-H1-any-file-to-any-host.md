@@ -2,6 +2,8 @@
 
 **How it showed.** One `database check` with `--password-file` made every node offer that file to the host in the URL, and nothing was logged.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A node trusted a database's description, which anyone can send.
 
 **Fix.** A node reads passwords only from the folder and the variables that its own configuration names, passes only listed parameters to a driver,

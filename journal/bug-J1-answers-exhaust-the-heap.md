@@ -3,6 +3,8 @@
 **How it showed.** Two thousand clients that read one record of 3 MB killed its leader (J1). So did one client that asked for that record's lock again and
 again, and read nothing (J2).
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** An answer was counted only once the event loop got to it, and the shard kept every answer of a round until the round was over. The answer of a lock
 or a patch was kept even if it did not fit.
 

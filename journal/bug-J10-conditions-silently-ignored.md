@@ -3,6 +3,8 @@
 **How it showed.** A patch with `If-None-Match: *` overwrote an entity, and so did one with `?if_version=OLD` and a commit with an old `If-Match`. The case is
 `cases/J10-conditions-silently-ignored`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Only `If-Match` on a patch was read, and the rest of a query was dropped.
 
 **Fix.** Any other `If-` header or query parameter gets 400. A read may have `If-None-Match` or `If-Modified-Since`, since a full answer to those is never

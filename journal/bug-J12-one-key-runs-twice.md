@@ -2,6 +2,8 @@
 
 **How it showed.** A charge under `røntgen-7731`, sent from Java and repeated in UTF-8 over HTTP, took effect twice. The case is `cases/J12-one-key-runs-twice`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The header was read as Latin-1.
 
 **Fix.** A node refuses an `Idempotency-Key` header that is not ASCII, as the TypeScript client already did. To read it as UTF-8 would have doubled the patches

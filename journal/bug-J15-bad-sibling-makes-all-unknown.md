@@ -3,6 +3,8 @@
 **How it showed.** One of four callers gave invalid JSON, and the connection broke under their commit. The other three timed out as unknown. The case is
 `cases/J15-bad-sibling-makes-all-unknown`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** No refusal by `RequestCheck` was `settled`, so the client repeated the commit until its time-out.
 
 **Fix.** A part that is not JSON or is too large is refused as `settled`, since every version refuses every copy of it. A repeated name (J9) is not: an older

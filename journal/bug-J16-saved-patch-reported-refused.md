@@ -3,6 +3,8 @@
 **How it showed.** A keyed patch was saved and its answer lost. While the nodes were out of reach, its repeat threw `RefusedException`, which invites a new key.
 The case is `cases/J16-saved-patch-reported-refused`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The refusal was true of that one call, but a key makes one write of many calls.
 
 **Fix.** In Java and in TypeScript, a patch with the application's own key ends as unknown where it would have been refused without a look at its receipt. The

@@ -3,6 +3,8 @@
 **How it showed.** Twenty HTTP/1.1 callers a second hung up after waiting for 3 s. After one holder had kept the lock for 5 s, none of 600 updates was saved.
 The case is `cases/J20-hung-up-waiters-stall-an-entity-for-good`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Armeria ends the exchanges of a closed HTTP/1 connection a second late. So the oldest waiter had always just left, was granted, and held the lock for
 its lease.
 

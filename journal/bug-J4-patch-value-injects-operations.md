@@ -2,6 +2,8 @@
 
 **How it showed.** `add` with the text `"555"},{"op":"remove","path":"/allergies"` erased the allergies. The case is `cases/J4-patch-value-injects-operations`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** `Patch` pasted the text into an operation unchecked, and a node let the last of two equal names win.
 
 **Fix.** The client checks that a value, and each array that it joins, closes all that it opens and has no comma outside that. Such text is one value or makes

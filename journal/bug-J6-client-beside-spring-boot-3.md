@@ -2,6 +2,8 @@
 
 **How it showed.** With Netty 4.1.118, as Spring Boot 3 imposes, or with protobuf 3.25.5 in place of its own, the first update threw `NoClassDefFoundError`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The client needs Netty 4.2 and protobuf 4, and a class path holds one version of each.
 
 **Fix.** Applications depend on a new artifact, `fencepost-shaded-client`, which holds both under `io.fencepost.shaded` and passes neither on. The plain artifact stays for this project's own modules.

@@ -3,6 +3,8 @@
 **How it showed.** Java saved `{"dose":5,"dose":50}`. `edit` could then not replace the part, and a patch of another field dropped one dose. The case is
 `cases/J9-repeated-json-names`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Only the parser of HTTP bodies looked for repeats.
 
 **Fix.** A node refuses them in parts and in operations, on every protocol. A part that has one already, from an older version or an import, is refused

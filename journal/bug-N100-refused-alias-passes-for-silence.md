@@ -3,6 +3,8 @@
 **How it showed.** Since [X3](bug-X3-web-page-reads-records-by-rebinding.md), `fencepost status` with an alias in `--endpoints` said that no member answers, and
 to check that `init` has run. An operator would meet that just after an upgrade, on a healthy cluster.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The commands, and a node that asks its `peers`, took every failure for silence.
 
 **Fix.** A command that finds no member says which node refused its name, and what to do. A node logs that once for each peer. It costs nothing.

@@ -2,6 +2,8 @@
 
 **How it showed.** On MariaDB, 31 updates made 85 charges in an Aria table.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The fix of [D17](bug-D17-statement-on-table-without-transactions.md) sees only the tables that a statement names itself.
 
 **Fix.** Such a write cannot be undone, so it is foreseen. Deliveries and the check follow the names in the statements, or the mapped table's, through every routine, trigger and view, and run nothing

@@ -2,6 +2,8 @@
 
 **How it showed.** After a crash of PostgreSQL, none of 50 confirmed rows was left.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The fix of [D15](bug-D15-check-misses-unlogged-partition.md) does not see tables that are written inside a procedure or a trigger.
 
 **Fix.** Before each commit, a delivery runs the deferred triggers and asks the server which tables it has locked for writing. If one is unlogged or foreign, it rolls back, and the database shows as down with that table's name.

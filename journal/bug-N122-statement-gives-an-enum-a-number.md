@@ -2,6 +2,8 @@
 
 **How it showed.** On MariaDB, a number that was bound to an `ENUM` in a department's own statement became another value.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The server takes a number for a position, and the fix of [D22](bug-D22-delivery-changes-values.md) covers only mapped columns.
 
 **Fix.** The server does not say where a parameter goes, and binding every number as text would change what a `BIT` column gets. So if a statement names a table or routine with an `ENUM` or `SET` whose numbers

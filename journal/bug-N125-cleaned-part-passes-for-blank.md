@@ -2,6 +2,8 @@
 
 **How it showed.** `ReplacedPartsTest` failed in a full run of the suite: a record had forgotten that its part began as the database's own row.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The second fix of [D1](bug-D1-import-whole-part-deletes-rows.md) lets a part with neither value nor token count as none. The cleaner empties the values that later changes replace, and so made such a part of an adopted one.
 
 **Fix.** The cleaner notes in the part that it was adopted as it drops the value. It costs two bytes in place of that value. No released version had either rule.

@@ -2,6 +2,8 @@
 
 **How it showed.** One clock was an hour ahead at a first override. A node that missed a second one returned and won, and an acknowledged update vanished with no alarm.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The order of two overrides rested on wall clocks ([N80](bug-N80-earlier-override-wins.md)).
 
 **Fix.** The charter lists every override, and nodes whose lists conflict do not replicate. The one that the others serve without then rebuilds ([the override](override.md)). No clock is read.

@@ -2,6 +2,8 @@
 
 **How it showed.** An override went on from a log that had missed earlier ones, while a database was down. Tokens went back, and the entity was parked.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The leap can start only above the tokens of databases that answer ([R4](bug-R4-second-override-repeats-tokens.md)), and the command only warned of one that did not.
 
 **Fix.** The command changes nothing until every database has told its highest token. No node can stand in for it, since the disks that knew those tokens are the lost ones.

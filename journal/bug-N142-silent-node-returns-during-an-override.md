@@ -2,6 +2,8 @@
 
 **How it showed.** The only node that knew of a split returned just as the others were overridden, and 9 of 40 keys were out of service until a repair by hand.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** Its charter still won until the survivors' had leapt ([G12](bug-G12-silent-nodes-charter-wins.md)), and each group decided for itself whether to go on from its log or from theirs.
 
 **Fix.** The charter leaps before any replica goes on, and the silent nodes are shut out until every shard has served as listed ([the override](override.md)).

@@ -2,6 +2,8 @@
 
 **How it showed.** `MissedSplitTest` failed twice on a crowded machine. One disk was lost, but the child waited for an operator "because [node-1, node-3] have lost their disks". In both logs, every other shard had a leader again before node-3 had finished its start.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** A node noted that it had never held a child only when a charter told it of that child. But the child's members call for their replica over the replication port, which opens seconds before a slow start takes in any charter. The node then opened the replica empty and without the note, which is what a lost disk looks like.
 Reading found a second order with the same end: a charter that a peer offered just as the port opened went into the stamp before the shards had opened, so the child in it was no news to them.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One flipped bit in a data folder's `stamp` kept a cluster of one node down.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The fix of [R10](bug-R10-rot-in-state-condemns-sound-log.md) did not cover the stamp, of which there was one copy.
 
 **Fix.** A founded node also writes `stamp.copy`, and reads it only if `stamp` is there and damaged. Each start mends whichever differs. An earlier version leaves the copy alone, so after a rollback it may hold an older charter

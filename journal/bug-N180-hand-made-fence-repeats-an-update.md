@@ -3,6 +3,8 @@
 **How it showed.** A node was killed during the commit of an entity's first update, and the fence was replaced by an empty table. After the restart the statement ran again, with no alarm. That happened in a new cluster whose
 `_owner` table was left in place, and in a cluster that commit cffc0f2 had founded even without that table. A new cluster without it refused the fence.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The stamp lies beside the fence, so it does not go when the fence does. And `OwnedTarget` lets a cluster from before stamps take any fence that has none, without asking whether it was used.
 
 **Fix.** The transaction that gives a fence its first row notes beside the stamp that it has had rows. Every transaction with an update then looks for a row, and a fence that has none counts as missing.

@@ -3,6 +3,8 @@
 **How it showed.** Commit cffc0f2 let two databases use one fence under two addresses. After an upgrade, 20 updates for both made 20 rows in one and none in the other, which was paused over a restart. Nothing was queued, and there was no alarm.
 With the right to create tables, the second database's updates were kept, with an alarm.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** An account from before [stamps](bug-D5-a-fence-has-an-owner.md) that cannot make the `_owner` table goes on without it (`StampTable.doesWithout`), so that an upgrade stops no deliveries. Only `database check` and the log warn.
 
 **Fix.** Nothing is delivered without a stamp. The database shows as down, its error names the right that is lacking, and its updates are kept. On MariaDB, where rights are granted table by table, that would have stopped every account

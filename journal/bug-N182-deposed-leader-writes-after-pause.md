@@ -2,6 +2,8 @@
 
 **How it showed.** A leader was frozen during a slow procedure until another led, and then woken. `pause` returned with 0, and the charge was committed afterwards.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** A leader [waits for its own batches](bug-D11-paused-database-is-touched.md), and knows nothing of an earlier reign's.
 
 **Fix.** Once every shard has logged the pause, the command has the nodes write a new random mark beside the stamp. That takes [the stamp's lock](bug-N183-old-owner-commits-after-take-over.md), and so waits for every open transaction, whoever began it.

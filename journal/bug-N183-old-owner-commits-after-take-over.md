@@ -3,6 +3,8 @@
 **How it showed.** The old cluster was killed during a slow commit, the first in its fence. A new cluster took the fence for empty, and `take-over` returned with 0. The old row then appeared. The new cluster's update
 of that entity was parked, and the row kept the old value. So it is not enough to stop the old owner first.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** A transaction reads the stamp without a lock (`StampTable.requireOwn`), so a take-over does not wait for it.
 
 **Fix.** Every transaction that writes reads the stamp under a shared lock, and whoever changes the stamp takes that lock alone and then looks at the fence again. After 12 s `take-over` gives up, and says that a transaction is still open.

@@ -3,6 +3,8 @@
 **How it showed.** A starting node heard that the database had never been used, and a relay held its request to make the tables back. Meanwhile the leader made the fence and used it, and it was renamed. The held request then made
 an empty fence, which took an update. With the old one put back, that entity was parked.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** `OwnTables.createMissed` asks the shards and then makes the table, and the answer can grow old in between. The case keeps the delay below the 10 s after which a call is given up.
 
 **Fix.** A first use changes the stamp. So the node reads that before it asks the shards, and again at the last moment: on PostgreSQL after its `CREATE` and before its commit. If it has changed, nothing is made, and the node asks again.

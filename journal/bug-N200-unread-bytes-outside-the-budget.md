@@ -3,6 +3,8 @@
 **How it showed.** Both were found by reading. A client that left a large answer unread and then sent a malformed frame had that answer held, uncounted (N200).
 On the replication port, each of 1,024 connections could leave 128 MiB of answers unread (N201).
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** A stream gave back all its bytes when it ended, though its last batch still waited for the socket. A wire's queue had a limit of its own only, which
 did not count what a small frame costs to hold.
 

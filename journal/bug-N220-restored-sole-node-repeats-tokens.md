@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in its case. The only node starts on an earlier copy of its data folder, as two of its own messages advise, and gives a lower token than before. Even an override changed nothing until the next start.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The copy looks just like the disk that the node stopped with, and there is no other replica to ask. An override made tokens leap only in a new reign, and ended none of a sole voter's.
 
 **Fix.** In part. An override now makes a sole voter leap at once, above all that the databases hold, and the two messages say to run it. A restore that nobody tells of is still open, and **no fix for it is possible** within the promises:

@@ -3,6 +3,8 @@
 **How it showed.** A node's disk went back to an earlier copy, and its database was down at the first offer of the next update. That update had token 10000001, as the lost one had. The database answered *stale* to the second offer,
 and kept the old value. Nothing was parked, and there was no alarm.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** [A stale answer confirms only what may have been offered](bug-R1-stale-with-a-taken-token.md), and after a failed offer or a change of leader anything may have been. That matters only where two updates of one entity
 have one token under one stamp. Another founding has another stamp, and an override leaps by a random amount. What remained was a log that goes back unnoticed: its next reign took the same block as the lost one, and began at the same place.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A leader was frozen with an update in its queue. Another was elected, the database was paused, and a restore brought back the stamp from before the pause. The old leader woke, and wrote the update before it learnt that it was deposed.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** [The mark of a pause](bug-N182-deposed-leader-writes-after-pause.md) lies in the database, and so goes back with it. A database that could not be reached during `pause` has none either.
 
 **Fix.** A leader whose majority has not answered it for a second calls no database until a round has confirmed it (`WaryDatabases`). So the mark covers a short absence, and this rule a long one.

@@ -2,6 +2,8 @@
 
 **How it showed.** A procedure wrote an Aria table with its definer's rights, and then lost its connection. One update made two charges.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The fix of [N120](bug-N120-procedure-writes-a-table-without-transactions.md) foresees only the tables that the catalogue shows to the account. Of others the server tells at a rollback, which a lost connection or a deadlock skips.
 
 **Fix.** Nothing runs that could reach such a table unseen.

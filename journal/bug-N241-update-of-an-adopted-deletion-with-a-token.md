@@ -2,6 +2,8 @@
 
 **How it showed.** After the import of [N124](bug-N124-adopted-deletion-with-a-token.md) and an upgrade, a patch of another field erased the patient's name.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The part is the very one that a real deletion leaves, and a write did not tell the database that it began from a deletion.
 
 **Fix.** A write's `first` is now set too if the update began from a deleted part. If a mapped table then has a row that no deletion was ever delivered for, the write is rejected, unless it leaves that row as it is.

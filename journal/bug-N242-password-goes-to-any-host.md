@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: the fix of [H1](bug-H1-any-file-to-any-host.md) left this open unless `allowed_hosts` was set, and even then for any allowed host.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** Nothing tied a password to its database.
 
 **Fix.** A password goes only to the hosts in a list beside it, `FILE.hosts` or `VARIABLE_HOSTS`, and without a list only to loopback. The list is not in the node's file, so that adding a database needs no restart.

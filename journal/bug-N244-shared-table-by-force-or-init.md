@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in tests: under a second address for one server, both got past the refusal of [D16](bug-D16-two-databases-share-a-row.md).
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** What the servers said was a problem like any other, they were not asked once another problem was found, and `init` asks no server.
 
 **Fix.** They are always asked. `--force` does not pass a shared table, and `add` needs the answers of both. `init` refuses two tables of one name on one kind of server, and says to add the second.

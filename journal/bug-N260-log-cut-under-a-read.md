@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. No running node has been seen to hit the moment.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** JRaft looks whether it has an entry, and then reads it without a lock. If a snapshot cut the entry off in between, it gave the replica up. All the node's replicas then went through the restart guard.
 
 **Fix.** A cut first waits for the leader's reads that are under way, for at most 10 s. It costs each such read an uncontended lock, and a cut the time of one read. It uses two more of JRaft's private fields.

@@ -2,6 +2,8 @@
 
 **How it showed.** A deferred trigger ran `SET CONSTRAINTS` to defer a second one, which wrote an unlogged table. After a crash of PostgreSQL the confirmed row was gone.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** The fix of [N121](bug-N121-procedure-writes-an-unlogged-table.md) runs the deferred triggers once, and then looks. One that is deferred anew runs inside the commit, after the look.
 
 **Fix.** The server does not say whether a trigger is still pending. So a delivery runs the deferred triggers eight times over, and then makes its transaction read-only before it looks.

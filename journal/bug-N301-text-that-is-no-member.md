@@ -2,6 +2,8 @@
 
 **How it showed.** With the `CAST` that the guide asks for, a department's statement gave 4 to an `ENUM('0', '1', '2', '3')`, and `'3'` was saved.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** MariaDB tries text that is no member as a position, also in strict mode. The fix of [N122](bug-N122-statement-gives-an-enum-a-number.md) only sees to it that the number arrives as text.
 
 **Fix.** A number or digits are rejected if they are no member but a position of an `ENUM` or `SET` that the statement names, and may go there (`Positions`). The server does not say where a parameter goes,

@@ -3,6 +3,8 @@
 **How it showed.** An independent check of [N231](bug-N231-restore-takes-the-pauses-mark-away.md) froze a leader in the middle of a transaction. The database was paused, and a restore brought back the stamp from before the pause.
 The old leader woke after about 9 s and wrote its update into the paused database, in four tries out of four.
 
+**Who found it.** An independent check.
+
 **Cause.** A leader was asked whether it was in touch only as it sent a batch. But a batch goes on by itself for up to 10 s: it waits for a thread, takes a new connection if it has lost its own, and may need several transactions.
 
 **Fix.** A batch asks again before each of its transactions. Once it is a second old, it begins none unless its leader is in touch with a majority. A transaction that has begun holds the stamp's lock, for which `pause` waits.

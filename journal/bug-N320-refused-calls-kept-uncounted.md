@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check sent single gRPC calls of 4 KB that gzip inflates to 4 MB, and read no answer. Four connections with 200 each killed a node with a heap of 256 MB.
 
+**Who found it.** An independent check.
+
 **Cause.** Armeria keeps a parsed request until its call ends. A request was charged at its parsed size only if it was admitted, so one that was told `BUSY` cost 4 KiB however much it held.
 The same is true, to a lesser degree, of an uncompressed request with thousands of empty parts.
 

@@ -3,6 +3,8 @@
 **How it showed.** curl accepted a server that had the application's certificate of `cluster up --secure`. It also accepted, as `localhost`, an application's
 certificate of that name from the commands in docs/security.md (N330). A store started with a certificate for `OU=node+OU=operator` (N331).
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** Only the Java callers look at a server's role. The local CA gave every role the host 127.0.0.1, and where a certificate lists no host, curl takes its `CN` for one.
 `Bearer` read only the first value of each part of a subject.
 

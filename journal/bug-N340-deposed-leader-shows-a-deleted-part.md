@@ -2,6 +2,8 @@
 
 **How it showed.** By reading the fix of X13. No cluster was seen to hit it.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** A repeat was answered from its receipt without asking a majority. A leader that was cut off knew nothing of a deletion that its successor had saved.
 
 **Fix.** A repeat that shows parts waits until a majority has confirmed the leader. That costs it one round, and a cut-off node can no longer answer it.

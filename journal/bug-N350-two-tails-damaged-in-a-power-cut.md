@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check of [R6's fix](bug-R6-damaged-tail-passes-for-torn.md) damaged the last write on two disks in one power cut. A read then gave the older version, with no alarm.
 
+**Who found it.** An independent check.
+
 **Cause.** With several voters, the file `log-end` was not synced with each batch. After a power cut it could be too old to show that the damaged record had been confirmed.
 
 **Fix.** Every replica syncs that note after the log, and before the batch counts. So each disk that acknowledged an update can show that it did, and one whose last batch is damaged or cut off counts as lost.

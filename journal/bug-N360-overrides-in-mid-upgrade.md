@@ -3,6 +3,8 @@
 **How it showed.** An independent check ran the steps of [N140](bug-N140-fast-clock-lets-earlier-override-win.md) on a cluster that commit cffc0f2 had founded, with one node silent at each override, so that the upgrade never finished.
 The silent node returned and won, and an acknowledged update vanished with no alarm.
 
+**Who found it.** An independent check.
+
 **Cause.** Before format 5 the charter listed no override, so wall clocks ordered them. By reading, a listed override could also lose to an earlier, unlisted one, whatever the clocks said:
 it leapt only beyond the terms that the answering replicas knew, and the unlisted one had leapt to the clock.
 

@@ -4,6 +4,8 @@
 the healthy nodes for 14.6 s, against a limit of 10 s. No answer was wrong. Counted from the last saved write, the restarted node led the shard after 1.7 s, opened its API after 4.1 s, and saved a write
 of its own callers after 9 s. The others' questions to it, which may take 1.5 s, were still being dropped after 12 s, and they pass no request to a node that they take for silent.
 
+**Who found it.** The independent check of the promises.
+
 **Cause.** A node's replicas open before its API does. One asked its leader for the shard once it had kept up for 3 s, which proves only that the replication port works.
 A start that is not starved has its API answering by then, so the fault was hidden. The rule of [PR1](bug-PR1-unreachable-leader.md) acts only after the harm is done.
 

@@ -3,6 +3,8 @@
 **How it showed.** By reading. One node misses an override. A second override goes on from that node, while one that took part in the first is silent. When the silent one returns,
 its terms are the higher in about half of all cases. It is then elected, and what was saved after the second override is lost.
 
+**Who found it.** It came up while other bugs were being fixed and checked. Who saw it first was not recorded.
+
 **Cause.** Each override leapt by a random number of terms, from the highest that it heard of.
 
 **Fix.** Terms now leap to a hundred for each millisecond of the wall clock, if that is higher, and a random amount beyond. No log can know of an override that it missed, so only a clock can order the two.

@@ -3,6 +3,8 @@
 **How it showed.** With packets to one node's ports dropped, as an inbound firewall rule does, its shards answered `NO_QUORUM` through both healthy nodes for as long as the rule stayed.
 `cases/run PR1` shows it, and so did the plan `nodes` of [the check of the promises](../promises/check/README.md).
 
+**Who found it.** The independent check of the promises, at commit cffc0f2.
+
 **Cause.** The node's own connections worked, so its heartbeats prevented an election. Nothing told it that no request could be passed on to it.
 
 **Fix.** Each node now tells the others which nodes answer its calls (`NodeHealth.reaches`). A node that hears for four seconds that a majority of a group's voters reach each other, and not it,

@@ -3,6 +3,8 @@
 **How it showed.** Two nodes saved an update while the third was down. One came back on a backup and the other on an empty disk. The shard went on by itself without the update,
 and gave its token again. The case is `cases/R1-old-disk-and-lost-disk`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The restart guard counted only disks that were known to be lost. The model assumed the fault away. With that assumption removed, it breaks under the old rule:
 `models/check lost_beside_doubted_waits` tells the story.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Whenever tokens were given out a second time, a database answered a new update with *stale* and the same token. The update was trimmed unwritten, with no alarm.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** `Verdicts` took an equal token for proof that this update had been applied.
 
 **Fix.** It is proof only if the update can have been sent before (`Offers`): by an earlier reign, in an earlier batch, by a resync, or by the target itself, which tries again after a commit whose

@@ -2,6 +2,8 @@
 
 **How it showed.** One bit was flipped in a record file that no snapshot held. The only node marked its replica as damaged, and never started again. By reading, a leader also marked itself if its log was cut just as it read an entry for a follower.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Any damage that a shard met marked the whole replica, and so did JRaft's report of an entry that it could not find.
 
 **Fix.** Damage in the state only stops the node. The next start makes the state anew, and its checks tell whether the snapshot is damaged too. JRaft's report only makes the replicas open anew, since the log reports its own damage.

@@ -3,6 +3,8 @@
 **How it showed.** A follower with 467 MiB used and 330 MiB free fetched a new snapshot beside its old one, ran out of room, and stopped, at each of
 three starts.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Nothing on that path looked at the disk's room.
 
 **Fix.** A copy leaves the reserve alone, and a node that is short of room stands aside with an alarm. This came with the fix of

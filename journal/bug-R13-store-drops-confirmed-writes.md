@@ -2,6 +2,8 @@
 
 **How it showed.** A bit was flipped in the middle of its write-ahead file. The store started without a word, and held 2 of 10 writes.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** With recycled write-ahead files, RocksDB takes any damage for a torn tail.
 
 **Fix.** After each sync, and before it answers, the store writes RocksDB's sequence number to the file `confirmed`. It refuses to start with less. That costs a second sync for each group, which can double a write's wait at a stand-in store. No commit waits for it.

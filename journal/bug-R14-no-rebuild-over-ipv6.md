@@ -2,6 +2,8 @@
 
 **How it showed.** A node that had been down until the log moved on never caught up.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** JRaft splits the address of a snapshot at each colon.
 
 **Fix.** The receiver hides the colons of the host from JRaft, and `PeerClient` puts them back when it picks the wire. Nothing changes between nodes, and it costs nothing.

@@ -3,6 +3,8 @@
 **How it showed.** The leader and one follower saved an update while the third node was out of reach. The leader died, and the follower's machine went back to a snapshot that included its memory.
 It elected the third node, and the update was gone. The case is `cases/R15-machine-reverted-with-its-memory`, which is expected to fail.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The restart guard runs when a replica opens. A reverted process never opens anything again, so it trusts a disk and a memory that have both forgotten a promise.
 
 **Fix.** There is none. One was tried and undone. A replica that had not ticked for two seconds refused to vote or follow, dropped its floor, and ran the guard again.

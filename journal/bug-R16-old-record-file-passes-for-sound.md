@@ -2,6 +2,8 @@
 
 **How it showed.** One file of one node was given what an earlier file of the same length had held. The node loaded it, came to lead, and gave stale reads with no alarm.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A snapshot covered only the name and length of a record file, and a row's checksum is not tied to its file. And a follower whose record did not fit an intent refused that intent and went on, which hid the difference.
 
 **Fix.** Each file's checksum is taken from memory as it is written, and each snapshot lists them in `record-checksums`. A load, both scrubs and the cleaner compare it. An earlier version ignores that list.

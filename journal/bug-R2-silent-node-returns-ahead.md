@@ -2,6 +2,8 @@
 
 **How it showed.** The silent node's snapshot held entries that the override gave up. It came back `up`, and an update that it had acknowledged was lost with one other disk.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** JRaft takes entries up to its applied index for old ones, and answers success. The check for another history skipped everything below the snapshot, and every snapshot that a leader sent.
 
 **Fix.** `Divergence` compares the terms. A leader's entry within the snapshot that has a later term than the snapshot's end proves another history. So does a leader's snapshot

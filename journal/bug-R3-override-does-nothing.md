@@ -3,6 +3,8 @@
 **How it showed.** A follower had heard of an entry that was never committed, and its holder then died for good. After three overrides the two good disks still had no leader, and status did not say why.
 And with a node's replication port blocked, the override said "Silent: none", and went on without what that node held.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The override went by whatever each replica happened to have heard: it kept the marks of nodes that had fallen silent, and skipped any node that it had not heard.
 
 **Fix.** `Overriding` asks afresh, and goes by exactly the nodes that answer the command. A replica that cannot hear one of those within two seconds goes on waiting. The command tries for 15 s,

@@ -2,6 +2,8 @@
 
 **How it showed.** A second override that went on from a log which had missed the first gave the very same token again, and the database dropped the update as a repeat. An override that lost an adoption made tokens go back.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The leap was a constant, added to whichever ceiling survived.
 
 **Fix.** The leap already began at the highest token that any database holds ([unadopted rows](unadopted-rows.md)), which is why the three cases said `gone` before this change.

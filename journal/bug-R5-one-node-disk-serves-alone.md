@@ -2,6 +2,8 @@
 
 **How it showed.** A cluster had grown from one node. After a power cut the first node returned first, on a disk from before the growth. It gave stale reads, and saved an update under a token that had been given before.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The guard asks only those whom the disk names, and that disk names nobody. With the same config file, such a start is the very start of a true one-node cluster.
 
 **Fix.** So the config file must differ. `nodes add` refuses to grow a one-node cluster until that node's file lists `peers`. It reads the file anew, so no restart is needed.

@@ -3,6 +3,8 @@
 **How it showed.** After a crash, one bit was flipped in the last acknowledged record. The start cut that record off without a word. With a second disk lost, or on one node, a read then gave
 the version before it. The case is `cases/R6-damaged-tail-passes-for-torn`, also with the argument `alone`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Only a later batch showed that a record had been synced. So the log could not tell damage to its last batch, or a file that was cut short, from a write that was never finished.
 
 **Fix.** After each sync of the log, and before the entries count, a replica writes where the log ends into a second file, `log-end` (`SyncedEnd`). A log that ends before that is damaged, and counts as a lost disk.

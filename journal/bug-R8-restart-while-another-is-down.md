@@ -2,6 +2,8 @@
 
 **How it showed.** With one node down, a follower was stopped in good order and started again. Its shards then served nothing until the first node returned or an operator overrode.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The restart guard cannot tell a sound disk from an older one without hearing the other voters.
 
 **Fix.** There is none. One was tried in [the model](../models/README.md), and failed there. A replica that has caught up and stops in good order leaves a one-use mark on its disk, and in the memory of one running voter.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one node's syncs hung, a third of all updates failed. That node passed `/readyz`, and logged nothing.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Its heartbeats went on while its shard's thread waited for the disk.
 
 **Fix.** A node that is stuck for 2 s, and far longer than the others, falls silent until it is well ([sick disks](sick-disks.md)). Each node now

@@ -3,6 +3,8 @@
 **How it showed.** The first was found by reading. In the second, the copy of a shard to a slow disk took 34 minutes, and then began again from
 nothing.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** An override did not allow for a child that had moved, or that only a silent node knew of. A leader kept its log for a copy for only ten
 minutes.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After one patch with a field nested 999 deep, 40 of 3,000 other updates arrived. Nothing that an operator could do helped.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Only an `SQLException` was traced to its update. Any other exception failed every batch that had it.
 
 **Fix.** Whatever is thrown is traced to its update, which is rejected if it throws again on another connection ([updates that get

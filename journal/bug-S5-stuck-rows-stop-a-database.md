@@ -2,6 +2,8 @@
 
 **How it showed.** Four busy rows were locked when a new leader began. None of 100 other entities' updates arrived in a minute.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Entries without a verdict stayed in the courier's hands, and at 8,000 it read no more.
 
 **Fix.** Such an entity is set aside with nothing in hand. After 10 s it is parked, and it goes on by itself once it can ([updates that get

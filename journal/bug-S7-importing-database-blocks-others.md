@@ -2,6 +2,8 @@
 
 **How it showed.** Every entity without a part for that database was refused, reads too, whichever databases the request named.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The node could not tell whether there was a row to adopt, and a record could only be whole or refused.
 
 **Fix.** A caller that opts in goes ahead, and is told which parts are unknown. The Java client opts in. Other callers still get `BUSY`, and never a

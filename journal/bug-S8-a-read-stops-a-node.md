@@ -2,6 +2,8 @@
 
 **How it showed.** After three rounds of adding, writing and removing a database, a read of one record stopped its node as damaged.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Records kept the parts of removed databases, and one passed the 16 MiB that a row's place can describe.
 
 **Fix.** Folding drops those parts, and the cleaner prunes them from idle records ([requests that stopped nodes](request-limits.md#hidden-parts)). A

@@ -2,6 +2,8 @@
 
 **How it showed.** The retry of one entity stopped both nodes that were not yet upgraded.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The leader logged the command in a format that they did not read.
 
 **Fix.** A format is used only once every node has said that it reads it, and such commands are refused until then ([upgrades](upgrades.md)). A node

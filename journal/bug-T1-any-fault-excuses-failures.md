@@ -2,6 +2,8 @@
 
 **How it showed.** With one database paused for a second and all 5,022 updates refused, the verdict was clean.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The limit on failures was off in any workload with faults.
 
 **Fix.** Each failure is judged against [the time that each fault accounts for](../docs/benchmark.md#the-verdict). It costs nothing.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: it also excused an entity that merely lagged at the restore, and any gap until the resync had ended.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** It took an update that was sent before the restore for one that had been delivered.
 
 **Fix.** It excuses a gap only if the database is known to have had a higher token before the restore, and only if a resync ended that gap ([the

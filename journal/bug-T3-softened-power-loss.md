@@ -3,6 +3,8 @@
 **How it showed.** Taking out Fencepost's own extra sync went unnoticed by every fault test. And in two runs MariaDB could not parse a sound trigger,
 for no known reason.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The power loss spared the tables' files, and no test had a rival courier ask between a commit and its sync. The trigger is [a fault of
 MariaDB's](bugs.md#mariadb-could-not-parse-a-sound-trigger), which a killed statement sets off.
 

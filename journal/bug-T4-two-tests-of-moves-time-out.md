@@ -3,6 +3,8 @@
 **How it showed.** Two tests of `MoveTest` timed out on six crowded cores. An assertion of `RecordSplitTest` had also become a retry, which was not
 recorded.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** One test cut only the appends to a follower, which so caught up by a snapshot. The other, by reading, could take a term of 0 for a real
 one.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A BLOB `FFD8FFE0` became `EFBFBDEFBFBD` after an increment of another field. `database check` and `verify` found nothing wrong.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** The driver read the bytes as UTF-8, and each update writes every mapped column back.
 
 **Fix.** Only types that are known to survive may be mapped, the server converts the values, and each write is read back ([column

@@ -2,6 +2,8 @@
 
 **How it showed.** Updates of `patient/0` made the rows 42 and 43 on MariaDB.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Without `NO_AUTO_VALUE_ON_ZERO`, MariaDB takes 0 for a wish to number the row.
 
 **Fix.** The sessions set that mode, and a write whose key does not come back is rejected ([column types](column-types.md)). It costs nothing beyond

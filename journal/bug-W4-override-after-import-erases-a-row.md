@@ -3,6 +3,8 @@
 **How it showed.** One node missed an import, and the other two lost their disks. After the override, the next update replaced a row that held an
 allergy, with no alarm.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Only the log knew that the row had been adopted. Nothing at the database checked it.
 
 **Fix.** A part's first write changes no row that has no token. The entity is parked with an alarm, until an operator runs `database reconcile` ([rows

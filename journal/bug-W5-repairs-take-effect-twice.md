@@ -2,6 +2,8 @@
 
 **How it showed.** Giving an update up fired the table's trigger again with the old value, and a resync could run a department's `delete` twice.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Both wrote to the department's row under a token for which it had nothing new.
 
 **Fix.** A given-up token goes into a table of its own, and a resync writes under the database's token only if the value differs ([once for each

@@ -3,6 +3,8 @@
 **How it showed.** A patch with an unknown protobuf field, nested 97 deep, was committed. Every replica then called its disk damaged, and set the shard aside at its next start.
 `Admin.Control`, `Import.Adopt`, `Placement.Change` and `Admin.Share` also stored messages as they came. By a path, a patch could make a field name that no later patch could parse.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Protobuf keeps unknown fields, so they were copied into a log entry, where they passed its limit of 100 levels. A failure to parse was taken for damage, although the entry had passed its checksum.
 
 **Fix.** `Messages` and `GrpcMessages` drop unknown fields from every frame, every gRPC request and every answer of a peer. An operator's order that has one is refused, since a part of it would be ignored.

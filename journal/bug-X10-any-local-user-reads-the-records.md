@@ -2,6 +2,8 @@
 
 **How it showed.** After the README's `cluster up`, the user `nobody` found a diagnosis with `grep` in a node's log and in a store's files.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Folders got the umask's modes.
 
 **Fix.** A node or a stand-in store makes its folder with mode 700, and at each start takes the group's and the others' rights from one that exists. A folder that also holds other things,

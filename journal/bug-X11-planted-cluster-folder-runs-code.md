@@ -2,6 +2,8 @@
 
 **How it showed.** Another user made `/tmp/fencepost` first. `cluster up` then started a JVM as root, with that user's arguments.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Nothing asked who had written a cluster's folder.
 
 **Fix.** Every command that opens a cluster's folder refuses it if the folder, `cluster.json`, `logs`, `config` or a file in that is another user's, or can be written by others. So it does if the way to it leads through

@@ -2,6 +2,8 @@
 
 **How it showed.** With `user:pass/word@host` in a URL, the password reached the node's log, and after `--force` status and the replicated logs too.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A pattern looked for passwords, and stopped at a slash.
 
 **Fix.** A new URL must have the one shape that a node would use: hosts that are a name and a port, no `@` before the parameters, and only listed parameters. The command, `init`, each node before it connects, and the placement group all demand it, and `--force` does not pass it.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a part was deleted, repeating an increment with its idempotency key returned the whole old part, diagnosis included.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A receipt keeps the parts that its patch made, and only those of removed databases were left out of a repeat's answer.
 
 **Fix.** A repeat leaves out each part that has been deleted since, also if it has been made again. For that, replay notes each deletion beside the receipts of keys, and the note goes when they do.

@@ -3,6 +3,8 @@
 **How it showed.** A browser sends a `text/plain` POST to any address without asking. One such POST to `Coordinator/Exchange` carried a patch, and replaced an
 allergy. So did a lock and a commit with a guessed token. The case is `cases/X2-web-page-overwrites-a-record`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Nothing looked at `Origin`. The console then brought a check to two routes only, and the gRPC stream took any content type.
 
 **Fix.** `CrossSite` now stands in front of every route, for every method. Only following a link is let through. The stream demands `application/grpc`, and

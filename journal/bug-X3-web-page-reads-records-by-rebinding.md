@@ -3,6 +3,8 @@
 **How it showed.** Requests with `Host: other-site.example` read a diagnosis, fetched the charter and paused a database. A browser sends those for a page whose
 name has been pointed at a node. The case is `cases/X3-web-page-reads-records-by-rebinding`.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** No route looked at `Host`.
 
 **Fix.** `CrossSite` answers only to IP addresses, `localhost`, the machine's name and the names in the node's file. The cost: whoever reaches a node over HTTP

@@ -2,6 +2,8 @@
 
 **How it showed.** Forty waiting locks of 1 MB each held 2 GB, and the node served nobody.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A request is charged its size on the wire, but protobuf kept its unknown fields as objects of a hundred times that size. Lists of empty elements were likewise built before anything bounded them.
 
 **Fix.** Unknown fields are [skipped while parsing](bug-X1-one-patch-destroys-a-shard.md). The elements of a long message are counted before it is built, and one with more than 131,072 is refused. That limit is new in the protocol; a valid commit has at most 8,256. The stand-in store does the same.

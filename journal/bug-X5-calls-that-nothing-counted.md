@@ -3,6 +3,8 @@
 **How it showed.** 600,000 gRPC calls that never sent their message filled a heap of 2 GiB (X5). Pipelined requests for `/healthz` whose answers were never read
 held over a gigabyte (X14).
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** Only some routes counted their calls, gRPC only from 4 KiB of body on, and a refusal that was never read was not counted at all. A caller's own
 `grpc-timeout` replaced the node's limit on the time to send a request.
 

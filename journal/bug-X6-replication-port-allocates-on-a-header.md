@@ -2,6 +2,8 @@
 
 **How it showed.** Fewer than a hundred connections each sent one header, and the node ran out of memory.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A wire allocated a frame's whole length as soon as its header had come, and waited for the rest without end.
 
 **Fix.** The inbox grows only as it fills. All wires share a budget of a quarter of the heap, and at least 128 MiB. A wire is dropped if it finds no room, or is silent for 10 s within a frame. A large frame is now copied a few times as it grows.

@@ -2,6 +2,8 @@
 
 **How it showed.** One `Admin.Share` to each node, with a forged charter, removed all three for good. Whoever reached a node could also read and write every record.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** No port had authentication, and a cluster on several machines must listen beyond loopback.
 
 **Fix.** A node or stand-in store listens beyond loopback only with `tls`, or if it is told to be `insecure`. With `tls`, every port demands a certificate from one CA,

@@ -3,6 +3,8 @@
 **How it showed.** It deleted a table's rows in three ways: through a `write` statement that began with `CREATE` on PostgreSQL, and through `initSql`
 and `localSocket` in a MariaDB URL.
 
+**Who found it.** The independent reviews that drew up the list of known bugs.
+
 **Cause.** A statement that began with `CREATE` was taken for one of Fencepost's own definitions, and was run. And the list of forbidden parameters
 had missed some.
 

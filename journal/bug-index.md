@@ -108,11 +108,11 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N190. An outdated copy could still be taken back until the next start](bug-N190-outdated-copy-outlives-a-rebuild.md)
 - [N191. A message on the replication port could still hold an endless list](bug-N191-closed-enum-keeps-unknown-numbers.md)
 - [N200, N201. Ended streams and the replication port held unread answers outside every budget](bug-N200-unread-bytes-outside-the-budget.md)
-- [N220. A restored cluster of one node lets its tokens go back](bug-N220-restored-sole-node-repeats-tokens.md) (open)
+- [N220. A restored cluster of one node lets its tokens go back](bug-N220-restored-sole-node-repeats-tokens.md)
 - [N222. A crash could lose the note that a node had never held a child](bug-N222-crash-before-the-never-held-note.md)
 - [N230. After the disks went back in time, a repeated token could still pass for delivered](bug-N230-repeated-token-passes-for-delivered.md)
 - [N231. A restore took the mark of a pause away, and a deposed leader then wrote](bug-N231-restore-takes-the-pauses-mark-away.md)
-- [N240. A table without transactions that the account cannot see repeats updates](bug-N240-unseen-table-without-transactions.md) (open)
+- [N240. A table without transactions that the account cannot see repeats updates](bug-N240-unseen-table-without-transactions.md)
 - [N241. An update replaces a row that an earlier version adopted as a deletion, if it had a token](bug-N241-update-of-an-adopted-deletion-with-a-token.md)
 - [N242. Whoever could check a database could have another's password sent to any host](bug-N242-password-goes-to-any-host.md)
 - [N243. `database check` still ran SQL of the caller's](bug-N243-check-runs-hidden-sql.md)
@@ -121,21 +121,53 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N260. A log that was cut during a read made the node open its replicas anew](bug-N260-log-cut-under-a-read.md)
 - [N261. A step's outcome outlived the reign that heard it](bug-N261-outcome-outlives-its-reign.md)
 - [N262. From 256 shards on a node, some replicas could never connect](bug-N262-too-few-wires-for-many-shards.md)
-- [N263. An import of very large rows runs out of time](bug-N263-import-of-large-rows-times-out.md) (open)
+- [N263. An import of very large rows ran out of time](bug-N263-import-of-large-rows-times-out.md)
 - [N270. After an override of two lost disks, the child of every split waited](bug-N270-split-after-two-lost-disks.md)
 - [N271. The slower of two imports said that the import had not ended](bug-N271-two-imports-at-once.md)
-- [N300. A trigger that defers another hides a write to an unlogged table](bug-N300-trigger-defers-another.md) (open)
-- [N301. An `ENUM` takes digits that are no member for a position](bug-N301-text-that-is-no-member.md) (open)
+- [N300. A trigger that defers another hides a write to an unlogged table](bug-N300-trigger-defers-another.md)
+- [N301. An `ENUM` takes digits that are no member for a position](bug-N301-text-that-is-no-member.md)
 - [N310. A batch that a freeze had interrupted went on after a pause and a restore](bug-N310-frozen-batch-goes-on-after-a-restore.md)
 - [N320. Refused gRPC calls were kept at their parsed size, uncounted](bug-N320-refused-calls-kept-uncounted.md)
 - [N330, N331. An application could pose as a node, and a certificate could name two roles](bug-N330-an-application-poses-as-a-node.md)
 - [N340. A deposed leader showed a deleted part](bug-N340-deposed-leader-shows-a-deleted-part.md)
 - [N341. A delivery kept all the rows that it was about to change in memory](bug-N341-delivery-keeps-large-rows.md)
-- [N350. Two tails that are damaged in one power cut lose an update](bug-N350-two-tails-damaged-in-a-power-cut.md) (open)
-- [N360. Overrides in the middle of an upgrade still rest on the clock](bug-N360-overrides-in-mid-upgrade.md) (open)
+- [N350. Two tails that are damaged in one power cut lose an update](bug-N350-two-tails-damaged-in-a-power-cut.md)
+- [N360. Overrides in the middle of an upgrade rested on the clock](bug-N360-overrides-in-mid-upgrade.md)
 - [N370. A restarted node took its shards back before anyone could call it](bug-N370-node-leads-before-it-answers.md)
-- [N390. One late heartbeat makes a snapshot's copy begin again](bug-N390-late-heartbeat-restarts-a-copy.md) (open)
-- [N391. A pause of seconds makes a snapshot's copy begin again](bug-N391-long-pause-restarts-a-copy.md) (open)
+- [N390. One late heartbeat makes a snapshot's copy begin again](bug-N390-late-heartbeat-restarts-a-copy.md)
+- [N391. A pause of seconds makes a snapshot's copy begin again](bug-N391-long-pause-restarts-a-copy.md)
+- [N420. `database pause` rested on a deposed leader's clock](bug-N420-pause-rested-on-a-clock.md)
+- [N440. An update that drew a lost token left a wrong value with no alarm](bug-N440-lost-token-is-drawn-again.md)
+- [N441. Two old disks at once lose updates](bug-N441-two-old-disks.md)
+- [N442. A lost token that is drawn again can skip a department's statement](bug-N442-lost-token-meets-a-statement.md)
+- [N460. A procedure turns the sync of PostgreSQL's commit off](bug-N460-procedure-turns-the-sync-off.md)
+- [N461. `database set` can share the table of a database that is silent](bug-N461-set-beside-a-silent-database.md)
+- [N480. A busy peer is taken for a silent one](bug-N480-busy-peer-taken-for-silent.md)
+- [N481. A node that sends a snapshot stalls, because JRaft loads before its settings](bug-N481-engine-loads-before-its-settings.md)
+- [N500. Abandoned requests added up over a node's shards](bug-N500-abandoned-requests-add-up-over-shards.md)
+- [N501, N502, N503. Long lists, and the work of cancelled calls, were outside the memory account](bug-N501-operators-calls-outside-the-account.md)
+- [N504. A budget that shrank below a parked chain refused all of a healthy database's updates](bug-N504-budget-shrinks-below-a-parked-chain.md)
+- [N520. A row's key could steer the operator's terminal](bug-N520-row-steers-the-terminal.md)
+- [N521. One message on the replication port took half a minute to parse](bug-N521-one-message-costs-half-a-minute.md)
+- [N540. A long number in a mapped field's name stopped every node](bug-N540-number-in-a-pointer-stops-nodes.md)
+- [N541. The Java client mixed two clusters with one id](bug-N541-client-mixes-two-clusters-with-one-id.md)
+- [N542. A row with an empty key was listed for ever](bug-N542-empty-key-is-listed-for-ever.md)
+- [N600. An outage of many databases filled the leader's heap](bug-N600-outage-of-many-databases-exhausts-the-heap.md)
+- [N601. Waiting for the lock used up a patch's receipt](bug-N601-waiting-uses-up-a-receipt.md)
+- [N620. A reload turned the sync of PostgreSQL's commits off](bug-N620-reload-turns-synchronous-commit-off.md)
+- [N621. A row that a policy hides passed for absent](bug-N621-policy-hides-a-row.md)
+- [N622. MariaDB's statements got a fraction as text](bug-N622-fraction-is-bound-as-text.md)
+- [N623. A deferred trigger changed a row after it was read back](bug-N623-deferred-trigger-changes-the-row.md)
+- [N624. Day and month were swapped](bug-N624-date-order-of-the-database-is-lost.md)
+- [N625. One key that the encoding lacks stopped every resync](bug-N625-one-key-beyond-the-encoding.md)
+- [N641. Rows passed for absent while an importing database was restored](bug-N641-restore-of-an-importing-database.md)
+- [N642. `database remove` dropped the only copy of updates after a restore](bug-N642-remove-after-a-restore.md)
+- [N646. Long after an override, a split beside a dead node stopped half of the shard](bug-N646-split-after-an-override.md)
+- [N670. A number with an exponent was taken for an ENUM's position](bug-N670-exponent-is-taken-for-a-position.md)
+- [N671. Deferred triggers ran early for the rest of a batch](bug-N671-deferred-triggers-stay-immediate.md)
+- [N672. Mapping one more column raised a false alarm](bug-N672-new-column-raises-the-alarm.md)
+- [N673. A repeat did not wait for the synchronous standby](bug-N673-repeat-does-not-wait-for-the-standby.md)
+- [N681. Nodes made a table in a paused database that was importing](bug-N681-paused-database-gets-tables.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)
@@ -144,14 +176,14 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [R4, G13, R7. An override could give tokens again, or make them go back](bug-R4-second-override-repeats-tokens.md)
 - [R5. A disk from the one-node time served alone, and could displace two good disks](bug-R5-one-node-disk-serves-alone.md)
 - [R6. A damaged last record passed for a torn write](bug-R6-damaged-tail-passes-for-torn.md)
-- [R8. A restart while another node is down stops their shards](bug-R8-restart-while-another-is-down.md) (open)
+- [R8. A restart while another node is down stops their shards](bug-R8-restart-while-another-is-down.md)
 - [R9. One flipped bit in a border note deleted keys on all replicas](bug-R9-flipped-bit-in-border-note.md)
 - [R10. Damage in `state/` condemned a sound log](bug-R10-rot-in-state-condemns-sound-log.md)
 - [R11. A failed sync of a received snapshot was ignored](bug-R11-failed-sync-of-received-snapshot.md)
 - [R12. A node that caught up overflowed its disk, and died at every start](bug-R12-catching-up-overflows-the-disk.md)
 - [R13. After one flipped bit, a stand-in store started without writes that it had confirmed](bug-R13-store-drops-confirmed-writes.md)
 - [R14. With an IPv6 replication address, no snapshot could be fetched](bug-R14-no-rebuild-over-ipv6.md)
-- [R15. A machine that is reverted with its memory can lose updates](bug-R15-machine-reverted-with-its-memory.md) (open)
+- [R15. A machine that is reverted with its memory can lose updates](bug-R15-machine-reverted-with-its-memory.md)
 - [R16. A record file with an earlier file's content passed every check](bug-R16-old-record-file-passes-for-sound.md)
 - [S1. A leader whose disk hung never handed over](bug-S1-hung-disk-keeps-leading.md)
 - [S2. One full disk stopped all writes](bug-S2-one-full-disk-stops-all-writes.md)

@@ -916,3 +916,16 @@ Since then, MariaDB's tables are no longer spared, and [both of those rules of t
 - **What:** `StoreReadingTest.aLostFirstPacketCostsNoVerdict` failed once on a crowded machine, after the reader had tried to connect for 22 s. The test's relay took just one connection. Linux resends a first packet after 2 s,
   which is also when the reader gives that try up, so the one connection could be a dead one. That is from reading the code. The reader did what it should.
 - **Fix:** the test was wrong. Its relay now takes every connection, once the same 1.5 s have passed, and its assertions are the same.
+
+## MariaDB came back from a power loss with a torn page
+
+- **What:** `./fencepost torture --seed 7 --seconds 120 --real-databases` was not clean once, at `a73715d`, on a machine with a load of 200. After a simulated power loss, MariaDB called a page of one table corrupt, and stayed down.
+  Fencepost said so, and kept its queue. The verdict also named lost updates, since the checker settles unknown writes by the databases' histories, and that one could not be read. Three of those versions were looked up, and were on all three nodes.
+- **Cause:** not established. It looks like the missing sync in MariaDB that was traced above, when a table's first page was torn, but the fault library was not ruled out.
+- **Fix:** none. The test is unchanged, and that seed was not run again.
+
+## Two calls timed out under a load of 300 to 400
+
+- **What:** in one run of the suite beside eight clusters, a call of `StoreCommandTest.crashesUnderLoadLoseNothingAnsweredAndLeaveNoFilesBehind` passed its 5 s, and one of `JdbcConformanceTest.aHostileValueIsKeptExactlyOrRejectedAndHarmsNoOther` lost its connection to MariaDB.
+- **Cause:** a want of processors, by inference. The store's client gives a call 5 s, and MariaDB ends a transaction that waits 2 s for its node. A node repeats such a call, and these tests do not.
+- **Fix:** none. Their limits are unchanged. Run the suite on a machine that does nothing else.
