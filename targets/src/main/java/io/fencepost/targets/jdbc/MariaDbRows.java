@@ -85,8 +85,15 @@ final class MariaDbRows implements Rows {
 
   @Override
   public List<String> keysAfter(@Nullable String after, int most) throws SQLException {
-    String page =
-        layout.pageOfKeys(deletedKey(), after == null ? "IS NOT NULL" : "> " + keyToFind());
+    String deletedKey = deletedKey();
+    Layout paged = layout;
+    String last = keyToFind();
+    if (sortsOtherwiseThanItCompares()) {
+      String table = byBytes(layout.table(), layout.key());
+      paged = new Layout(table, layout.key(), List.of(), byBytes(layout.deleted(), deletedKey));
+      last = inOrderOfBytes("?");
+    }
+    String page = paged.pageOfKeys(deletedKey, after == null ? "IS NOT NULL" : "> " + last);
     return Sql.query(
         connection,
         "SELECT %s FROM (%s) AS page ORDER BY page.%s"
@@ -221,6 +228,27 @@ final class MariaDbRows implements Rows {
       rows.addAll(ration.query(connection, sql, Lists.transform(piece, this::bound), reader));
     }
     return rows;
+  }
+
+  /**
+   * Under a collation without padding, "a" is less than "a\t". MariaDB sorts it later all the same
+   * if the column is a CHAR, or in some of the older character sets. MySQL's 0900 is not affected.
+   */
+  private boolean sortsOtherwiseThanItCompares() throws SQLException {
+    String collation = keyColumn.collation();
+    return (key.kind() == KeyColumn.Kind.PADDED || !collation.startsWith("utf8"))
+        && (collation.contains("_nopad_")
+            || (collation.contains("_0900_")
+                && connection.getMetaData().getDatabaseProductName().equals("MariaDB")));
+  }
+
+  /** Its keys in an order that can be trusted, but has no index. */
+  private String byBytes(String table, String column) {
+    return "(SELECT %s AS %s FROM %s) AS by_bytes".formatted(inOrderOfBytes(column), column, table);
+  }
+
+  private String inOrderOfBytes(String text) {
+    return "CONVERT(%1$s USING %2$s) COLLATE %2$s_nopad_bin".formatted(text, keyColumn.charset());
   }
 
   private String allSelected() {

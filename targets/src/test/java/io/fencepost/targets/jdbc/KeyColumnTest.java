@@ -143,6 +143,39 @@ class KeyColumnTest extends OnEachServer {
     assertThat(entitiesAfter("", target)).containsExactly("", "a");
   }
 
+  /** The server may sort such a column as if it were padded, and compares it as if it were not. */
+  @Test
+  void noKeyOfAColumnWithoutPaddingIsSkipped() {
+    if (server == Server.MARIADB) {
+      for (String collation :
+          server.query(
+              "SELECT collation_name FROM information_schema.collations"
+                  + " WHERE collation_name RLIKE '^(utf8mb4|latin1|sjis|utf16)_.*nopad'")) {
+        assertNoKeyIsSkipped("char(4) COLLATE " + collation);
+        assertNoKeyIsSkipped("varchar(4) COLLATE " + collation);
+      }
+    }
+  }
+
+  private void assertNoKeyIsSkipped(String keyType) {
+    server.execute("DROP TABLE IF EXISTS fencepost_fence, fencepost_fence_deleted");
+    createTable(keyType);
+    server.execute("INSERT INTO t VALUES ('a', 1), ('a\tb', 1), ('b', 1)");
+    Target target = connect(MAPPING);
+    offer(target, write("p/a\t", 1, 0));
+    offer(target, write("p/a\t", 2, 1, ""));
+    List<String> listed = new ArrayList<>();
+    List<HeldRow> page = target.page("", 1, true).join();
+    while (!page.isEmpty() && listed.size() < 9) {
+      listed.add(page.get(0).getEntity() + "=" + page.get(0).getValue().toStringUtf8());
+      page = target.page(page.get(0).getEntity(), 1, true).join();
+    }
+    target.close();
+    assertThat(listed)
+        .as("the rows under %s", keyType)
+        .containsExactlyInAnyOrder("p/a=1", "p/a\t=", "p/a\tb=1", "p/b=1");
+  }
+
   private static List<String> entitiesAfter(String entity, Target target) {
     return Lists.transform(target.page(entity, 4_096, false).join(), HeldRow::getEntity);
   }
