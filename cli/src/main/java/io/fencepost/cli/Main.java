@@ -4,6 +4,7 @@ import io.fencepost.client.UnknownOutcomeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -52,6 +53,9 @@ public final class Main {
   /** A script may retry after any other failure of a write, but not blindly after this one. */
   static final int OUTCOME_UNKNOWN = 3;
 
+  /** The command did its work, but what it printed was lost. The number is that of sysexits.h. */
+  private static final int OUTPUT_LOST = 74;
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -84,7 +88,24 @@ public final class Main {
           parsed.commandSpec().commandLine(),
           "An argument is not text in this locale's encoding. Use UTF-8, and LC_ALL=C.UTF-8.");
     }
-    return new CommandLine.RunLast().execute(parsed);
+    int exitCode = new CommandLine.RunLast().execute(parsed);
+    return exitCode == ExitCode.OK && System.out.checkError() ? reportLostOutput(parsed) : exitCode;
+  }
+
+  private static int reportLostOutput(ParseResult parsed) {
+    List<CommandLine> commands = parsed.asCommandLineList();
+    CommandLine command = commands.get(commands.size() - 1);
+    Object subcommand = command.getCommand();
+    boolean isWrite =
+        (subcommand instanceof PatchCommand || subcommand instanceof EditCommand)
+            && !command.isUsageHelpRequested()
+            && !command.isVersionHelpRequested();
+    command
+        .getErr()
+        .println(
+            command.getCommandSpec().qualifiedName()
+                + ": It succeeded, but its output could not be written.");
+    return isWrite ? OUTCOME_UNKNOWN : OUTPUT_LOST;
   }
 
   private static int reportMisuse(ParameterException misuse, String[] arguments) {

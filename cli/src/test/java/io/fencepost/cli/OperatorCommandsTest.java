@@ -1,12 +1,15 @@
 package io.fencepost.cli;
 
 import static io.fencepost.cli.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.node.status.ClusterStatus;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,6 +74,31 @@ class OperatorCommandsTest {
 
     assertThat(run("patch", "patched", patch, "--if-version", "0").assertSucceeded().out())
         .contains("\"parts\":{\"records\":{\"n\":2}}");
+  }
+
+  @Test
+  void lostOutputIsNoSuccessAndNoRefusal() {
+    String patch =
+        "{\"parts\": {\"records\": [{\"op\": \"add\", \"path\": \"/n\", \"value\": 7}]}}";
+    String cluster = "--dir=" + nodes.directory();
+
+    assertThat(withFullOutput("patch", cluster, "unseen", patch)).as("patch").isEqualTo(3);
+    assertThat(withFullOutput("edit", cluster, "unseen", "--", "cat")).as("edit").isEqualTo(3);
+    assertThat(withFullOutput("get", cluster, "unseen")).as("get").isEqualTo(74);
+    assertThat(withFullOutput("patch", "--help")).as("help").isEqualTo(74);
+    assertThat(http.get("unseen").response().body()).contains("\"n\":7");
+  }
+
+  private static int withFullOutput(String... arguments) {
+    PrintStream realOut = System.out;
+    PrintStream closed = new PrintStream(OutputStream.nullOutputStream(), true, UTF_8);
+    closed.close();
+    try {
+      System.setOut(closed);
+      return Main.commandLine().execute(arguments);
+    } finally {
+      System.setOut(realOut);
+    }
   }
 
   @Test

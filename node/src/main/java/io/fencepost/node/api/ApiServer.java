@@ -81,7 +81,8 @@ public final class ApiServer implements AutoCloseable {
     builder
         .decorator(new CrossSite(hostNames))
         .setHeader(HttpHeaderNames.CACHE_CONTROL, "no-store");
-    builder.childChannelPipelineCustomizer(pipeline -> pipeline.addFirst(new Sniffer(exchanges)));
+    builder.childChannelPipelineCustomizer(
+        pipeline -> pipeline.addFirst(new Sniffer(exchanges), new ExpectHeader()));
     builder
         .route()
         .path("/" + CoordinatorGrpc.getExchangeMethod().getFullMethodName())
