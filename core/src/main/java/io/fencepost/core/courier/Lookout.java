@@ -70,6 +70,20 @@ final class Lookout {
             .build();
   }
 
+  /**
+   * An alarm that stands says more, and is kept. It gets a later time, so that no comparison which
+   * is under way clears it.
+   */
+  void rowHoldsOther(QueueEntry entry, long held) {
+    RestoreAlarm standing = queue.witnesses().alarm().orElse(null);
+    if (standing == null) {
+      tokenWasTaken(entry, held);
+    } else if (taken == null) {
+      long now = Math.max(standing.getNoticedMs() + 1, ports.wallClock().getAsLong());
+      taken = standing.toBuilder().setNoticedMs(now).build();
+    }
+  }
+
   /** To the record that trims what was confirmed. */
   void addWitnessesTo(Progress.Builder progress) {
     progress.addAllWitnesses(unlogged);

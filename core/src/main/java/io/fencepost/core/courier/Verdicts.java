@@ -63,7 +63,7 @@ final class Verdicts {
           }
           if (answer.getHoldsOther()) {
             // It is not parked, since someone may merely have changed the row after its delivery.
-            lookout.tokenWasTaken(entry, held);
+            lookout.rowHoldsOther(entry, held);
           }
           chains.confirm(chain, entry);
           ledger.confirmed(chain, entry);
