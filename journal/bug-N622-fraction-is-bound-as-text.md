@@ -7,7 +7,7 @@
 **Cause.** A fraction was bound as text, to keep its digits. The server compares two texts letter by letter, and computes with them as doubles.
 
 **Fix.** A number is bound as a `DECIMAL`, or beyond that type's range as a `DOUBLE` that has the same digits. Any other is rejected. The rules that keep a whole number from being taken for an `ENUM`'s position now hold for every number.
-`ValueFuzzTest` then found that a text column got `0` for `-0`. So a number that is no plain decimal, such as that or `1e3`, still goes as text unless the update has two different ones: the server compares text and a number as doubles.
-The cost is those rejections, and that with two such numbers a text column which is given `1e3` holds `1000`.
+`ValueFuzzTest` then found that a text column got `0` for `-0`. So a number that is no plain decimal, such as that or `1e3`, still goes as text if it is all that a column or an argument is given ([N701](bug-N701-exponent-is-cut-off.md)).
+The cost is those rejections, and that an expression which makes text of `1e3` gives `1000`.
 
 **Test.** `WholeEffectTest.aStatementGetsAFractionAsANumber`, the mutant `fraction-bound-as-text`, and the case N622.

@@ -115,8 +115,9 @@ final class DatabaseSetCommand implements Callable<Integer> {
               ? "Nothing was changed. Put the problems right, or give --force."
               : "Nothing was changed. Put the problems right. --force does not pass a change of mapping, which may erase data.");
     }
-    // On PostgreSQL, another account may find another table under the same name.
-    if (!DatabaseSpec.mappedTables(after).equals(DatabaseSpec.mappedTables(before))
+    // Another account, or a parameter of the URL, may find another table under the same name.
+    if (!after.getAddress().equals(before.getAddress())
+        || !after.getJdbc().getColumns().getTable().equals(before.getJdbc().getColumns().getTable())
         || !after.getJdbc().getUser().equals(before.getJdbc().getUser())) {
       checks.requireUnsharedTable();
       if (!separateTable && !checks.hasToldTablesApart(charter, after)) {

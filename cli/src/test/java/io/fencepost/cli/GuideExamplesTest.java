@@ -285,6 +285,9 @@ final class GuideExamplesTest {
     CommandRun besideASilentOne = database("set", clinic, sameServer);
     assertThat(besideASilentOne.out()).doesNotContain("PROBLEM");
     assertThat(besideASilentOne.err()).contains("to tell them apart");
+    assertThat(database("set", clinic, server.url() + "&tcpKeepAlive=true").err())
+        .as("The answer to a change of a parameter")
+        .contains("to tell them apart");
     database("remove", "beds", "--yes").assertSucceeded();
   }
 

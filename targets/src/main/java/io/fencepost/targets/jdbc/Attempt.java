@@ -145,7 +145,14 @@ final class Attempt {
     try {
       List<HeldRow> rows =
           way.read(connection, Lists.transform(some, Write::getEntity), /* withValues= */ true);
+      // A row that is missing, but was never deleted, lies in a table that was mapped before.
+      Set<String> neverDeleted =
+          Set.copyOf(way.neverDeleted(connection, Lists.transform(some, Write::getEntity)));
       return IntStream.range(0, some.size())
+          .filter(
+              i ->
+                  !rows.get(i).getValue().isEmpty()
+                      || !neverDeleted.contains(some.get(i).getEntity()))
           .filter(
               i ->
                   rows.get(i).hasValue()

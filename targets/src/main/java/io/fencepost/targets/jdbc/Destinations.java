@@ -25,6 +25,9 @@ record Destinations(String sql, String outline) {
       pattern("\\s*+(?:[-+*/%]|AS\\s++(?:(?:UN)?SIGNED|INT|INTEGER|DECIMAL|DOUBLE|FLOAT)\\s*[()])");
   private static final Pattern AFTER_COLUMN =
       pattern(NAME + "\\s*+[<>!]?=\\s*+(?:\\w++\\s*+\\(\\s*+)*+$");
+  private static final Pattern AFTER_ASSIGNMENT =
+      pattern("(?:\\bSET|\\bUPDATE|,)\\s*+" + NAME + "\\s*+=\\s*+$");
+  private static final Pattern END_OF_ASSIGNMENT = pattern("\\s*+(?:,|;|WHERE\\b|$)");
   private static final Pattern LIST =
       pattern("\\((?<columns>[^()]*+)\\)\\s*+VALUES?\\s*+(?=\\()|\\bCALL\\b[^(;]*+(?=\\()");
 
@@ -35,6 +38,32 @@ record Destinations(String sql, String outline) {
       all.add(of(at));
     }
     return all;
+  }
+
+  /** For each parameter: whether it is all that a column or a procedure's argument is given. */
+  List<Boolean> storedWhole() {
+    List<Boolean> whole = new ArrayList<>();
+    for (int at = outline.indexOf('?'); at >= 0; at = outline.indexOf('?', at + 1)) {
+      whole.add(isWholeInRow(at) || isAssigned(at));
+    }
+    return whole;
+  }
+
+  private boolean isWholeInRow(int at) {
+    for (Matcher list = LIST.matcher(outline); list.find() && list.end() < at; ) {
+      if (indexInRows(list.end(), at).isPresent()) {
+        String before = outline.substring(list.end(), at).strip();
+        return before.chars().map(it -> it == '(' ? 1 : it == ')' ? -1 : 0).sum() == 1
+            && (before.endsWith("(") || before.endsWith(","))
+            && outline.substring(at + 1).matches("(?s)\\s*[,)].*");
+      }
+    }
+    return false;
+  }
+
+  private boolean isAssigned(int at) {
+    return AFTER_ASSIGNMENT.matcher(outline).region(0, at).find()
+        && END_OF_ASSIGNMENT.matcher(outline).region(at + 1, outline.length()).lookingAt();
   }
 
   private String of(int at) {

@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import java.math.BigDecimal;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -171,13 +173,15 @@ record MariaDb(String url) implements Dialect {
     if (refusal.isPresent()) {
       throw new SQLException(refusal.get());
     }
+    Supplier<List<Boolean>> storedWhole =
+        Suppliers.memoize(
+            () -> new Destinations(sql, NamedStatement.outline(this, sql)).storedWhole());
     List<List<@Nullable Object>> bound = new ArrayList<>();
     for (List<JsonNode> run : runs) {
       List<@Nullable Object> arguments = new ArrayList<>();
-      // One number may keep its spelling as text, since it then meets others as a DOUBLE.
-      boolean hasRivals = run.stream().filter(MariaDb::isNoPlainDecimal).distinct().count() > 1;
       for (JsonNode value : run) {
-        boolean asNumber = isBeyondLong(value) && (hasRivals || !isNoPlainDecimal(value));
+        boolean keepsSpelling = isNoPlainDecimal(value) && storedWhole.get().get(arguments.size());
+        boolean asNumber = isBeyondLong(value) && !keepsSpelling;
         arguments.add(asNumber ? numberOf(value) : bound(value));
       }
       bound.add(arguments);

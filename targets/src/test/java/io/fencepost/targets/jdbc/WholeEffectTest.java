@@ -209,6 +209,12 @@ class WholeEffectTest extends OnEachServer {
         .isFalse();
     assertThat(offer(wider, write("1", 1, 0, json("{'v':3,'w':2}"))).get(0).getHoldsOther())
         .isTrue();
+
+    server.execute("CREATE TABLE u (id int PRIMARY KEY, v int)");
+    Target moved = connect(MAPPING.replace("table: t", "table: u"));
+    assertThat(offer(moved, write("1", 1, 0, json("{'v':1}"))).get(0).getHoldsOther())
+        .as("A false alarm for another table")
+        .isFalse();
   }
 
   @Test
@@ -227,10 +233,17 @@ class WholeEffectTest extends OnEachServer {
               verdicts(
                   target,
                   write("1", 1, 0, json("{'a':1.05e1,'b':9.5e0,'c':1.005,'d':1e300}")),
-                  write("2", 1, 0, json("{'a':1e999999999,'b':2e0}"))))
-          .containsExactly(APPLIED, REJECTED);
+                  write("2", 1, 0, json("{'a':1e999999999}")),
+                  write("3", 1, 0, json("{'a':10.5,'b':9.5,'c':1.005E0,'d':1e300}"))))
+          .containsExactly(APPLIED, REJECTED, APPLIED);
       assertThat(server.query("SELECT CONCAT_WS(' ', lesser, cost, huge) FROM t"))
-          .containsExactly("9.50 3.02 1e300");
+          .containsExactly("9.50 3.02 1e300", "9.50 3.02 1e300");
+      server.execute("CREATE TABLE days (n int, spelled text)");
+      offer(
+          connect(statement("INSERT IGNORE INTO days VALUES (CAST(:value.n AS SIGNED), :value.n)")),
+          write("days", 1, 0, json("{'n':3E+1}")));
+      assertThat(server.query("SELECT CONCAT(n, ' ', spelled) FROM days"))
+          .containsExactly("30 3E+1");
       for (String table : List.of("kinds", "doses")) {
         Target listed = connect(statement("INSERT INTO %s VALUES (:value.a)".formatted(table)));
         assertThat(verdicts(listed, write(table, 1, 0, json("{'a':1.5}"))))
