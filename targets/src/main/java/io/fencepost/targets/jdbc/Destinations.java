@@ -28,6 +28,7 @@ record Destinations(String sql, String outline) {
   private static final Pattern AFTER_ASSIGNMENT =
       pattern("(?:\\bSET|\\bUPDATE|,)\\s*+" + NAME + "\\s*+=\\s*+$");
   private static final Pattern END_OF_ASSIGNMENT = pattern("\\s*+(?:,|;|WHERE\\b|$)");
+  private static final Pattern ROWS = pattern("(?:\\bVALUES?\\s*+|\\bCALL\\b[^(;]*+)(?=\\()");
   private static final Pattern LIST =
       pattern("\\((?<columns>[^()]*+)\\)\\s*+VALUES?\\s*+(?=\\()|\\bCALL\\b[^(;]*+(?=\\()");
 
@@ -50,7 +51,7 @@ record Destinations(String sql, String outline) {
   }
 
   private boolean isWholeInRow(int at) {
-    for (Matcher list = LIST.matcher(outline); list.find() && list.end() < at; ) {
+    for (Matcher list = ROWS.matcher(outline); list.find() && list.end() < at; ) {
       if (indexInRows(list.end(), at).isPresent()) {
         String before = outline.substring(list.end(), at).strip();
         return before.chars().map(it -> it == '(' ? 1 : it == ')' ? -1 : 0).sum() == 1
