@@ -23,6 +23,7 @@ Each way out adds one of the inputs that step 3 leaves out:
 | Asking the databases at every start | One that is down would stop the node. Asking only those that answer leaves the run above as it is. None knows of a token that was granted but not delivered. And an entity whose lost update was delivered would park all the same, since its next write names another predecessor |
 | A leap once a database is found ahead | By then a token has gone back, and the alarm already tells the operator |
 | A file's inode or time of change | It shows some copies, but no snapshot of a disk. And a `chown` looks like a copy |
+| A counter in a file outside the data folder | It would catch a restore of the folder alone, since it adds an input that the copy lacks. It misses a restored machine or volume, where it goes back too, and a restore onto a new machine, where it is absent as after any move. A node is given no second durable place, so it would need a new setting, and two files to keep in step through a crash. It narrows the fault, and does not close it |
 | Waiting for the operator at every start | It is sound, but no crash or power cut would heal by itself any more |
 
 None of them would bring back the updates that the copy lacks.

@@ -18,4 +18,8 @@ It was not built, since `models/check kept_disks_go_on` shows its price. Every p
 What can be done is to keep the databases from going wrong in silence. Such an entity's next update is parked as `DATABASE_AHEAD`, with an alarm, and `database verify` lists them all at once.
 An update that draws the lost token again [raises the alarm too](bug-N440-lost-token-is-drawn-again.md), except in [N442](bug-N442-lost-token-meets-a-statement.md).
 
+A tester proposed an earlier alarm: after a start, ask each database that answers whether it is ahead. That is no fix. The update stays lost, reads go on while the question is open, and a database that is down or never got the update says nothing.
+The cheap form is not exact either. A database's highest token belongs to any of the shards, so it says nothing of this one's, and other entities soon pass the lost token.
+The exact form compares every entity, which is what `database verify` does, and it would read every table after every power cut. So it was not built. Run `verify` if disks may have gone back.
+
 **Test.** The case N441, which is expected to fail, and `LostDisksTest.afterSeveralOldDisksNoDatabaseDropsAnUpdateInSilence`.

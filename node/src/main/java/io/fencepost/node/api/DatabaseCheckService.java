@@ -3,6 +3,7 @@ package io.fencepost.node.api;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.node.Charters;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckGrpc;
 import io.fencepost.protocol.DatabaseCheckRequest;
@@ -41,7 +42,11 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
   private static final String SHARED_TABLE =
       "%s is mapped to this very table, so a deletion for either would destroy the other's data. Map all of its columns in one database.";
 
-  private final Semaphore room = new Semaphore(MAX_CHECKS);
+  private final Semaphore roomForChecks = new Semaphore(MAX_CHECKS);
+
+  /** A node that turns a pause away passes for a frozen one, and all may be paused at once. */
+  private final Semaphore roomForPauses = new Semaphore(Charters.MAX_DATABASES);
+
   private final Host host;
   private final ConnectionPolicy policy;
 
@@ -52,6 +57,7 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
 
   @Override
   public void check(DatabaseCheckRequest request, StreamObserver<DatabaseCheckResponse> observer) {
+    Semaphore room = request.getMarkPause() ? roomForPauses : roomForChecks;
     if (!room.tryAcquire()) {
       throw Status.UNAVAILABLE.withDescription("It has many checks under way").asRuntimeException();
     }

@@ -220,6 +220,8 @@ final class RestartGuard {
       return false;
     }
     floor = floor().merge(leapFrom(Math.max(floor().term(), overridden.term())));
+    firstFloorIndex = Math.min(firstFloorIndex, overridden.logIndex());
+    firstUnusedTerm = floor().term();
     return true;
   }
 

@@ -94,6 +94,18 @@ class RestartGuardTest {
   }
 
   @Test
+  void anOverrideThatLowersTheFloorKnowsItsEntriesToBeNewToo() {
+    hear(new Mark(3, 3, 8), "b", "a", "c", "d");
+    hear(new Mark(3, 3, 50), "e");
+    assertThat(guard.leapDownTo(new Mark(3, 3, 8))).isTrue();
+    long leapt = guard.floor().term();
+    assertThat(guard.mayHaveReplayedBefore(9, leapt)).as("an entry since the override").isFalse();
+    assertThat(guard.mayHaveReplayedBefore(9, 3)).as("an entry of the silent node").isTrue();
+    assertThat(guard.mayHaveReplayedBefore(9, 0)).as("an entry whose term is unknown").isTrue();
+    assertThat(guard.mayHaveReplayedBefore(8, leapt)).as("an entry that was heard of").isTrue();
+  }
+
+  @Test
   void lostDisksAreAskedAgainUntilAllButOneHaveCaughtUp() {
     loseDisks("b", "a", "c");
     hear(new Mark(2, 2, 5), "d", "e");

@@ -32,6 +32,9 @@ interface FenceTable {
   /** False only if it is empty or not {@link #isReadable readable}. It takes one short query. */
   boolean mayShowRows(Connection connection) throws SQLException;
 
+  /** Fails if the server may hide some of its rows from this user. */
+  default void requireAllRowsShown(Connection connection) throws SQLException {}
+
   /** The statements that a delivery needs the rights for. */
   List<String> statements();
 

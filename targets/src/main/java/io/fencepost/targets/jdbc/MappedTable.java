@@ -182,7 +182,7 @@ final class MappedTable implements Way {
       if (keys.isEmpty() || leftovers.size() < keys.size()) {
         Stream<String> listed = keys.stream().filter(key -> !leftovers.contains(key));
         List<String> entities = listed.limit(mostRows).map(prefix::concat).toList();
-        if (entities.equals(List.of(""))) {
+        if (!entities.isEmpty() && entities.get(entities.size() - 1).isEmpty()) {
           // The page after that key would be the first one again.
           throw new SQLException(
               "A key in %s is empty, and so names no entity. Correct that row, or give a key_prefix."

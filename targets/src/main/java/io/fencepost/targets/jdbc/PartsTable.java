@@ -65,6 +65,7 @@ final class PartsTable implements Way {
   public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException {
     List<HeldRow> rows = fence.readEach(connection, entities, withValues);
+    fence.requireAllRowsShown(connection);
     if (!givenUp.isReadable(connection)) {
       return rows;
     }
@@ -81,6 +82,7 @@ final class PartsTable implements Way {
   public List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
       throws SQLException {
     List<HeldRow> rows = fence.page(connection, after, mostRows, withValues);
+    fence.requireAllRowsShown(connection);
     List<HeldRow> others =
         givenUp.isReadable(connection)
             ? givenUp.page(connection, after, mostRows, false)

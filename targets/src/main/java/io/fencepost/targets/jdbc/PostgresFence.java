@@ -90,6 +90,11 @@ final class PostgresFence implements FenceTable {
   }
 
   @Override
+  public void requireAllRowsShown(Connection connection) throws SQLException {
+    PostgresPolicies.requireAllRowsShown(connection, name);
+  }
+
+  @Override
   public List<String> statements() {
     return List.of(lock, insert, update);
   }

@@ -19,16 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows travel as one JSON array, which the server converts to the columns' types. */
 final class PostgresRows implements Rows {
-  /** A row is shown if any permissive policy shows it, and every restrictive one. */
-  private static final String MAY_HIDE_ROWS =
-      """
-      SELECT 1 FROM (SELECT ?::regclass AS mapped) AS it WHERE row_security_active(mapped) AND (
-        SELECT (bool_or(polpermissive AND shows_all)
-          AND bool_and(polpermissive OR shows_all IS NOT FALSE)) IS NOT TRUE
-        FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) = 'true' AS shows_all) AS q
-        WHERE polrelid = mapped AND polcmd IN ('r', '*') AND EXISTS (SELECT FROM unnest(polroles) AS r
-          WHERE CASE WHEN r = 0 THEN true ELSE pg_has_role(r, 'USAGE') END))""";
-
   private final Connection connection;
   private final Layout layout;
   private final KeyColumn key;
@@ -40,11 +30,7 @@ final class PostgresRows implements Rows {
       throws SQLException {
     this.connection = connection;
     this.layout = layout;
-    if (!Sql.text(connection, MAY_HIDE_ROWS, layout.table()).isEmpty()) {
-      throw new SQLException(
-          "A policy may hide rows of %s from this account, and they would pass for absent. Give it BYPASSRLS, or let its policies for SELECT say USING (true)."
-              .formatted(layout.table()));
-    }
+    PostgresPolicies.requireAllRowsShown(connection, layout.table());
     PostgresTypes types = new PostgresTypes(connection, layout.table());
     PostgresColumn keyColumn = types.column(layout.key(), true);
     key = new KeyColumn(prefix, kindOf(keyColumn), keyLength);

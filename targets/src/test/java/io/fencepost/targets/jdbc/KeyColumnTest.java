@@ -176,6 +176,19 @@ class KeyColumnTest extends OnEachServer {
         .containsExactlyInAnyOrder("p/a=1", "p/a\t=", "p/a\tb=1", "p/b=1");
   }
 
+  @Test
+  void norDoesAPageOnWhichAnotherKeySortsBeforeTheEmptyOne() {
+    if (server == Server.MARIADB) {
+      createTable("varchar(8) COLLATE utf8mb4_bin");
+      server.execute("INSERT INTO t VALUES ('', 1), (x'09', 1)");
+      Target target = connect(MAPPING.replace("'p/'", "''"));
+
+      assertThatThrownBy(() -> entitiesAfter("", target)).hasMessageContaining("Correct that row");
+      server.execute("INSERT INTO t VALUES ('a', 1)");
+      assertThat(entitiesAfter("", target)).containsExactly("\t", "", "a");
+    }
+  }
+
   private static List<String> entitiesAfter(String entity, Target target) {
     return Lists.transform(target.page(entity, 4_096, false).join(), HeldRow::getEntity);
   }

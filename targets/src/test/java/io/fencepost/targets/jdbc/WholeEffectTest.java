@@ -152,6 +152,56 @@ class WholeEffectTest extends OnEachServer {
   }
 
   @Test
+  void norDoesOneBehindAView() {
+    if (server == Server.POSTGRES) {
+      server.execute(
+          "CREATE TABLE base (id int PRIMARY KEY, v int)",
+          "CREATE VIEW middle AS TABLE base",
+          "CREATE VIEW t AS TABLE middle");
+      Target target = connect(MAPPING);
+      offer(target, write("1", 1, 0, json("{'v':5}")));
+      server.execute(
+          "ALTER TABLE base ENABLE ROW LEVEL SECURITY",
+          "CREATE POLICY some_of_it ON base USING (v <> 5)");
+      assertThat(target.page("", 9, true).join()).as("its owner sees all").hasSize(1);
+
+      for (String change :
+          List.of(
+              "ALTER TABLE base FORCE ROW LEVEL SECURITY",
+              "ALTER VIEW middle SET (security_invoker = on)")) {
+        server.execute(change);
+        assertThatThrownBy(() -> offer(connect(MAPPING), write("1", 2, 1, "")))
+            .hasMessageContaining("may hide rows");
+        assertThat(problemsOf(target)).contains("may hide rows");
+      }
+
+      server.execute("CREATE POLICY all_of_it ON base USING (true)");
+      assertThat(verdicts(target, write("1", 2, 1, ""))).containsExactly(APPLIED);
+      assertThat(server.query("SELECT id FROM base")).isEmpty();
+    }
+  }
+
+  @Test
+  void norDoesOneOfTheReadyMadeTable() {
+    if (server == Server.POSTGRES) {
+      Target target = connect("{fence_table: t}");
+      offer(target, write("1", 1, 0, json("{'v':5}")));
+      server.execute(
+          "ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+          "CREATE POLICY some_of_it ON t USING (entity <> '1')");
+
+      assertThatThrownBy(() -> target.page("", 9, true).join())
+          .hasMessageContaining("may hide rows");
+      assertThatThrownBy(() -> target.read(List.of("1"), true).join())
+          .hasMessageContaining("may hide rows");
+      assertThat(problemsOf(target)).contains("may hide rows");
+
+      server.execute("CREATE POLICY all_of_it ON t FOR SELECT USING (true)");
+      assertThat(target.page("", 9, true).join()).hasSize(1);
+    }
+  }
+
+  @Test
   void whatADeferredTriggerUndoesIsRejected() {
     if (server == Server.POSTGRES) {
       server.execute(

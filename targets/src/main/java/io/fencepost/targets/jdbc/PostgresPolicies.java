@@ -1,0 +1,55 @@
+package io.fencepost.targets.jdbc;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** Sees to it that a row which a policy hides does not pass for absent. */
+final class PostgresPolicies {
+  /** A row is shown if any permissive policy shows it, and every restrictive one. */
+  private static final String MAY_HIDE_ROWS =
+      """
+      (SELECT (bool_or(polpermissive AND shows_all)
+          AND bool_and(polpermissive OR shows_all IS NOT FALSE)) IS NOT TRUE
+        FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) = 'true' AS shows_all) AS q
+        WHERE polrelid = c.oid AND polcmd IN ('r', '*') AND EXISTS (SELECT FROM unnest(polroles) AS r
+          WHERE CASE WHEN r = 0 THEN true ELSE pg_has_role(%s, r, 'USAGE') END))""";
+
+  private static final String KIND_OF_SUSPECT =
+      """
+      SELECT relkind FROM pg_class AS c WHERE oid = to_regclass(?)
+        AND (relkind = 'v' OR row_security_active(oid) AND %s)"""
+          .formatted(MAY_HIDE_ROWS.formatted("current_user"));
+
+  /** A view reads with its owner's rights, unless it is set to use those of the account. */
+  private static final String HIDING_BEHIND_VIEW =
+      """
+      WITH RECURSIVE reached(relation, reader) AS (
+        SELECT to_regclass(?)::oid, current_user
+        UNION SELECT refobjid, CASE WHEN (SELECT option_value::boolean FROM pg_options_to_table(reloptions)
+            WHERE option_name = 'security_invoker') THEN current_user ELSE pg_get_userbyid(relowner) END
+          FROM reached JOIN pg_class AS v ON v.oid = relation AND relkind = 'v'
+          JOIN pg_rewrite AS w ON ev_class = relation AND ev_type = '1'
+          JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = w.oid
+            AND refclassid = 'pg_class'::regclass)
+      SELECT 1 FROM reached JOIN pg_class AS c ON c.oid = relation JOIN pg_roles ON rolname = reader
+      WHERE relrowsecurity AND NOT (rolsuper OR rolbypassrls)
+        AND (relforcerowsecurity OR NOT pg_has_role(reader, relowner, 'USAGE')) AND %s"""
+          .formatted(MAY_HIDE_ROWS.formatted("reader"));
+
+  private PostgresPolicies() {}
+
+  static void requireAllRowsShown(Connection connection, String table) throws SQLException {
+    String kind = Sql.text(connection, KIND_OF_SUSPECT, table);
+    if (kind.equals("v")) {
+      if (!Sql.text(connection, HIDING_BEHIND_VIEW, table).isEmpty()) {
+        throw new SQLException(
+            "A policy may hide rows of a table behind the view %s, and they would pass for absent. Give BYPASSRLS to the role that reads that table, or let its policies for SELECT say USING (true)."
+                .formatted(table));
+      }
+    } else if (!kind.isEmpty()) {
+      throw new SQLException(
+          "A policy may hide rows of %s from this account, and they would pass for absent. Give it BYPASSRLS, or let its policies for SELECT say USING (true)."
+              .formatted(table));
+    }
+  }
+}
