@@ -267,7 +267,7 @@ class OutageTest extends OnEachServer {
             .anyMatch(found -> found.getDetail().contains("innodb_flush_log_at_trx_commit"));
       }
     } finally {
-      server.executeAsAdmin(setting + "1");
+      server.executeAsAdmin(setting + server.either("DEFAULT", "1"));
     }
   }
 
