@@ -12,3 +12,5 @@ comes at 32 MiB, so those leave room for the ones that catch up. With 28 databas
 It costs nothing while one database has a large backlog. Beyond that, catching up may be slower, and 1 MiB of a database's updates that hang can hold up the rest of its backlog, where that took 16 MiB.
 
 **Test.** `ManyOutagesTest`, and the mutant `each-courier-fills-its-hands`. The case N600 says `gone`.
+
+This fix caused [N690](bug-N690-down-databases-starve-a-catch-up.md).

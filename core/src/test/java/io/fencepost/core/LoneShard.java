@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -89,6 +90,8 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private final List<String> delivered = new ArrayList<>();
   private final List<Integer> entryBytes = new ArrayList<>();
   private final Set<String> rejected = new HashSet<>();
+  private final Map<String, Duration> delays = new HashMap<>();
+  private final TreeMap<Long, List<Runnable>> answersDue = new TreeMap<>();
   private Shard shard;
   private String troublesome = "";
   private Answer usualAnswer = Answer.newBuilder().setVerdict(Answer.Verdict.APPLIED).build();
@@ -230,6 +233,11 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     answersHeld = true;
   }
 
+  /** From now on, that database takes so long over a batch. */
+  void delayAnswers(String database, Duration delay) {
+    delays.put(database, delay);
+  }
+
   void releaseAnswers() {
     answersHeld = false;
     tasks.addAll(heldAnswers);
@@ -269,6 +277,9 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   void pass(Duration time) {
     for (long millis = 0; millis < time.toMillis(); millis += 10) {
       nowNanos += 10_000_000;
+      while (!answersDue.isEmpty() && answersDue.firstKey() <= nowNanos) {
+        tasks.addAll(answersDue.pollFirstEntry().getValue());
+      }
       settle();
     }
   }
@@ -460,8 +471,13 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     if (up) {
       writes.forEach(write -> delivered.add(write.getEntity()));
     }
-    (answersHeld ? heldAnswers : tasks)
-        .add(up ? () -> done.accept(answers) : () -> failed.accept("It is down"));
+    Runnable answer = up ? () -> done.accept(answers) : () -> failed.accept("It is down");
+    Duration delay = delays.get(database.getName());
+    if (delay == null) {
+      (answersHeld ? heldAnswers : tasks).add(answer);
+    } else {
+      answersDue.computeIfAbsent(nowNanos + delay.toNanos(), it -> new ArrayList<>()).add(answer);
+    }
   }
 
   @Override

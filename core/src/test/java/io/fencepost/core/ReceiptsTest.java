@@ -119,6 +119,39 @@ class ReceiptsTest {
   }
 
   @Test
+  void norDoesTheLongestWaitOfAWriteIdThatWasOldWhenItCame() {
+    shard.pass(ofSeconds(10));
+    Request.Builder holder = lock(PATIENT);
+    holder.getLockBuilder().setWaitMs(600_000);
+    IntStream.range(0, 298).forEach(n -> shard.send(holder));
+    Request.Builder patch = patch("", increment("records"));
+    patch.getPatchBuilder().setWaitMs(600_000);
+    patch.getPatchBuilder().setWriteId(WriteId.newBuilder().setClient(7).setSequence(1));
+    long id = shard.send(patch);
+    for (int n = 0; n < 600 && !shard.answerTo(id).hasSaved(); n++) {
+      shard.pass(ofSeconds(1));
+    }
+    Saved saved = shard.answerTo(id).getSaved();
+    assertThat(saved.getVersion()).isPositive();
+
+    shard.pass(ofSeconds(8));
+
+    assertThat(shard.ask(patch).getSaved()).as("the repeat's answer").isEqualTo(saved);
+  }
+
+  @Test
+  void oldWriteIdsCannotKeepReceiptsForEver() {
+    for (int n = 1; n <= 30; n++) {
+      Request.Builder patch = patch("", increment("records"));
+      patch.getPatchBuilder().setWriteId(WriteId.newBuilder().setClient(7).setSequence(n));
+      shard.ask(patch);
+      shard.pass(ofSeconds(1));
+    }
+
+    assertThat(shard.receipts()).as("receipts of write ids that are 30 s old").isZero();
+  }
+
+  @Test
   void aRefusedPatchStaysRefusedOnceItsConditionHolds() {
     Request.Builder patch = patch("second", increment("records"));
     patch.getPatchBuilder().setIfVersion(2);

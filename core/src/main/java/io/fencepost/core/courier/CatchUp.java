@@ -32,6 +32,7 @@ final class CatchUp {
   private final Runnable onFetched;
   private String sweptTo;
   private long restUntilNanos;
+  private long nextGivingNanos = Long.MIN_VALUE;
   private int bytesBeingRead;
 
   CatchUp(
@@ -52,6 +53,16 @@ final class CatchUp {
   /** With what the read in flight may bring. */
   long bytesInHand() {
     return chains.fetchedBytes() + bytesBeingRead;
+  }
+
+  /** For a database that takes nothing at present. */
+  void makeRoomForOthers(long nowNanos) {
+    if (nowNanos >= nextGivingNanos && chains.fetchedBytes() > Batch.FULL_BYTES) {
+      nextGivingNanos = nowNanos + REST_NANOS;
+      if (hands.isScarce()) {
+        chains.keepOneBatch();
+      }
+    }
   }
 
   void fetchIfDue(long nowNanos, boolean mayBeDown) {

@@ -1,5 +1,6 @@
 package io.fencepost.core.courier;
 
+import com.google.common.collect.Iterables;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Line;
 import io.fencepost.core.state.QueueEntry;
@@ -143,9 +144,27 @@ final class Chains {
     chain.unanswered = true;
     chain.fetchEntries = FETCH_GROWTH;
     while (chain.fetched.size() > 1) {
-      fetchedEntries--;
-      fetchedBytes -= chain.fetched.removeLast().bytes();
-      chain.behind = true;
+      dropLastFetched(chain);
+    }
+  }
+
+  /**
+   * Drops the rest of what is ready to send, to be read again. A chain that is left with nothing is
+   * filed anew when its turn comes.
+   */
+  void keepOneBatch() {
+    long keptBytes = 0;
+    for (Chain chain : Iterables.concat(readyFresh, readyOld, readyAgain)) {
+      int kept = 0;
+      for (QueueEntry entry : chain.fetched) {
+        if (keptBytes < Batch.FULL_BYTES) {
+          keptBytes += entry.bytes();
+          kept++;
+        }
+      }
+      while (chain.fetched.size() > kept) {
+        dropLastFetched(chain);
+      }
     }
   }
 
@@ -272,6 +291,12 @@ final class Chains {
       }
       countAsHeld(chain, false);
     }
+  }
+
+  private void dropLastFetched(Chain chain) {
+    fetchedEntries--;
+    fetchedBytes -= chain.fetched.removeLast().bytes();
+    chain.behind = true;
   }
 
   private void dropFetchedThrough(Chain chain, long token) {

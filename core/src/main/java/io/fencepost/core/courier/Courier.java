@@ -128,6 +128,9 @@ public final class Courier {
       nextLookNanos = nextBeat(nowNanos, LOOK_NANOS);
       lookout.look();
     }
+    if (!isDelivering()) {
+      catchUp.makeRoomForOthers(nowNanos);
+    }
     if (queue.count() == 0) {
       return;
     }

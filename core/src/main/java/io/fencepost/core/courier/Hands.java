@@ -5,8 +5,9 @@ import java.util.List;
 
 /**
  * Bounds what all of a reign's couriers have read of their backlogs. Each may always hold a batch,
- * and more while they hold little together. Databases that are down give nothing back, so they get
- * only the first half of that room.
+ * and more while it holds less than is free, so that slow ones leave as much as each of them has.
+ * Databases that are down get only the first half of that room, and give back what they read before
+ * once it is scarce.
  */
 public final class Hands {
   private static final long MOST_OF_ONE_BYTES = 16 << 20;
@@ -25,11 +26,16 @@ public final class Hands {
     if (heldBytes >= MOST_OF_ONE_BYTES) {
       return 0;
     }
-    long mostOfAll = mayBeDown ? MOST_OF_ALL_BYTES / 2 : MOST_OF_ALL_BYTES;
+    long mostOfAll = mayBeDown ? MOST_OF_ALL_BYTES / 2 : MOST_OF_ALL_BYTES - heldBytes;
     if (queuedBytes <= Batch.FULL_BYTES || bytesOfAll() < mostOfAll) {
       return USUAL_READ_BYTES;
     }
     return heldBytes < Batch.FULL_BYTES ? SMALL_READ_BYTES : 0;
+  }
+
+  /** This is well beyond what those that are down may read, so they do not read it again. */
+  boolean isScarce() {
+    return bytesOfAll() > MOST_OF_ALL_BYTES - MOST_OF_ONE_BYTES;
   }
 
   private long bytesOfAll() {

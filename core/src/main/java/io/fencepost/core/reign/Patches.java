@@ -2,6 +2,7 @@ package io.fencepost.core.reign;
 
 import io.fencepost.core.Call;
 import io.fencepost.core.Failures;
+import io.fencepost.core.Settings;
 import io.fencepost.core.patch.PatchTurn;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Receipts;
@@ -93,7 +94,7 @@ final class Patches implements Turns {
       copyBytes += call.bytes();
     } else if (copies != null) {
       call.fail(Failures.busy("Many copies of patches are in flight."));
-    } else if (receipts.isBeyondHorizon(identity)) {
+    } else if (receipts.isBeyondHorizon(identity) || isOverdue(identity)) {
       answerTooOld(call);
     } else if (isFromTheFuture(identity)) {
       // Or this leader is deposed and its time has fallen behind, while its successor has a
@@ -110,6 +111,12 @@ final class Patches implements Turns {
   /** How many have had their wait for the lock, and are not yet replayed. */
   int begun() {
     return running.size() - costly.waitingPatches() + inLog;
+  }
+
+  /** The margin is for writes that were saved a while after they got their identity. */
+  long oldestBirthMillis() {
+    Settings settings = reign.settings();
+    return reign.state().timeMillis() - settings.receiptMillis() - settings.maxHoldMillis();
   }
 
   /** Of the write ids that have yet to get their receipts. */
@@ -207,6 +214,13 @@ final class Patches implements Turns {
                 answer(bare, response);
               });
     }
+  }
+
+  /**
+   * The horizon waits for every patch that is let in, so such ones could keep it still for ever.
+   */
+  private boolean isOverdue(Receipt identity) {
+    return identity.hasWriteId() && identity.getWriteId().getBornMs() < oldestBirthMillis();
   }
 
   /** Its receipt would outstay all others. */

@@ -15,7 +15,6 @@ import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LeaderReport;
-import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReceiptHorizon;
 import io.fencepost.protocol.Request;
@@ -274,16 +273,14 @@ public final class Reign {
     ReceiptHorizon horizon = receipts.horizon();
     long nowMillis = context.state().timeMillis();
     long stepMillis = settings.receiptMillis() / HORIZON_STEPS;
-    // The margin is for writes that were saved a while after they got their identity.
-    long usualMillis = nowMillis - settings.receiptMillis() - settings.maxHoldMillis();
+    long usualMillis = patches.oldestBirthMillis();
     if (movingHorizon || usualMillis <= horizon.getBornMs() + stepMillis) {
       return;
     }
-    // A patch may wait for its lock much longer, but no caller keeps receipts from going for ever.
+    // A patch may wait for its lock much longer.
     long oldestMillis =
         LongStream.concat(
                 patches.births(), receipts.birthsOfThoseSince(nowMillis - settings.receiptMillis()))
-            .map(bornMillis -> Math.max(bornMillis, usualMillis - Limits.MAX_WAIT_MILLIS))
             .reduce(usualMillis, Math::min);
     if (oldestMillis <= horizon.getBornMs() + stepMillis) {
       return;
