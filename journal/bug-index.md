@@ -140,8 +140,10 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N440. An update that drew a lost token left a wrong value with no alarm](bug-N440-lost-token-is-drawn-again.md)
 - [N441. Two old disks at once lose updates](bug-N441-two-old-disks.md)
 - [N442. A lost token that is drawn again can skip a department's statement](bug-N442-lost-token-meets-a-statement.md)
+- [N443. The alarm for another value hid that a database went back in time](bug-N443-one-alarm-hides-another.md)
 - [N460. A procedure turns the sync of PostgreSQL's commit off](bug-N460-procedure-turns-the-sync-off.md)
 - [N461. `database set` can share the table of a database that is silent](bug-N461-set-beside-a-silent-database.md)
+- [N462. Under MariaDB's `sql_mode=ORACLE`, a NULL timestamp was misread](bug-N462-null-in-oracles-mode.md)
 - [N480. A busy peer is taken for a silent one](bug-N480-busy-peer-taken-for-silent.md)
 - [N481. A node that sends a snapshot stalls, because JRaft loads before its settings](bug-N481-engine-loads-before-its-settings.md)
 - [N500. Abandoned requests added up over a node's shards](bug-N500-abandoned-requests-add-up-over-shards.md)
@@ -152,6 +154,15 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N540. A long number in a mapped field's name stopped every node](bug-N540-number-in-a-pointer-stops-nodes.md)
 - [N541. The Java client mixed two clusters with one id](bug-N541-client-mixes-two-clusters-with-one-id.md)
 - [N542. A row with an empty key was listed for ever](bug-N542-empty-key-is-listed-for-ever.md)
+- [N551. An import skipped rows whose key had a collation without padding](bug-N551-keys-without-padding-are-skipped.md)
+- [N552. A command whose output was lost exited with 0](bug-N552-lost-output-passes-for-success.md)
+- [N553. An upgrade to HTTP/2 hung if the request had `Expect: 100-continue`](bug-N553-upgrade-hangs-with-expect.md)
+- [N555. The guide had no whole way back from a backup older than a take-over](bug-N555-restore-from-before-a-take-over.md)
+- [N570. After an override that lowered a floor, a split still waited for the dead node](bug-N570-split-after-a-lowered-floor.md)
+- [N571. A listing still began again if a key sorted before the empty one](bug-N571-page-ends-with-the-empty-key.md)
+- [N572. A hidden row still passed for absent behind a view, and in the ready-made table](bug-N572-policy-behind-a-view-or-on-the-ready-made-table.md)
+- [N573. More than eight pauses at once blamed healthy nodes](bug-N573-many-pauses-at-once.md)
+- [N590. An old write id that waited long lost its receipt early](bug-N590-old-write-id-waits-long.md)
 - [N600. An outage of many databases filled the leader's heap](bug-N600-outage-of-many-databases-exhausts-the-heap.md)
 - [N601. Waiting for the lock used up a patch's receipt](bug-N601-waiting-uses-up-a-receipt.md)
 - [N620. A reload turned the sync of PostgreSQL's commits off](bug-N620-reload-turns-synchronous-commit-off.md)
@@ -160,14 +171,28 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N623. A deferred trigger changed a row after it was read back](bug-N623-deferred-trigger-changes-the-row.md)
 - [N624. Day and month were swapped](bug-N624-date-order-of-the-database-is-lost.md)
 - [N625. One key that the encoding lacks stopped every resync](bug-N625-one-key-beyond-the-encoding.md)
+- [N626. An update that a trigger undid counted as delivered](bug-N626-trigger-returns-the-old-row.md)
+- [N627. Deletions parked after the key column was widened](bug-N627-key-column-is-altered.md)
+- [N640. Resync skipped a deletion, and said that the database agreed](bug-N640-resync-skips-a-deletion.md)
 - [N641. Rows passed for absent while an importing database was restored](bug-N641-restore-of-an-importing-database.md)
 - [N642. `database remove` dropped the only copy of updates after a restore](bug-N642-remove-after-a-restore.md)
+- [N643. After a lost fence, Fencepost's own rows passed for unadopted](bug-N643-lost-fence-makes-own-rows-unadopted.md)
+- [N644. A key column could not be renamed](bug-N644-renamed-key-column.md)
+- [N645. Resync of a slow database left entities behind](bug-N645-slow-resync-leaves-entities-behind.md)
 - [N646. Long after an override, a split beside a dead node stopped half of the shard](bug-N646-split-after-an-override.md)
 - [N670. A number with an exponent was taken for an ENUM's position](bug-N670-exponent-is-taken-for-a-position.md)
 - [N671. Deferred triggers ran early for the rest of a batch](bug-N671-deferred-triggers-stay-immediate.md)
 - [N672. Mapping one more column raised a false alarm](bug-N672-new-column-raises-the-alarm.md)
 - [N673. A repeat did not wait for the synchronous standby](bug-N673-repeat-does-not-wait-for-the-standby.md)
 - [N681. Nodes made a table in a paused database that was importing](bug-N681-paused-database-gets-tables.md)
+- [N690. Databases that failed while they caught up starved a healthy one](bug-N690-down-databases-starve-a-catch-up.md)
+- [N691. Two entities that are parked one after the other can stop the others (open)](bug-N691-parked-entities-stop-the-others.md)
+- [N700. Mapping another table raised a false alarm](bug-N700-new-table-raises-the-alarm.md)
+- [N701. MariaDB cut a number off at its exponent](bug-N701-exponent-is-cut-off.md)
+- [N702. A parameter of the URL could lead to another database's table](bug-N702-parameter-leads-to-anothers-table.md)
+- [N710. Deleted keys could not follow a key column from text to UUIDs](bug-N710-key-column-becomes-uuid.md)
+- [N711. Every batch with a deletion waited behind a backup](bug-N711-alter-waits-behind-a-backup.md)
+- [N712. A backup can keep the note that only the fence was lost](bug-N712-backup-keeps-the-note-of-a-lost-fence.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)

@@ -929,3 +929,10 @@ Since then, MariaDB's tables are no longer spared, and [both of those rules of t
 - **What:** in one run of the suite beside eight clusters, a call of `StoreCommandTest.crashesUnderLoadLoseNothingAnsweredAndLeaveNoFilesBehind` passed its 5 s, and one of `JdbcConformanceTest.aHostileValueIsKeptExactlyOrRejectedAndHarmsNoOther` lost its connection to MariaDB.
 - **Cause:** a want of processors, by inference. The store's client gives a call 5 s, and MariaDB ends a transaction that waits 2 s for its node. A node repeats such a call, and these tests do not.
 - **Fix:** none. Their limits are unchanged. Run the suite on a machine that does nothing else.
+
+## Two more failures in that run, and one of a mutant
+
+- **What:** in `OperatorCommandsTest`, `database resume` gave up after its 10 s although every shard had a leader. In `WorkloadFaultsTest`, the node that was cut off as the leader caused a wait of only 147 ms.
+- **Cause:** not established. Commands took about 15 s each to start and end at that load, and three runs of the first test with its failed calls printed had none. In the second, that node had probably just lost its lead.
+- **Fix:** none. Their limits are unchanged.
+- **The mutant** `child-passes-for-forgotten-one` once halted its test's process instead of failing its assertion. Applied by hand, it failed for the reason that it names.

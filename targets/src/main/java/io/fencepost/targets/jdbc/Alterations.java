@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * right, only what needs it is to fail, and {@link Checkup} names the statements.
  */
 final class Alterations {
-  /** One that fails may have held its table for long. */
+  /** One that fails may have held its table for long, or kept a batch waiting for it. */
   private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Dialect dialect;
@@ -40,9 +40,7 @@ final class Alterations {
       // The call that follows finds out whose they are.
     } catch (SQLException failure) {
       Trouble trouble = dialect.troubleOf(failure);
-      if (trouble != Trouble.LOCK_TIMEOUT) {
-        restsUntilNanos = System.nanoTime() + REST_NANOS;
-      }
+      restsUntilNanos = System.nanoTime() + REST_NANOS;
       if (trouble == Trouble.LOST_CONNECTION) {
         throw failure;
       }

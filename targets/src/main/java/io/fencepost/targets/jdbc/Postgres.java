@@ -209,7 +209,7 @@ record Postgres(String url) implements Dialect {
         .formatted(layout.deleted(), layout.key(), layout.table(), index);
   }
 
-  /** It has no USING, whose cast would cut a key that is too long without an error. */
+  /** Text has no USING, whose cast would cut a key that is too long without an error. */
   @Override
   public List<String> alignDeleted(Connection connection, Layout layout) throws SQLException {
     String sql =
@@ -217,9 +217,11 @@ record Postgres(String url) implements Dialect {
         SELECT change FROM pg_attribute AS k, pg_attribute AS d, LATERAL (VALUES
           (1, d.attname <> k.attname, format('RENAME %I TO %I', d.attname, k.attname)),
           (2, (d.atttypid, d.atttypmod, d.attcollation) <> (k.atttypid, k.atttypmod, k.attcollation),
-            format('ALTER %I TYPE %s%s', k.attname, format_type(k.atttypid, k.atttypmod),
+            format('ALTER %I TYPE %s%s%s', k.attname, format_type(k.atttypid, k.atttypmod),
               (SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname)
-               FROM pg_collation WHERE oid = k.attcollation)))) AS c(turn, is_needed, change)
+               FROM pg_collation WHERE oid = k.attcollation),
+              CASE WHEN k.atttypid = ANY ('{uuid,int2,int4,int8}'::regtype[])
+                THEN format(' USING %I::text::%s', k.attname, k.atttypid::regtype) END))) AS c(turn, is_needed, change)
         WHERE k.attrelid = to_regclass(?) AND '"' || k.attname || '"' = ?
           AND d.attrelid = to_regclass(?) AND d.attnum = 1 AND NOT d.attisdropped AND is_needed
         ORDER BY turn""";

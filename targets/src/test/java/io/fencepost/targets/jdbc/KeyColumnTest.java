@@ -11,6 +11,7 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,39 @@ class KeyColumnTest extends OnEachServer {
         .containsOnly(APPLIED);
     assertThat(target.page("", 9, false).join()).hasSize(2);
     assertThat(target.check().join()).noneMatch(it -> it.getDetail().contains("ALTER TABLE"));
+  }
+
+  @Test
+  void andAfterItGoesFromTextToNumbers() {
+    createTable("varchar(9)");
+    Target target = connect(MAPPING);
+    offer(target, write("p/1", 1, 0), write("p/2", 1, 0), write("p/1", 2, 1, ""));
+    server.execute(
+        server.either(
+            "ALTER TABLE t ALTER id TYPE int USING id::int", "ALTER TABLE t MODIFY id int"));
+
+    assertThat(target.page("", 9, false).join()).hasSize(2);
+  }
+
+  @Test
+  void anAlterationThatMetALockIsNotTriedByTheNextBatch() throws SQLException {
+    if (server == Server.POSTGRES) {
+      createTable("int");
+      Target target = connect(MAPPING);
+      offer(target, write("p/1", 1, 0), write("p/2", 1, 0));
+      server.execute("ALTER TABLE t ALTER id TYPE bigint");
+      try (Connection backup = server.process().connect()) {
+        backup.setAutoCommit(false);
+        Sql.run(backup, "SELECT FROM fencepost_fence_deleted");
+        assertThat(verdicts(target, write("p/1", 2, 1, ""))).containsOnly(APPLIED);
+        backup.rollback();
+      }
+
+      assertThat(verdicts(target, write("p/2", 2, 1, ""))).containsOnly(APPLIED);
+      assertThat(target.check().join())
+          .as("What is left to alter")
+          .anyMatch(it -> it.getDetail().contains("ALTER TABLE"));
+    }
   }
 
   @Test
