@@ -27,7 +27,14 @@ final class Alterations {
 
   /** Outside a transaction. It begins none that lasts. */
   void make(Connection connection) throws SQLException {
-    if (System.nanoTime() - restsUntilNanos < 0) {
+    if (!isResting() && !needed(connection).isEmpty()) {
+      makeInTurn(connection);
+    }
+  }
+
+  /** One at a time, or each of a node's shards would wait out the table's lock after the other. */
+  private synchronized void makeInTurn(Connection connection) throws SQLException {
+    if (isResting()) {
       return;
     }
     try {
@@ -39,12 +46,30 @@ final class Alterations {
     } catch (NotStamped mayBeAnothers) {
       // The call that follows finds out whose they are.
     } catch (SQLException failure) {
-      Trouble trouble = dialect.troubleOf(failure);
-      restsUntilNanos = System.nanoTime() + REST_NANOS;
-      if (trouble == Trouble.LOST_CONNECTION) {
-        throw failure;
-      }
+      restAfter(failure);
     }
     connection.rollback();
+  }
+
+  private List<String> needed(Connection connection) throws SQLException {
+    List<String> statements = List.of();
+    try {
+      statements = way.alterations(connection);
+    } catch (SQLException failure) {
+      restAfter(failure);
+    }
+    connection.rollback();
+    return statements;
+  }
+
+  private void restAfter(SQLException failure) throws SQLException {
+    restsUntilNanos = System.nanoTime() + REST_NANOS;
+    if (dialect.troubleOf(failure) == Trouble.LOST_CONNECTION) {
+      throw failure;
+    }
+  }
+
+  private boolean isResting() {
+    return System.nanoTime() - restsUntilNanos < 0;
   }
 }
