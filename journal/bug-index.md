@@ -193,6 +193,9 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N710. Deleted keys could not follow a key column from text to UUIDs](bug-N710-key-column-becomes-uuid.md)
 - [N711. Every batch with a deletion waited behind a backup](bug-N711-alter-waits-behind-a-backup.md)
 - [N712. A backup can keep the note that only the fence was lost](bug-N712-backup-keeps-the-note-of-a-lost-fence.md)
+- [N720. A policy on the ready-made table parked entities after a failover](bug-N720-policy-parks-after-a-failover.md)
+- [N721. A number with an exponent was taken for bits, or lost its spelling](bug-N721-exponent-into-bit-or-select.md)
+- [N722. The same policy turned the alarm for a restore off](bug-N722-policy-silences-the-restore-alarm.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)

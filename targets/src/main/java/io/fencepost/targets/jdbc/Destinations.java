@@ -27,7 +27,9 @@ record Destinations(String sql, String outline) {
       pattern(NAME + "\\s*+[<>!]?=\\s*+(?:\\w++\\s*+\\(\\s*+)*+$");
   private static final Pattern AFTER_ASSIGNMENT =
       pattern("(?:\\bSET|\\bUPDATE|,)\\s*+" + NAME + "\\s*+=\\s*+$");
-  private static final Pattern END_OF_ASSIGNMENT = pattern("\\s*+(?:,|;|WHERE\\b|$)");
+  private static final Pattern END_OF_ASSIGNMENT = pattern("\\s*+(?:,|;|(?:WHERE|FROM|ON)\\b|$)");
+  private static final Pattern IN_SELECTED_ROW =
+      pattern("(?s)\\s*+(?:INSERT|REPLACE)\\b.*\\bSELECT\\b(?:[^()]*,)?\\s*");
   private static final Pattern ROWS = pattern("(?:\\bVALUES?\\s*+|\\bCALL\\b[^(;]*+)(?=\\()");
   private static final Pattern LIST =
       pattern("\\((?<columns>[^()]*+)\\)\\s*+VALUES?\\s*+(?=\\()|\\bCALL\\b[^(;]*+(?=\\()");
@@ -54,7 +56,7 @@ record Destinations(String sql, String outline) {
     for (Matcher list = ROWS.matcher(outline); list.find() && list.end() < at; ) {
       if (indexInRows(list.end(), at).isPresent()) {
         String before = outline.substring(list.end(), at).strip();
-        return before.chars().map(it -> it == '(' ? 1 : it == ')' ? -1 : 0).sum() == 1
+        return depthOf(before) == 1
             && (before.endsWith("(") || before.endsWith(","))
             && outline.substring(at + 1).matches("(?s)\\s*[,)].*");
       }
@@ -63,7 +65,9 @@ record Destinations(String sql, String outline) {
   }
 
   private boolean isAssigned(int at) {
-    return AFTER_ASSIGNMENT.matcher(outline).region(0, at).find()
+    return (AFTER_ASSIGNMENT.matcher(outline).region(0, at).find()
+            || (IN_SELECTED_ROW.matcher(outline).region(0, at).matches()
+                && depthOf(outline.substring(0, at)) == 0))
         && END_OF_ASSIGNMENT.matcher(outline).region(at + 1, outline.length()).lookingAt();
   }
 
@@ -109,6 +113,10 @@ record Destinations(String sql, String outline) {
       }
     }
     return column;
+  }
+
+  private static int depthOf(String text) {
+    return text.chars().map(it -> it == '(' ? 1 : it == ')' ? -1 : 0).sum();
   }
 
   private static Pattern pattern(String regex) {

@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * A column or parameter of MariaDB's that is an ENUM or a SET.
+ * A column or parameter of MariaDB's that is an ENUM, a SET or a BIT, which alone has no members.
  *
  * @param owner the name of its table or routine
  * @param place as {@link Destinations} has it, which is unknown for a function's parameter
@@ -16,6 +16,10 @@ record Enumeration(String owner, String place, boolean isSet, List<String> membe
   static Enumeration of(String owner, String place, String type) {
     List<String> members = MEMBER.matcher(type).results().map(it -> it.group(1)).toList();
     return new Enumeration(owner, place, type.startsWith("set"), members);
+  }
+
+  boolean isBits() {
+    return members.isEmpty();
   }
 
   boolean mayGet(String destination) {

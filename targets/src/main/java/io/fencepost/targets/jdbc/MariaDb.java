@@ -340,7 +340,7 @@ record MariaDb(String url) implements Dialect {
   }
 
   /** Such as 1e3 and -0, which a column of text would get in another spelling. */
-  private static boolean isNoPlainDecimal(JsonNode value) {
+  static boolean isNoPlainDecimal(JsonNode value) {
     return isBeyondLong(value)
         && !(fitsDecimal(value.decimalValue())
             && value.decimalValue().toPlainString().equals(value.asText()));

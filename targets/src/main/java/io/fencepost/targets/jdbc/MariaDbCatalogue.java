@@ -91,11 +91,11 @@ final class MariaDbCatalogue {
     String query =
         """
         SELECT table_schema, table_name, column_name, column_type FROM information_schema.columns
-        WHERE data_type IN ('enum', 'set') AND table_schema %1$s
+        WHERE data_type IN ('enum', 'set', 'bit') AND table_schema %1$s
         UNION ALL
         SELECT specific_schema, specific_name, IF(routine_type = 'PROCEDURE', ordinal_position, ''),
           dtd_identifier FROM information_schema.parameters
-        WHERE data_type IN ('enum', 'set') AND ordinal_position > 0 AND specific_schema %1$s"""
+        WHERE data_type IN ('enum', 'set', 'bit') AND ordinal_position > 0 AND specific_schema %1$s"""
             .formatted(NOT_THE_SERVERS);
     Sql.RowReader<Optional<Enumeration>> ifNamed =
         row ->

@@ -65,7 +65,10 @@ final class PartsTable implements Way {
   public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException {
     List<HeldRow> rows = fence.readEach(connection, entities, withValues);
-    fence.requireAllRowsShown(connection);
+    // A hidden token passes for a lost one, which raises an alarm. A hidden value would raise none.
+    if (withValues && rows.stream().anyMatch(row -> row.getToken() == 0)) {
+      fence.requireAllRowsShown(connection);
+    }
     if (!givenUp.isReadable(connection)) {
       return rows;
     }

@@ -21,6 +21,9 @@ final class Positions {
   private static final String NO_MEMBER =
       ":%1$s is no member of an ENUM or SET of %2$s, which would take it for a position. If it goes elsewhere, let the statement show that: with a list of columns, as `column = :%1$s`, or as CAST(:%1$s AS SIGNED).";
 
+  private static final String NO_BITS =
+      ":%1$s is no plain decimal, and a BIT of %2$s would take its letters for bits. Say CAST(:%1$s AS SIGNED) or the like.";
+
   private final Dialect dialect;
   private final NamedStatement statement;
   private final Supplier<List<String>> destinations;
@@ -56,7 +59,12 @@ final class Positions {
     for (Enumeration type : named) {
       for (int i = 0; i < arguments.size(); i++) {
         String parameter = statement.parameters().get(i);
-        if (!List.of("token", "previous").contains(parameter)
+        if (type.isBits()) {
+          if (MariaDb.isNoPlainDecimal(arguments.get(i))
+              && type.mayGet(destinations.get().get(i))) {
+            return Optional.of(NO_BITS.formatted(parameter, type.owner()));
+          }
+        } else if (!List.of("token", "previous").contains(parameter)
             && type.mayGet(destinations.get().get(i))
             && isPosition(arguments.get(i), statement.cast().contains(i), type)) {
           return Optional.of(NO_MEMBER.formatted(parameter, type.owner()));

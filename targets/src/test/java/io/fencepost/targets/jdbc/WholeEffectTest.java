@@ -314,6 +314,43 @@ class WholeEffectTest extends OnEachServer {
   }
 
   @Test
+  void aNumberWithAnExponentKeepsItsSpellingAsTextAndIsNotTakenForBits() {
+    if (server == Server.MARIADB) {
+      server.execute("CREATE TABLE t (v text, b bit(32))");
+      String thirty = json("{'n':3E+1,'zero':0}");
+      for (String sql :
+          List.of(
+              "INSERT INTO t SET b = :value.zero, v = :value.n ON DUPLICATE KEY UPDATE b = 1",
+              "INSERT INTO u (v) SELECT :value.n")) {
+        server.execute("CREATE TABLE IF NOT EXISTS u (v text)");
+        offer(connect(statement(sql)), write(sql, 1, 0, thirty));
+      }
+      assertThat(server.query("SELECT v FROM t UNION ALL SELECT v FROM u"))
+          .containsExactly("3E+1", "3E+1");
+
+      Target bits = connect(statement("INSERT INTO t (b) VALUES (:value.n)"));
+      assertThat(verdicts(bits, write("1", 1, 0, thirty), write("2", 1, 0, json("{'n':30}"))))
+          .containsExactly(REJECTED, APPLIED);
+    }
+  }
+
+  @Test
+  void aPolicyOnTheReadyMadeTableStopsNoRepeatAndNoReadOfTokens() {
+    if (server == Server.POSTGRES) {
+      Target target = connect("{fence_table: t}");
+      offer(target, write("1", 1, 0));
+      server.execute(
+          "ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+          "CREATE POLICY some_of_it ON t USING (entity <> '9')");
+
+      assertThat(verdicts(target, write("1", 1, 0), write("1", 2, 1))).endsWith(APPLIED);
+      assertThat(target.read(List.of("1", "2"), false).join())
+          .extracting(HeldRow::getToken)
+          .containsExactly(2L, 0L);
+    }
+  }
+
+  @Test
   void aStatementReadsADateInTheOrderThatIsSetForTheAccount() {
     if (server == Server.POSTGRES) {
       server.execute(
