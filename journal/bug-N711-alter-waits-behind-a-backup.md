@@ -6,6 +6,6 @@
 
 **Cause.** Each batch with a deletion tried to alter that table, and waited for its lock.
 
-**Fix.** A node makes one attempt at a time, and after a wait in vain it rests for a minute, as after any other failure. With the rest alone the case still showed 12 s, since all of a node's shards had begun to wait. The cost is that a key which needs the wider type is rejected for that long.
+**Fix.** A node makes one attempt at a time, and after a wait in vain it rests for a minute, as after any other failure. With the rest alone the case still showed 12 s, since all of a node's shards had begun to wait. The cost is that a key which needs the wider type is rejected meanwhile. Its deletion is then parked, and was still so 90 s later: run `fencepost database retry`.
 
 **Test.** `KeyColumnTest.anAlterationThatMetALockIsNotTriedByTheNextBatch`, the mutant `alteration-never-rests`, and the case N711.

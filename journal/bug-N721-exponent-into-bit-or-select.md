@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [N701](bug-N701-exponent-is-cut-off.md) sent it as text to any column, and a `BIT` takes the bytes of text. It also knew too few forms of statement.
 
-**Fix.** Such a number is rejected if it may go to a `BIT` that the statement names, and the rejection says what to write. That is the cost. The two forms keep the spelling.
+**Fix.** Such a number goes as a plain decimal if it may go to a `BIT` that the statement names. The first fix rejected it, which was [N731](bug-N731-bit-flag-parks-a-double.md). The two forms keep the spelling.
 
-**Test.** `WholeEffectTest.aNumberWithAnExponentKeepsItsSpellingAsTextAndIsNotTakenForBits`, the mutant `exponent-taken-for-bits`, and the case N721. The tester's case demanded that the value arrives, and now also accepts that its update is parked.
+**Test.** `WholeEffectTest.aNumberWithAnExponentKeepsItsSpellingAsTextAndIsNotTakenForBits`, the mutant `exponent-taken-for-bits`, and the case N721. The first fix had let the case accept a parked update. An independent check found that too weak, and it is as its finder wrote it again.

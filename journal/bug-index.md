@@ -196,6 +196,8 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N720. A policy on the ready-made table parked entities after a failover](bug-N720-policy-parks-after-a-failover.md)
 - [N721. A number with an exponent was taken for bits, or lost its spelling](bug-N721-exponent-into-bit-or-select.md)
 - [N722. The same policy turned the alarm for a restore off](bug-N722-policy-silences-the-restore-alarm.md)
+- [N730. A repeat parked after the key column had changed its type](bug-N730-repeat-meets-unaligned-deleted-keys.md)
+- [N731. A BIT column parked a number that was meant for another](bug-N731-bit-flag-parks-a-double.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)

@@ -17,8 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * One transaction: hold the stamp, lock the fences, judge the writes, advance the fences, change
@@ -145,20 +143,23 @@ final class Attempt {
     try {
       List<HeldRow> rows =
           way.read(connection, Lists.transform(some, Write::getEntity), /* withValues= */ true);
-      // A row that is missing, but was never deleted, lies in a table that was mapped before.
-      Set<String> neverDeleted =
-          Set.copyOf(way.neverDeleted(connection, Lists.transform(some, Write::getEntity)));
-      return IntStream.range(0, some.size())
-          .filter(
-              i ->
-                  !rows.get(i).getValue().isEmpty()
-                      || !neverDeleted.contains(some.get(i).getEntity()))
-          .filter(
-              i ->
-                  rows.get(i).hasValue()
-                      && way.contradicts(some.get(i).getValue(), rows.get(i).getValue()))
-          .mapToObj(some::get)
-          .collect(Collectors.toSet());
+      Set<Write> unlike = new HashSet<>();
+      List<String> missing = new ArrayList<>();
+      for (int i = 0; i < some.size(); i++) {
+        HeldRow row = rows.get(i);
+        if (row.hasValue() && way.contradicts(some.get(i).getValue(), row.getValue())) {
+          unlike.add(some.get(i));
+          if (row.getValue().isEmpty()) {
+            missing.add(row.getEntity());
+          }
+        }
+      }
+      if (!missing.isEmpty()) {
+        // A row that is missing, but was never deleted, lies in a table that was mapped before.
+        Set<String> neverDeleted = Set.copyOf(way.neverDeleted(connection, missing));
+        unlike.removeIf(write -> neverDeleted.contains(write.getEntity()));
+      }
+      return unlike;
     } catch (Ration.Exceeded tooMany) {
       if (some.size() == 1) {
         return Set.copyOf(some); // Several large rows have its key.

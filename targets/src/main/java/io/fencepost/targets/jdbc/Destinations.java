@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,9 +28,13 @@ record Destinations(String sql, String outline) {
       pattern(NAME + "\\s*+[<>!]?=\\s*+(?:\\w++\\s*+\\(\\s*+)*+$");
   private static final Pattern AFTER_ASSIGNMENT =
       pattern("(?:\\bSET|\\bUPDATE|,)\\s*+" + NAME + "\\s*+=\\s*+$");
-  private static final Pattern END_OF_ASSIGNMENT = pattern("\\s*+(?:,|;|(?:WHERE|FROM|ON)\\b|$)");
+  private static final Pattern END_OF_ASSIGNMENT =
+      pattern("\\s*+(?:,|;|(?:WHERE|FROM|ON|ORDER|LIMIT)\\b|$)");
   private static final Pattern IN_SELECTED_ROW =
       pattern("(?s)\\s*+(?:INSERT|REPLACE)\\b.*\\bSELECT\\b(?:[^()]*,)?\\s*");
+  private static final Pattern SELECTED_INTO_COLUMNS =
+      pattern(
+          "\\bINTO\\s++[^\\s(]++\\s*+\\((?<columns>[^()]*+)\\)\\s*+SELECT\\s++(?<before>(?:[\\w.?']++\\s*+,\\s*+)*+)$");
   private static final Pattern ROWS = pattern("(?:\\bVALUES?\\s*+|\\bCALL\\b[^(;]*+)(?=\\()");
   private static final Pattern LIST =
       pattern("\\((?<columns>[^()]*+)\\)\\s*+VALUES?\\s*+(?=\\()|\\bCALL\\b[^(;]*+(?=\\()");
@@ -83,6 +88,10 @@ record Destinations(String sql, String outline) {
             ? Integer.toString(index.get() + 1)
             : columnOf(list, index.get());
       }
+    }
+    Matcher selected = SELECTED_INTO_COLUMNS.matcher(outline).region(0, at);
+    if (selected.find()) {
+      return columnOf(selected, CharMatcher.is(',').countIn(selected.group("before")));
     }
     Matcher column = AFTER_COLUMN.matcher(outline).region(0, at);
     return column.find() ? MariaDbInspector.nameIn(sql, column, "name") : UNKNOWN;

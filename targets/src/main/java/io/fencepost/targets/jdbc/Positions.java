@@ -2,9 +2,11 @@ package io.fencepost.targets.jdbc;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -22,7 +24,7 @@ final class Positions {
       ":%1$s is no member of an ENUM or SET of %2$s, which would take it for a position. If it goes elsewhere, let the statement show that: with a list of columns, as `column = :%1$s`, or as CAST(:%1$s AS SIGNED).";
 
   private static final String NO_BITS =
-      ":%1$s is no plain decimal, and a BIT of %2$s would take its letters for bits. Say CAST(:%1$s AS SIGNED) or the like.";
+      ":%1$s is beyond a DECIMAL, and may go to a BIT of %2$s. If it goes elsewhere, say CAST(:%1$s AS DOUBLE).";
 
   private final Dialect dialect;
   private final NamedStatement statement;
@@ -50,6 +52,23 @@ final class Positions {
     }
   }
 
+  /** A BIT would take the letters of a number that keeps its spelling. Call this second. */
+  List<JsonNode> withPlainBits(List<JsonNode> arguments) throws Unfit {
+    List<JsonNode> plain = new ArrayList<>(arguments);
+    for (Enumeration type : named) {
+      for (int i = 0; i < plain.size() && type.isBits(); i++) {
+        if (MariaDb.isNoPlainDecimal(plain.get(i)) && type.mayGet(destinations.get().get(i))) {
+          BigDecimal number = plain.get(i).decimalValue();
+          if (!MariaDb.fitsDecimal(number)) {
+            throw new Unfit(NO_BITS.formatted(statement.parameters().get(i), type.owner()));
+          }
+          plain.set(i, Fields.parse(number.toPlainString()));
+        }
+      }
+    }
+    return plain;
+  }
+
   private Optional<String> lookAgain(Connection connection) throws SQLException {
     named = dialect.enumerationsNamedBy(connection, statement.sql());
     return Optional.empty();
@@ -59,12 +78,8 @@ final class Positions {
     for (Enumeration type : named) {
       for (int i = 0; i < arguments.size(); i++) {
         String parameter = statement.parameters().get(i);
-        if (type.isBits()) {
-          if (MariaDb.isNoPlainDecimal(arguments.get(i))
-              && type.mayGet(destinations.get().get(i))) {
-            return Optional.of(NO_BITS.formatted(parameter, type.owner()));
-          }
-        } else if (!List.of("token", "previous").contains(parameter)
+        if (!type.isBits()
+            && !List.of("token", "previous").contains(parameter)
             && type.mayGet(destinations.get().get(i))
             && isPosition(arguments.get(i), statement.cast().contains(i), type)) {
           return Optional.of(NO_MEMBER.formatted(parameter, type.owner()));

@@ -66,10 +66,9 @@ final class Statements implements Way {
       }
       List<JsonNode> arguments = needed.arguments(each);
       requirePlainNumbers(connection, needed, arguments);
-      positions
-          .computeIfAbsent(needed, it -> new Positions(dialect, it))
-          .requireNoneAmong(connection, arguments);
-      runs.add(arguments);
+      Positions guard = positions.computeIfAbsent(needed, it -> new Positions(dialect, it));
+      guard.requireNoneAmong(connection, arguments);
+      runs.add(guard.withPlainBits(arguments));
     }
     dialect.runEach(connection, current.sql(), runs);
   }

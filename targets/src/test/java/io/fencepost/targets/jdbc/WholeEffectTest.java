@@ -321,16 +321,27 @@ class WholeEffectTest extends OnEachServer {
       for (String sql :
           List.of(
               "INSERT INTO t SET b = :value.zero, v = :value.n ON DUPLICATE KEY UPDATE b = 1",
-              "INSERT INTO u (v) SELECT :value.n")) {
-        server.execute("CREATE TABLE IF NOT EXISTS u (v text)");
+              "INSERT INTO t (b, v) SELECT 0, :value.n")) {
         offer(connect(statement(sql)), write(sql, 1, 0, thirty));
       }
-      assertThat(server.query("SELECT v FROM t UNION ALL SELECT v FROM u"))
-          .containsExactly("3E+1", "3E+1");
+      assertThat(server.query("SELECT v FROM t")).containsExactly("3E+1", "3E+1");
 
-      Target bits = connect(statement("INSERT INTO t (b) VALUES (:value.n)"));
-      assertThat(verdicts(bits, write("1", 1, 0, thirty), write("2", 1, 0, json("{'n':30}"))))
-          .containsExactly(REJECTED, APPLIED);
+      offer(
+          connect(statement("INSERT INTO t VALUES ('bits', :value.n)")), write("1", 1, 0, thirty));
+      assertThat(server.query("SELECT b + 0 FROM t WHERE v = 'bits'")).containsExactly("30");
+    }
+  }
+
+  @Test
+  void aRepeatWhoseRowIsThereNeedsNoDeletedKeys() {
+    if (server == Server.POSTGRES) {
+      server.execute("CREATE TABLE t (id text PRIMARY KEY, v int)");
+      Target target = connect(MAPPING);
+      offer(target, write("1", 1, 0, "{}"));
+      server.execute("ALTER TABLE t ALTER id TYPE int USING id::int");
+
+      assertThat(verdicts(target, write("1", 1, 0, "{}"), write("1", 2, 1, "{}")))
+          .endsWith(APPLIED);
     }
   }
 
