@@ -106,8 +106,9 @@ def of_an_import(_, events):
     database, rows, calls = of_the_ward(events)
     written = {row["e"] for row in database["history"]}
     untouched = next(e for e in database["table"] if e not in written)
-    away = next(each for each in events if each["k"] == "away")
-    read_meanwhile = lambda: next(each for each in calls(lock=False, allowed=True) if away["t0"] < each["t0"] and each["t1"] < away["t0"] + 2.5)
+    reads_in = lambda outage: [each for each in calls(lock=False, allowed=True) if outage["t0"] < each["t0"] and each["t1"] < outage["t0"] + 2.5]
+    away = next(each for each in events if each["k"] == "away" and reads_in(each))
+    read_meanwhile = lambda: reads_in(away)[0]
     return {
         "a row is not adopted": ("P52", lambda: calls(e=untouched, out="seen")[-1]["parts"].pop(database["database"])),
         "a patch begins from nothing": ("P52", lambda: (call := next(each for each in calls(out="saved") if "patch" in each))["parts"].update({call["patch"][0]: [call["id"], -1, 0]})),
