@@ -6,6 +6,6 @@
 
 **Cause.** The first fix of [N721](bug-N721-exponent-into-bit-or-select.md) rejected such a number wherever it might go to a `BIT`.
 
-**Fix.** It goes there as a plain decimal, and is rejected only if it is beyond one. The columns of a simple `INSERT ... SELECT` now count as shown. Where a statement on such a table shows no column, text gets the plain spelling.
+**Fix.** It goes there as a plain decimal, and is rejected only if it is beyond one. A number within an expression is left alone, as an independent check then asked. The columns of a simple `INSERT ... SELECT` now count as shown. Where a statement on such a table shows no column, text gets the plain spelling.
 
 **Test.** `WholeEffectTest.aNumberWithAnExponentKeepsItsSpellingAsTextAndIsNotTakenForBits`, and the case N731.

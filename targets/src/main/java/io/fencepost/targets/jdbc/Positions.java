@@ -29,6 +29,7 @@ final class Positions {
   private final Dialect dialect;
   private final NamedStatement statement;
   private final Supplier<List<String>> destinations;
+  private final Supplier<List<Boolean>> storedWhole;
   private final CleanBill bill = new CleanBill();
   private volatile List<Enumeration> named = List.of();
 
@@ -38,6 +39,9 @@ final class Positions {
     String sql = statement.sql();
     destinations =
         Suppliers.memoize(() -> new Destinations(sql, NamedStatement.outline(dialect, sql)).all());
+    storedWhole =
+        Suppliers.memoize(
+            () -> new Destinations(sql, NamedStatement.outline(dialect, sql)).storedWhole());
   }
 
   void requireNoneAmong(Connection connection, List<JsonNode> arguments) throws SQLException {
@@ -57,7 +61,9 @@ final class Positions {
     List<JsonNode> plain = new ArrayList<>(arguments);
     for (Enumeration type : named) {
       for (int i = 0; i < plain.size() && type.isBits(); i++) {
-        if (MariaDb.isNoPlainDecimal(plain.get(i)) && type.mayGet(destinations.get().get(i))) {
+        if (MariaDb.isNoPlainDecimal(plain.get(i))
+            && storedWhole.get().get(i)
+            && type.mayGet(destinations.get().get(i))) {
           BigDecimal number = plain.get(i).decimalValue();
           if (!MariaDb.fitsDecimal(number)) {
             throw new Unfit(NO_BITS.formatted(statement.parameters().get(i), type.owner()));

@@ -329,6 +329,13 @@ class WholeEffectTest extends OnEachServer {
       offer(
           connect(statement("INSERT INTO t VALUES ('bits', :value.n)")), write("1", 1, 0, thirty));
       assertThat(server.query("SELECT b + 0 FROM t WHERE v = 'bits'")).containsExactly("30");
+
+      Target whole = connect(statement("INSERT INTO t VALUES ('', :value.n)"));
+      String tiny = json("{'n':1E-40}");
+      assertThat(verdicts(whole, write("2", 1, 0, json("{'n':30}")), write("3", 1, 0, tiny)))
+          .containsExactly(APPLIED, REJECTED);
+      Target computed = connect(statement("UPDATE t SET v = GREATEST(0, :value.n)"));
+      assertThat(verdicts(computed, write("3", 1, 0, tiny))).containsExactly(APPLIED);
     }
   }
 
