@@ -184,6 +184,7 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N671. Deferred triggers ran early for the rest of a batch](bug-N671-deferred-triggers-stay-immediate.md)
 - [N672. Mapping one more column raised a false alarm](bug-N672-new-column-raises-the-alarm.md)
 - [N673. A repeat did not wait for the synchronous standby](bug-N673-repeat-does-not-wait-for-the-standby.md)
+- [N680. The pause of a hung, importing database blamed healthy nodes](bug-N680-pause-of-a-hung-importing-database.md)
 - [N681. Nodes made a table in a paused database that was importing](bug-N681-paused-database-gets-tables.md)
 - [N690. Databases that failed while they caught up starved a healthy one](bug-N690-down-databases-starve-a-catch-up.md)
 - [N691. Two entities that are parked one after the other can stop the others (open)](bug-N691-parked-entities-stop-the-others.md)
@@ -198,6 +199,7 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N722. The same policy turned the alarm for a restore off](bug-N722-policy-silences-the-restore-alarm.md)
 - [N730. A repeat parked after the key column had changed its type](bug-N730-repeat-meets-unaligned-deleted-keys.md)
 - [N731. A BIT column parked a number that was meant for another](bug-N731-bit-flag-parks-a-double.md)
+- [N740. A read waited 3.7 s for an importing database that was away](bug-N740-change-of-leader-doubles-the-wait-for-a-row.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)
