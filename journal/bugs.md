@@ -921,7 +921,9 @@ Since then, MariaDB's tables are no longer spared, and [both of those rules of t
 
 - **What:** `./fencepost torture --seed 7 --seconds 120 --real-databases` was not clean once, at `a73715d`, on a machine with a load of 200. After a simulated power loss, MariaDB called a page of one table corrupt, and stayed down.
   Fencepost said so, and kept its queue. The verdict also named lost updates, since the checker settles unknown writes by the databases' histories, and that one could not be read. Three of those versions were looked up, and were on all three nodes.
-- **Cause:** not established. It looks like the missing sync in MariaDB that was traced above, when a table's first page was torn, but the fault library was not ruled out.
+- **Cause:** most likely MariaDB's own missing sync, which was traced above. The page had the log position 71,686 at its head and zeros at its end, so its first write was still unsynced.
+  Yet MariaDB had written a checkpoint at 14,002,042, and its doublewrite buffer held nothing older than 20,066,741. Its `fil_space_t::flush_low` clears a file's need for a sync after the sync has ended,
+  so a page that is written meanwhile waits for that file's next write, and this table seldom has one. That is from reading its source. This run's calls were not traced.
 - **Fix:** none. The test is unchanged, and that seed was not run again.
 
 ## Two calls timed out under a load of 300 to 400
