@@ -172,6 +172,9 @@ final class Call {
       fail(new RefusedException(Code.TOO_LARGE, "A record holds at most 8 MiB. Write less."));
       return;
     }
+    if (lastFailure != null) {
+      request.addAllRowWaits(lastFailure.getRowWaitsList());
+    }
     copyRoute = route;
     copyLink = link;
     copySentNanos = router.timers().nanos();

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.RowWait;
 import io.fencepost.protocol.Saved;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,6 +84,23 @@ class UnknownPartTest extends ScriptedCluster {
     assertThat(patch.getAllowUnknownParts()).isTrue();
     assertThat(patched.join().parts()).isEmpty();
     assertThatThrownBy(() -> patched.join().part("lab")).isInstanceOf(UnknownPartException.class);
+  }
+
+  @Test
+  void aWaitForRowsGoesAlongToTheNextLeaderButNotBeyondARefusal() {
+    RowWait wait = RowWait.newBuilder().setDatabase(1).setWaitedMs(1_300).build();
+    Failure.Builder handedOver =
+        Failure.newBuilder().setCode(Code.NOT_LEADER).setLeader(second.leading(2));
+    client.patchAsync(PATIENT, Patch.create().increment("lab", "/n", 1));
+    first.answer(
+        first.expect(PATCH), Response.newBuilder().setFailure(handedOver.addRowWaits(wait)));
+
+    Request copy = second.expect(PATCH);
+    assertThat(copy.getRowWaitsList()).containsExactly(wait);
+
+    second.failCopy(copy, Code.BUSY);
+    loop.advance(LONGEST_BACKOFF);
+    assertThat(second.expect(PATCH).getRowWaitsList()).isEmpty();
   }
 
   private static Change copyLab(EntityRecord record) {

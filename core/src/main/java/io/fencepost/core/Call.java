@@ -1,9 +1,11 @@
 package io.fencepost.core;
 
+import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.RowWait;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,15 @@ public record Call(
 
   public Call without(List<Database> databases) {
     return new Call(request, caller, digest, flaw, databases);
+  }
+
+  /** These replace the waits that it came with. */
+  public Call after(List<RowWait> waits) {
+    if (waits.equals(request.getRowWaitsList())) {
+      return this;
+    }
+    Request waited = request.toBuilder().clearRowWaits().addAllRowWaits(waits).build();
+    return new Call(waited, caller, digest, flaw, unseen);
   }
 
   /**
@@ -61,7 +72,12 @@ public record Call(
     caller.answer(response.setId(request.getId()).build());
   }
 
+  /** A caller who is sent to another leader takes along how long it has waited for rows. */
   public void fail(Failure failure) {
-    answer(Response.newBuilder().setFailure(failure));
+    Response.Builder response = Response.newBuilder().setFailure(failure);
+    if (failure.getCode() == Code.NOT_LEADER) {
+      response.getFailureBuilder().addAllRowWaits(request.getRowWaitsList());
+    }
+    answer(response);
   }
 }

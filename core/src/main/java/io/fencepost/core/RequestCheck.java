@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class RequestCheck {
   private static final int MAX_DATABASE_NAME_CHARS = 128;
 
+  /** One for each database that a cluster may have. */
+  private static final int MAX_ROW_WAITS = 128;
+
   private static final class Problem extends Exception {
     private static final long serialVersionUID = 1L;
     private final Code code;
@@ -86,6 +89,9 @@ public final class RequestCheck {
 
   private static void check(Request request) throws Problem {
     checkKey("entity's key", request.getEntity(), Limits.MAX_KEY_BYTES);
+    if (request.getRowWaitsCount() > MAX_ROW_WAITS) {
+      throw invalid("row_waits must be those that the last copy's failure had.");
+    }
     switch (request.getOperationCase()) {
       case LOCK -> check(request.getLock());
       case COMMIT -> check(request.getCommit());

@@ -84,6 +84,11 @@ final class SeededShards {
     }
   }
 
+  /** The time passes without any replica getting to run. */
+  void freeze(int millis) {
+    nowNanos += millis * MILLISECOND;
+  }
+
   /** Now and then to the replica that does not lead, or no longer does. */
   void send(Request.Builder request, Consumer<Response> done) {
     Group group = ownerOf(request.getEntity());

@@ -11,8 +11,10 @@ import io.fencepost.protocol.StoredRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -70,6 +72,7 @@ final class Adopter {
   private final Records records;
   private final Probe probe;
   private final Map<String, Wanted> open = new HashMap<>();
+  private final Set<String> owed = new HashSet<>();
   private final Lanes unchecked = new Lanes();
   private final Lanes unread = new Lanes();
   private int checksInFlight;
@@ -93,6 +96,11 @@ final class Adopter {
   /** As far as is known without asking it. */
   boolean isAway() {
     return isPaused() || probe.isAway();
+  }
+
+  /** Whether it is the database that the entity waits for, and not a worker, a lock or the log. */
+  boolean owesRow(String entity) {
+    return owed.contains(entity);
   }
 
   /** It may then be in the middle of a restore, and lack any row. */
@@ -166,6 +174,7 @@ final class Adopter {
     } else if (unread.size() >= MAX_UNREAD) {
       finish(wanted, Adoption.unavailable("Too many rows wait to be read from it."));
     } else {
+      owed.add(wanted.entity());
       unread.of(wanted).add(wanted);
     }
   }
@@ -225,6 +234,7 @@ final class Adopter {
     List<Turn> turns = new ArrayList<>();
     for (int i = 0; i < batch.size(); i++) {
       Wanted wanted = batch.get(i);
+      owed.remove(wanted.entity());
       if (Adoption.isNoRow(rows.get(i))) {
         finish(wanted, Adoption.NO_ROW);
         continue;
@@ -340,6 +350,7 @@ final class Adopter {
 
   private void finish(Wanted wanted, Adoption adoption) {
     open.remove(wanted.entity());
+    owed.remove(wanted.entity());
     if (!wanted.urgent() && adoption.kind() != Adoption.Kind.UNAVAILABLE) {
       bulkRowsDone++;
     }

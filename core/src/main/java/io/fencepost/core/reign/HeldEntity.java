@@ -6,9 +6,11 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
+import io.fencepost.protocol.RowWait;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,8 +35,24 @@ final class HeldEntity {
   final Map<Adopter, Adoption> heard = new HashMap<>();
   Timers.@Nullable Timer patience;
 
+  /** Since when each row has been waited for, be it in an earlier reign. */
+  final Map<Adopter, Long> sinceMillis = new LinkedHashMap<>();
+
   HeldEntity(String key) {
     this.key = key;
+  }
+
+  /** Only the waits that a database is to blame for. */
+  List<RowWait> waitsAt(long nowMillis) {
+    List<RowWait> waits = new ArrayList<>();
+    sinceMillis.forEach(
+        (adopter, since) -> {
+          if (adopter.owesRow(key) || adopter.isAway()) {
+            RowWait.Builder wait = RowWait.newBuilder().setDatabase(adopter.database().getId());
+            waits.add(wait.setWaitedMs((int) (nowMillis - since)).build());
+          }
+        });
+    return waits;
   }
 
   Prospect prospectOf(Call call, List<Adopter> adopters) {

@@ -10,6 +10,7 @@ import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.RowWait;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,12 +27,22 @@ import java.util.function.Consumer;
  * such databases with it ({@link Call#unseen}). Its answer names them, and its grant cannot write
  * them.
  *
+ * <p>A request that outlives a reign brings along how long each database has kept it waiting, so
+ * that a change of leader does not double its wait.
+ *
  * <p>A refusal here speaks for one copy of a request, and uses up no token or idempotency key.
  */
 final class Imports {
   private static final long MAX_HELD_BYTES = 64 << 20;
 
   private static final long LONGEST_WAIT_MILLIS = 2_000;
+
+  /** However long earlier leaders have waited, this one asks for itself. */
+  private static final long SHORTEST_WAIT_MILLIS = 250;
+
+  /** A longer time between two ticks is a stall of the leader's, and no database's fault. */
+  private static final long LONGEST_TICK_NANOS = 100_000_000;
+
   private static final Adoption OVERDUE = Adoption.unavailable("The row has not come in time.");
   private static final String PAUSED =
       "The database is paused, and so may be in the middle of a restore. Resume it first.";
@@ -46,10 +57,13 @@ final class Imports {
   private final Set<ImportPage> pages = new LinkedHashSet<>();
   private int heldCalls;
   private long heldBytes;
+  private long tickedNanos;
+  private long awakeNanos;
 
   Imports(Context reign, Consumer<Call> letIn, Consumer<Call> answerFromReceipt) {
     this.reign = reign;
     this.letIn = letIn;
+    tickedNanos = reign.ports().nanoClock().getAsLong();
     this.answerFromReceipt = answerFromReceipt;
     adopters =
         reign.state().queues().all().stream()
@@ -70,7 +84,9 @@ final class Imports {
     if (hasReceipt(call)) {
       answerFromReceipt.accept(call);
     } else {
-      consider(entity == null ? new HeldEntity(call.entity()) : entity, call);
+      HeldEntity waiting = entity == null ? new HeldEntity(call.entity()) : entity;
+      call.request().getRowWaitsList().forEach(wait -> carryOver(waiting, wait));
+      consider(waiting, call);
     }
   }
 
@@ -97,15 +113,18 @@ final class Imports {
     }
   }
 
-  void advance() {
+  void advance(long nowNanos) {
+    awakeNanos += Math.min(nowNanos - tickedNanos, LONGEST_TICK_NANOS);
+    tickedNanos = nowNanos;
     adopters.forEach(Adopter::advance);
   }
 
   void end() {
     for (HeldEntity entity : held.values()) {
+      List<RowWait> waits = entity.waitsAt(awakeMillis());
       entity.calls.stream()
           .filter(call -> !call.request().hasCancel())
-          .forEach(call -> call.fail(Failures.NOT_LEADER));
+          .forEach(call -> call.after(waits).fail(Failures.NOT_LEADER));
     }
     List.copyOf(pages).forEach(page -> page.fail(Failures.NOT_LEADER));
   }
@@ -141,7 +160,7 @@ final class Imports {
     if (prospect.refusal() != null) {
       call.fail(prospect.refusal());
     } else if (prospect.awaited().isEmpty()) {
-      letIn.accept(call.without(prospect.unseen()));
+      letIn.accept(call.without(prospect.unseen()).after(entity.waitsAt(awakeMillis())));
     } else if (isFull) {
       call.fail(Failures.busy("Too many requests wait for their rows to be imported."));
     } else {
@@ -163,9 +182,33 @@ final class Imports {
     heldBytes += call.bytes();
     for (Adopter adopter : awaited) {
       if (entity.asked.add(adopter)) {
+        entity.sinceMillis.putIfAbsent(adopter, awakeMillis());
         adopter.adopt(entity.key, /* urgent= */ true, adoption -> heard(entity, adopter, adoption));
       }
     }
+  }
+
+  private void carryOver(HeldEntity entity, RowWait wait) {
+    long waitedMillis = Math.min(Integer.toUnsignedLong(wait.getWaitedMs()), LONGEST_WAIT_MILLIS);
+    long sinceMillis = awakeMillis() - waitedMillis;
+    for (Adopter adopter : adopters) {
+      if (adopter.database().getId() == wait.getDatabase()
+          && sinceMillis < entity.sinceMillis.getOrDefault(adopter, Long.MAX_VALUE)) {
+        entity.sinceMillis.put(adopter, sinceMillis);
+        long leftMillis = Math.max(SHORTEST_WAIT_MILLIS, LONGEST_WAIT_MILLIS - waitedMillis);
+        reign.timers().after(leftMillis, () -> giveUpOn(entity, adopter));
+      }
+    }
+  }
+
+  private void giveUpOn(HeldEntity entity, Adopter adopter) {
+    if (adopter.owesRow(entity.key) && !entity.heard.containsKey(adopter)) {
+      heard(entity, adopter, OVERDUE);
+    }
+  }
+
+  private long awakeMillis() {
+    return awakeNanos / 1_000_000;
   }
 
   private void giveUp(HeldEntity entity) {

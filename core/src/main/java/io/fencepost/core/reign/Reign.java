@@ -150,7 +150,7 @@ public final class Reign {
   public long tick(int mostNewRequests) {
     long nowNanos = context.ports().nanoClock().getAsLong();
     context.timers().runDue(nowNanos);
-    imports.advance();
+    imports.advance(nowNanos);
     intake.advance(nowNanos, mostNewRequests);
     patches.retryCopies();
     patches.resumeTurns();

@@ -69,6 +69,7 @@ final class Copies {
       return Optional.of(response);
     }
     Failure failure = response.getFailure();
+    request = request.toBuilder().clearRowWaits().addAllRowWaits(failure.getRowWaitsList()).build();
     return switch (failure.getCode()) {
       case NOT_LEADER, NO_QUORUM -> Optional.empty();
       case OUTCOME_UNKNOWN -> {

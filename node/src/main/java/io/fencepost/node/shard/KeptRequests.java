@@ -82,7 +82,7 @@ public final class KeptRequests {
   }
 
   public static int overheadOf(Request request) {
-    int parts = request.getPatch().getPartsCount();
+    int parts = request.getPatch().getPartsCount() + request.getRowWaitsCount();
     for (Update update : request.getCommit().getUpdatesList()) {
       parts += 1 + update.getPartsCount();
     }

@@ -11,6 +11,7 @@ import io.fencepost.protocol.Lock;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.RowWait;
 import io.fencepost.protocol.WriteId;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,17 @@ class CopiesTest {
     assertThat(lock.next(200).getLock().getWaitMs()).isEqualTo(300);
     assertThat(lock.next(900).getLock().getWaitMs()).isZero();
     assertThat(lock.givenUp().getFailure().getCode()).isEqualTo(Code.NO_QUORUM);
+  }
+
+  @Test
+  void theNextCopyTakesAlongHowLongTheLastWaitedForRows() {
+    RowWait wait = RowWait.newBuilder().setDatabase(1).setWaitedMs(1_300).build();
+    Failure handedOver = ofThisCopy(Code.NOT_LEADER, "").toBuilder().addRowWaits(wait).build();
+
+    answer(lock, handedOver);
+    answer(lock, handedOver);
+
+    assertThat(lock.next(1_300).getRowWaitsList()).containsExactly(wait);
   }
 
   private static Copies copiesOf(Request.Builder request) {
