@@ -8,10 +8,9 @@
 
 **Fix.** Resync no longer guesses. It lists such an entity as `undecided`, writes nothing, and exits 3, as verify then does. The operator decides with `--deletions run` or `skip`.
 
-One case needs no decision. If `create-tables` finds that the stamp has outlasted its fence, it notes that in the stamp's table, and the note holds until the new fence takes an update.
-Meanwhile a deletion that is still queued, behind a confirmed part, is delivered. The note never lets a deletion be skipped, since a backup may bring it back.
-Two risks remain there. A deletion that had arrived, but whose confirmation was lost together with the fence, runs again. So does `delete` run for an absent entity if the data was emptied too, and the stamp was not.
+At first a note beside the stamp let a queued deletion be delivered without a decision, after the loss of the fence alone. That had two risks: `delete` ran again if its confirmation was lost together with the fence,
+and it ran for an absent entity if the data was emptied too. A backup could also bring the note back. So the note is gone, and [the operator says that as well](bug-N712-backup-keeps-the-note-of-a-lost-fence.md).
 
 The checker's plan `restores` now passes `--deletions skip`, since none of its rows is older than Fencepost. Its rules are unchanged.
 
-**Test.** `ResyncTest.aDeletionWithoutATokenIsDeliveredIfItWasQueuedAndOtherwiseLeftToTheOperator`, the mutant `resync-skips-a-deletion`, and the case N640.
+**Test.** `ResyncTest.aDeletionWithoutATokenIsLeftToTheOperator`, the mutant `resync-skips-a-deletion`, and the case N640.

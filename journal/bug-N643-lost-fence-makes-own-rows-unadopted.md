@@ -6,7 +6,7 @@
 
 **Cause.** A row without a token was known as Fencepost's own only if it held the latest part. With a queued update it holds the confirmed one, which the coordinator does not keep.
 
-**Fix.** While [the stamp says that only the fence was lost](bug-N640-resync-skips-a-deletion.md), a row is behind if the database had confirmed a part for it and a queued update began from that part.
-With its fence, that update would have replaced the row too. Any other row is left alone as before. So are all of them if the stamp was lost as well, or an update came before the resync.
+**Fix.** If only the fence was lost, a row is behind if the database had confirmed a part for it and a queued update began from that part.
+With its fence, that update would have replaced the row too. Any other row is left alone as before. At first a note beside the stamp said so. Since [N712](bug-N712-backup-keeps-the-note-of-a-lost-fence.md) the operator does, with `--only-fence-lost`.
 
-**Test.** `ResyncTest.aLostFenceIsRepairedUnderQueuedUpdatesAndStrangersRowsAreKept`, `StampTableTest.aFenceCountsAsLostAloneOnlyIfItsStampOutlastedItAndOnlyUntilItsNextUpdate`, the mutants `own-row-is-called-unadopted` and `lost-fence-is-never-forgotten`, and the case N643.
+**Test.** `ResyncTest.aLostFenceIsRepairedUnderQueuedUpdatesAndStrangersRowsAreKept`, the mutant `own-row-is-called-unadopted`, and the case N643.

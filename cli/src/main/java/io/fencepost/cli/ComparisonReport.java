@@ -124,7 +124,8 @@ record ComparisonReport(
       case RESTORED -> "were given their current state, without the steps that led to it";
       case REJECTED -> "the database refused their current state; --messages shows why";
       case UNDECIDED ->
-          "deleted, but the database may still have them; decide with --deletions run|skip";
+          "deleted, but the database may still have them; decide with --deletions run|skip"
+              + " or --only-fence-lost";
       case LAGGING -> "their updates are on the way";
       case PARKED ->
           "their updates are held back; see `fencepost database parked " + database + "`";

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
       "A fence table that was only renamed, or can be restored together with its data, should be"
           + " put back instead: deliveries then go on by themselves, and nothing is skipped.",
       "Otherwise pause the database, run this, give the new table its triggers and rights again,"
-          + " run `fencepost database resync`, and resume it."
+          + " run `fencepost database resync`, and resume it. Give the resync"
+          + " --only-fence-lost if the database has lost none of its data."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:The tables are there.", "1:The check found a problem."},
@@ -43,11 +44,14 @@ final class DatabaseCreateTablesCommand implements Callable<Integer> {
             .setCreateTables(true)
             .build();
     question.confirm(
-        "With an empty fence table, %s counts as never having had any update.".formatted(name));
+        "With an empty fence table, %s counts as never having had any update. One that it took but never confirmed may take effect again."
+            .formatted(name));
     if (!checks.pass(charter, request)) {
       throw new IllegalStateException("The check of " + name + " found a problem.");
     }
-    System.err.printf("%1$s has its tables. Now run `fencepost database resync %1$s`.%n", name);
+    System.err.printf(
+        "%1$s has its tables. Now run `fencepost database resync %1$s`, with --only-fence-lost if it has lost none of its data.%n",
+        name);
     return ExitCode.OK;
   }
 }

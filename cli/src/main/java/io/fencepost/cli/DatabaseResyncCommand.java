@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.CompareRequest.Deletions;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -65,12 +66,30 @@ final class DatabaseResyncCommand implements Callable<Integer> {
               + " for each, also if the database lacks it. `skip` says that it has none of them.")
   private @Nullable Choice deletions;
 
+  // It mends a lost fence in one step. It is off because no database can show that it was not also
+  // restored. Give it if you know that. No gain was measured. See the journal's bug N712.
+  @Option(
+      names = "--only-fence-lost",
+      description =
+          "Says that the database lost its fence table, and none of its data. A row with a queued"
+              + " update then counts as Fencepost's own. `delete` runs for the deletions that are"
+              + " still queued, also for one that arrived unconfirmed, and for no others.")
+  private boolean onlyFenceLost;
+
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     Deletions decided = Deletions.DELETIONS_UNSPECIFIED;
     if (deletions != null) {
+      if (onlyFenceLost) {
+        throw new IllegalArgumentException("Give either --only-fence-lost or --deletions.");
+      }
       decided = deletions == Choice.run ? Deletions.RUN : Deletions.SKIP;
     }
-    return verification.resync(withMessages, replaceUnadopted, decided);
+    return verification.resync(
+        withMessages,
+        CompareRequest.newBuilder()
+            .setReplaceUnadopted(replaceUnadopted)
+            .setDeletions(decided)
+            .setOnlyFenceLost(onlyFenceLost));
   }
 }

@@ -56,18 +56,12 @@ final class Verification {
     }
   }
 
-  int resync(boolean withMessages, boolean replaceUnadopted, CompareRequest.Deletions deletions)
+  int resync(boolean withMessages, CompareRequest.Builder choices)
       throws InterruptedException, ExecutionException {
     try (ComparisonCalls calls = connect();
         Sweep sweep = new Sweep(calls, name, mostPerSecond)) {
       Tally restoring = new Tally(mostExamples);
-      sweep.records(
-          CompareRequest.newBuilder()
-              .setRestore(true)
-              .setReplaceUnadopted(replaceUnadopted)
-              .setDeletions(deletions)
-              .build(),
-          restoring);
+      sweep.records(choices.setRestore(true).build(), restoring);
       retryParked(calls);
       return verify(calls, sweep, restoring, withMessages);
     }

@@ -175,8 +175,7 @@ class ResyncTest {
   }
 
   @Test
-  void aDeletionWithoutATokenIsDeliveredIfItWasQueuedAndOtherwiseLeftToTheOperator()
-      throws Exception {
+  void aDeletionWithoutATokenIsLeftToTheOperator() throws Exception {
     postgres.execute("CREATE TABLE closed (entity text)");
     add(
         "accounts",
@@ -197,9 +196,19 @@ class ResyncTest {
 
     CommandRun undecided = run("resync", "accounts");
     assertThat(undecided.exitCode()).as("A resync that cannot tell").isEqualTo(DIFFERS);
-    assertThat(undecided.out()).containsPattern(entities.get(0) + " +undecided");
-    assertThat(query("SELECT entity FROM closed")).containsExactly(entities.get(1));
+    assertThat(undecided.out())
+        .containsPattern(entities.get(0) + " +undecided")
+        .containsPattern(entities.get(1) + " +undecided");
+    assertThat(run("resync", "accounts", "--only-fence-lost", "--deletions=skip").err())
+        .contains("Give either");
+    assertThat(query("SELECT entity FROM closed")).isEmpty();
 
+    run("resync", "accounts", "--only-fence-lost").assertSucceeded();
+    assertThat(query("SELECT entity FROM closed"))
+        .as("Deletions after a lost fence")
+        .containsExactly(entities.get(1));
+
+    postgres.execute("DELETE FROM accounts_fence WHERE entity = 'patient/0'");
     run("resync", "accounts", "--deletions=run").assertSucceeded();
     assertThat(query("SELECT entity FROM closed ORDER BY 1")).isEqualTo(entities);
 
@@ -229,11 +238,56 @@ class ResyncTest {
     run("pause", "wards").assertSucceeded();
     run("create-tables", "wards", "--yes").assertSucceeded();
 
-    run("resync", "wards");
+    run("resync", "wards", "--only-fence-lost");
 
     assertThat(query("SELECT id || n FROM beds"))
         .as("Rows after a lost fence")
         .containsExactlyInAnyOrder("own2", "deleted7", "idle7", "new7");
+  }
+
+  @Test
+  void aBackupFromJustAfterTheRepairOfAFenceDoesNotPassForALostFence() throws Exception {
+    postgres.execute(
+        "CREATE TABLE cancelled (entity text)", "CREATE TABLE cots (id text PRIMARY KEY, n int)");
+    add(
+        "visits",
+        """
+        {"fence_table": "visits_fence",
+         "statements": {"write": "SELECT CAST(:entity AS text)", "restore": "SELECT CAST(:entity AS text)",
+                        "delete": "INSERT INTO cancelled VALUES (:entity)"}}
+        """);
+    add(
+        "nursery",
+        """
+        {"fence_table": "nursery_fence",
+         "columns": {"table": "cots", "key_column": "id", "fields": {"n": ""}}}
+        """);
+    List<String> databases = List.of("visits", "nursery");
+    for (String database : databases) {
+      put(database, List.of("early"), "1");
+      run("pause", database).assertSucceeded();
+      postgres.execute("DROP TABLE " + database + "_fence");
+      run("create-tables", database, "--yes").assertSucceeded();
+      run("resync", database).assertSucceeded();
+      run("resume", database).assertSucceeded();
+    }
+    postgres.copyTo(folder.resolve("repaired"));
+    for (String database : databases) {
+      put(database, List.of("late"), "1");
+      run("pause", database).assertSucceeded();
+    }
+    change(List.of("late"), Change.delete("visits"));
+    change(List.of("late"), Change.put("nursery", "2"));
+    postgres.restoreFrom(folder.resolve("repaired"));
+    postgres.execute("INSERT INTO cots VALUES ('late', 7)");
+
+    CommandRun visits = run("resync", "visits");
+    CommandRun nursery = run("resync", "nursery");
+
+    assertThat(query("SELECT entity FROM cancelled")).as("Deletions run unasked").isEmpty();
+    assertThat(visits.out()).containsPattern("late +undecided");
+    assertThat(query("SELECT n FROM cots WHERE id = 'late'")).containsExactly("7");
+    assertThat(nursery.out()).containsPattern("late +unadopted");
   }
 
   private static List<String> query(String sql) throws SQLException {

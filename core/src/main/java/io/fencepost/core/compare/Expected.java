@@ -45,7 +45,7 @@ public record Expected(
           ? Standing.IN_STEP
           : Standing.DIFFERENT;
     }
-    if (isUnadopted(row, matches) && !isOwnAndOutdated(row)) {
+    if (isUnadopted(row, matches)) {
       return Standing.UNADOPTED;
     }
     if (held < confirmed) {
@@ -57,11 +57,11 @@ public record Expected(
   }
 
   /**
-   * Whether the database has lost only the token of what it confirmed, and a queued update would
-   * have replaced or deleted that row if it had not.
+   * Whether a database that has all that it confirmed holds a row, which a queued update is to
+   * replace or delete.
    */
-  public boolean isOwnAndOutdated(HeldRow row) {
-    return row.getFenceWasLost() && confirmed > 0 && awaitsChange;
+  public boolean isOwnAndOutdated() {
+    return confirmed > 0 && awaitsChange;
   }
 
   public Write toRestore() {

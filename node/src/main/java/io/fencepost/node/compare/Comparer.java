@@ -70,7 +70,12 @@ public final class Comparer {
       }
       return is(Standing.BEHIND)
           || is(Standing.DIFFERENT)
-          || (is(Standing.UNADOPTED) && request.getReplaceUnadopted());
+          || (is(Standing.UNADOPTED) && (request.getReplaceUnadopted() || isOwn(request)));
+    }
+
+    /** Only an operator can tell. Whatever the database says of itself may come from a backup. */
+    boolean isOwn(CompareRequest request) {
+      return request.getOnlyFenceLost() && expected.isOwnAndOutdated();
     }
 
     /** If there was no row, one that is inserted before the write arrives must not be replaced. */
@@ -88,8 +93,7 @@ public final class Comparer {
     }
 
     boolean mayBeHeld(CompareRequest request) {
-      return isUnfencedDeletion()
-          && (request.getDeletions() == Deletions.RUN || expected.isOwnAndOutdated(row));
+      return isUnfencedDeletion() && (request.getDeletions() == Deletions.RUN || isOwn(request));
     }
 
     boolean is(Standing standing) {
@@ -282,6 +286,7 @@ public final class Comparer {
   /** The department's `delete` need not be right for an entity that it does not have. */
   private static void leaveUndecided(Database database, List<Pair> pairs, CompareRequest request) {
     if (!database.getJdbc().getStatements().getDelete().isBlank()
+        && !request.getOnlyFenceLost()
         && request.getDeletions() != Deletions.SKIP) {
       pairs.stream()
           .filter(it -> it.isUnfencedDeletion() && !it.mayBeHeld(request))

@@ -44,7 +44,7 @@ final class Attempt {
 
   List<Answer> commit(Connection connection) throws SQLException {
     atomicity.requireBeforeWriting(connection);
-    StampTable.Due due = stamps.holdFor(connection, writes);
+    boolean neverHadRows = stamps.holdFor(connection, writes);
     tokens.lock(connection);
     Restores restores = new Restores(way, connection, writes);
     Map<String, Long> advanced = new HashMap<>();
@@ -78,11 +78,8 @@ final class Attempt {
     tokens.advance(connection, passed);
     way.write(connection, withData);
     restores.requireRepaired();
-    if (due.rows()) {
+    if (neverHadRows) {
       stamps.noteRows(connection);
-    }
-    if (due.updates()) {
-      stamps.noteUpdates(connection, passed);
     }
     if (passed.isEmpty()) {
       way.fence().syncAtCommit(connection);

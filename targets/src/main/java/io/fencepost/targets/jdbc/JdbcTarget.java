@@ -105,7 +105,7 @@ public final class JdbcTarget implements StampedTarget {
     return inSnapshot(
         connection ->
             withValues
-                ? explainMissingTokens(connection, reading.read(connection, entities))
+                ? reading.read(connection, entities)
                 : way.read(connection, entities, false));
   }
 
@@ -218,16 +218,6 @@ public final class JdbcTarget implements StampedTarget {
         .submit(change)
         .thenCompose(
             done -> done ? CompletableFuture.completedFuture(true) : insist(change, sinceNanos));
-  }
-
-  private List<HeldRow> explainMissingTokens(Connection connection, List<HeldRow> rows)
-      throws SQLException {
-    if (rows.stream().allMatch(row -> row.getToken() > 0) || !stamps.isMadeAnew(connection)) {
-      return rows;
-    }
-    return rows.stream()
-        .map(row -> row.toBuilder().setFenceWasLost(row.getToken() == 0).build())
-        .toList();
   }
 
   /** An empty batch shows that the database is there, and makes a new one's tables. */

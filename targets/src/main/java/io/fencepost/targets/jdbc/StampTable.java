@@ -35,21 +35,15 @@ final class StampTable {
   record Shape(
       FenceTable table, String column, String definition, String lockShared, String lockAlone) {}
 
-  /** What a transaction that writes must note before it ends. */
-  record Due(boolean rows, boolean updates) {}
-
   static final int DATABASE = -1;
   private static final int FOUNDING = -2;
   private static final int PAUSE = -3;
 
-  /** A 1 says that the fence was made anew beside this stamp, which had outlasted it. */
-  private static final int MADE_ANEW = -4;
-
-  /** A 1 in this slot, or in any below, says that the fence has had rows. */
+  /**
+   * A 1 in this slot, or in any below, says that the fence has had rows. An earlier version may
+   * have left a 2 below it, and a note in slot -4. Neither counts.
+   */
   private static final int HAD_ROWS = -16;
-
-  /** In any slot below that, it says that a fence which was made anew has taken an update. */
-  private static final long IN_USE_AGAIN = 2;
 
   private final Dialect dialect;
   private final Way way;
@@ -81,37 +75,26 @@ final class StampTable {
   /**
    * The same for one that writes. Having read the fence keeps others from replacing it meanwhile.
    *
-   * @return whether the transaction must end with {@link #noteRows} and {@link #noteUpdates}
+   * @return whether the transaction must end with {@link #noteRows}
    */
-  Due holdFor(Connection connection, List<Write> writes) throws SQLException {
+  boolean holdFor(Connection connection, List<Write> writes) throws SQLException {
     if (own.isEmpty()) {
-      return new Due(false, false);
+      return false;
     }
     Map<Integer, Long> slots = readOwn(connection, /* locking= */ true);
     if (StampedTarget.hasUpdates(writes)
         && (pauseOf(slots) != passedPause || hadRows(slots) && !hasRows(connection))) {
       throw new NotStamped();
     }
-    return new Due(!hadRows(slots), isMadeAnew(slots));
+    return !hadRows(slots);
   }
 
   /** In a slot of its own, so that a fence's first transactions do not wait for one another. */
   void noteRows(Connection connection) throws SQLException {
     if (hasRows(connection)) {
-      note(connection, 1);
+      int slot = ThreadLocalRandom.current().nextInt(Integer.MIN_VALUE, HAD_ROWS);
+      Sql.update(connection, insert, List.of(1L, slot));
     }
-  }
-
-  /** A backup that is taken from now on must not pass for a database that lost only its fence. */
-  void noteUpdates(Connection connection, List<Write> passed) throws SQLException {
-    if (StampedTarget.hasUpdates(passed)) {
-      note(connection, IN_USE_AGAIN);
-    }
-  }
-
-  /** Whether the fence alone was lost, and has taken no update since it was made anew. */
-  boolean isMadeAnew(Connection connection) throws SQLException {
-    return own.isPresent() && isMadeAnew(read(connection));
   }
 
   void passPause(long pause) {
@@ -154,10 +137,6 @@ final class StampTable {
         slots -> {
           if (!state(connection).equals(seen)) {
             return;
-          }
-          boolean outlasted = seen.getEmptied() && stampOf(slots).equals(own);
-          if (outlasted || slots.containsKey(MADE_ANEW)) {
-            put(connection, slots, MADE_ANEW, outlasted ? 1 : 0);
           }
           put(connection, slots, DATABASE, stamp.getDatabase());
           put(connection, slots, FOUNDING, stamp.getFounding());
@@ -225,11 +204,6 @@ final class StampTable {
       dialect.endStalledTransactions(connection);
       return false;
     }
-  }
-
-  private void note(Connection connection, long number) throws SQLException {
-    int slot = ThreadLocalRandom.current().nextInt(Integer.MIN_VALUE, HAD_ROWS);
-    Sql.update(connection, insert, List.of(number, slot));
   }
 
   private void put(Connection connection, Map<Integer, Long> slots, int slot, long number)
@@ -305,12 +279,6 @@ final class StampTable {
 
   private static boolean hadRows(Map<Integer, Long> slots) {
     return slots.entrySet().stream().anyMatch(it -> it.getKey() <= HAD_ROWS && it.getValue() == 1);
-  }
-
-  private static boolean isMadeAnew(Map<Integer, Long> slots) {
-    return slots.getOrDefault(MADE_ANEW, 0L) == 1
-        && slots.entrySet().stream()
-            .noneMatch(it -> it.getKey() < HAD_ROWS && it.getValue() == IN_USE_AGAIN);
   }
 
   private static boolean hasTokens(Connection connection, FenceTable fence) throws SQLException {

@@ -51,26 +51,6 @@ class StampTableTest extends OnEachServer implements Ownership {
   }
 
   @Test
-  void aFenceCountsAsLostAloneOnlyIfItsStampOutlastedItAndOnlyUntilItsNextUpdate() {
-    Target target = connectAs(owner);
-    target.createTables().join();
-    assertApplies(target, write("a", 1, 0));
-    assertThat(wasLost(target)).isFalse();
-
-    server.execute("DROP TABLE fencepost_parts");
-    target.createTables().join();
-    offer(target, write("a", 1, 0).toBuilder().setKind(Write.Kind.RESTORE).build());
-    assertThat(wasLost(target)).isTrue();
-
-    assertApplies(target, write("a", 2, 1));
-    assertThat(wasLost(target)).as("A fence in use again").isFalse();
-  }
-
-  private static boolean wasLost(Target target) {
-    return target.read(List.of("b"), true).join().get(0).getFenceWasLost();
-  }
-
-  @Test
   void aWarmUpStampsNoFenceThatMayBeHalfRestored() {
     offer(connect("{}"), write("a", 1, 0));
     owner.usage = Usage.USED;
