@@ -6,6 +6,6 @@
 
 **Cause.** Since [N700](bug-N700-new-table-raises-the-alarm.md) every repeat read the deleted keys, whose table follows the key column only at a deletion.
 
-**Fix.** Only a repeat whose row is missing reads them. It costs nothing. By reading, such a repeat can still park until a deletion or a verify has altered that table. That was not reproduced.
+**Fix.** Only a repeat whose row is missing reads them. It costs nothing. Such a repeat could still fail, which is [N820](bug-N820-repeat-without-a-row.md).
 
 **Test.** `WholeEffectTest.aRepeatWhoseRowIsThereNeedsNoDeletedKeys`, the mutant `every-repeat-reads-deleted-keys`, and the case N730.

@@ -116,6 +116,7 @@ public final class JdbcTarget implements StampedTarget {
           alterations.make(connection);
           dialect.beginSnapshot(connection);
           stamps.requireOwn(connection);
+          way.requireOneOrder(connection);
           return withValues
               ? reading.page(connection, after, mostRows)
               : way.page(connection, after, mostRows, false);

@@ -172,6 +172,14 @@ final class MappedTable implements Way {
   }
 
   @Override
+  public void requireOneOrder(Connection connection) throws SQLException {
+    if (!open(connection).sortsLikeDeleted()) {
+      throw new SQLException(
+          "The table of deleted keys is not yet in the order of the key column, so rows would be missed. Have its owner run the statement that database check prints, after removing any deleted key that it fails on.");
+    }
+  }
+
+  @Override
   public List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
       throws SQLException {
     String from = after.isEmpty() ? null : after.substring(prefix.length());

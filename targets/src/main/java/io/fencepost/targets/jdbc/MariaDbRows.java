@@ -84,6 +84,14 @@ final class MariaDbRows implements Rows {
   }
 
   @Override
+  public boolean sortsLikeDeleted() throws SQLException {
+    Description copy = describe(connection, layout.deleted()).get(deletedKey());
+    return copy == null
+        || orderOf(copy.declared(), copy.collation())
+            .equals(orderOf(keyColumn.declared(), keyColumn.collation()));
+  }
+
+  @Override
   public List<String> keysAfter(@Nullable String after, int most) throws SQLException {
     String deletedKey = deletedKey();
     Layout paged = layout;
@@ -165,6 +173,13 @@ final class MariaDbRows implements Rows {
         "ALTER TABLE %s CHANGE %s %s %s NOT NULL"
             .formatted(
                 layout.deleted(), deletedKey(connection, layout), layout.key(), typeOf(wanted)));
+  }
+
+  /** Text has its collation's. All sizes of whole numbers have the same. */
+  private static String orderOf(String declared, String collation) {
+    return collation.isEmpty()
+        ? declared.replaceFirst("^(tiny|small|medium|big)", "").replaceFirst("\\W.*", "")
+        : collation;
   }
 
   private static String typeOf(Description column) {

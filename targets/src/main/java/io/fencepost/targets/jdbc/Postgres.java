@@ -209,7 +209,10 @@ record Postgres(String url) implements Dialect {
         .formatted(layout.deleted(), layout.key(), layout.table(), index);
   }
 
-  /** Text has no USING, whose cast would cut a key that is too long without an error. */
+  /**
+   * Text has no USING, whose cast would cut a key that is too long without an error. A domain has
+   * the output function of its base type.
+   */
   @Override
   public List<String> alignDeleted(Connection connection, Layout layout) throws SQLException {
     String sql =
@@ -220,7 +223,8 @@ record Postgres(String url) implements Dialect {
             format('ALTER %I TYPE %s%s%s', k.attname, format_type(k.atttypid, k.atttypmod),
               (SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname)
                FROM pg_collation WHERE oid = k.attcollation),
-              CASE WHEN k.atttypid = ANY ('{uuid,int2,int4,int8}'::regtype[])
+              CASE WHEN (SELECT typoutput FROM pg_type WHERE oid = k.atttypid)
+                  = ANY ('{uuid_out,int2out,int4out,int8out}'::regproc[])
                 THEN format(' USING %I::text::%s', k.attname, k.atttypid::regtype) END))) AS c(turn, is_needed, change)
         WHERE k.attrelid = to_regclass(?) AND '"' || k.attname || '"' = ?
           AND d.attrelid = to_regclass(?) AND d.attnum = 1 AND NOT d.attisdropped AND is_needed

@@ -59,8 +59,24 @@ final class PostgresRows implements Rows {
   @Override
   public List<String> findDeleted(List<String> keys) throws SQLException {
     String column = deletedKey();
-    String sql = "SELECT " + column + fromKeys(layout.deleted(), column);
-    return Sql.query(connection, sql, array(keys), this::keyIn);
+    String from =
+        sortsLikeDeleted()
+            ? fromKeys(layout.deleted(), column)
+            : " FROM %s WHERE %s::text = ANY(?::text[])".formatted(layout.deleted(), column);
+    return Sql.query(connection, "SELECT " + column + from, array(keys), this::keyIn);
+  }
+
+  @Override
+  public boolean sortsLikeDeleted() throws SQLException {
+    String sql =
+        """
+        SELECT DISTINCT attcollation, CASE WHEN typcategory = 'N' THEN 'int8out'::regproc
+          WHEN typoutput = 'varcharout'::regproc THEN 'textout'::regproc ELSE typoutput END::oid
+        FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+        WHERE attrelid = to_regclass(?) AND '"' || attname || '"' = ?
+          OR attrelid = to_regclass(?) AND attnum = 1""";
+    List<String> names = List.of(layout.table(), layout.key(), layout.deleted());
+    return Sql.query(connection, sql, names, row -> true).size() <= 1;
   }
 
   @Override

@@ -29,7 +29,10 @@ interface Rows {
   /** Of each row, only what the function makes of it stays in memory. */
   <T> List<T> read(List<String> keys, Ration ration, Function<Row, T> kept) throws SQLException;
 
-  /** Those of deleted rows too. */
+  /** False if the key column has got another order, and its copy has not followed yet. */
+  boolean sortsLikeDeleted() throws SQLException;
+
+  /** Those of deleted rows too. Some are skipped unless {@link #sortsLikeDeleted}. */
   List<String> keysAfter(@Nullable String key, int most) throws SQLException;
 
   void insert(List<Row> rows) throws SQLException;

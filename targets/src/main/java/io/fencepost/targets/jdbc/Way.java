@@ -67,6 +67,9 @@ interface Way {
   List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException;
 
+  /** Fails if going on from the end of a page could skip rows. */
+  default void requireOneOrder(Connection connection) throws SQLException {}
+
   List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
       throws SQLException;
 

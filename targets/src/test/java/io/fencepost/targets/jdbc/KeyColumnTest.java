@@ -2,11 +2,14 @@ package io.fencepost.targets.jdbc;
 
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.protocol.Answer.Verdict.REJECTED;
+import static io.fencepost.protocol.Answer.Verdict.STALE;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Lists;
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
@@ -67,6 +70,75 @@ class KeyColumnTest extends OnEachServer {
             "ALTER TABLE t ALTER id TYPE int USING id::int", "ALTER TABLE t MODIFY id int"));
 
     assertThat(target.page("", 9, false).join()).hasSize(2);
+  }
+
+  @Test
+  void andAfterItGoesToADomainOfNumbers() {
+    if (server == Server.POSTGRES) {
+      createTable("text");
+      Target target = connect(MAPPING);
+      offer(target, write("p/1", 1, 0), write("p/2", 1, 0), write("p/1", 2, 1, ""));
+      server.execute("CREATE DOMAIN nr AS int", "ALTER TABLE t ALTER id TYPE nr USING id::int");
+
+      assertThat(target.page("", 9, false).join()).hasSize(2);
+    }
+  }
+
+  @Test
+  void aRepeatWithoutARowIsJudgedBeforeTheDeletedKeysHaveFollowed() {
+    createTable("varchar(9)");
+    Target target = connect(MAPPING);
+    offer(target, write("p/1", 1, 0), write("p/2", 1, 0), write("p/2", 2, 1, ""));
+    server.execute(
+        "DELETE FROM t",
+        server.either(
+            "ALTER TABLE t ALTER id TYPE int USING id::int", "ALTER TABLE t MODIFY id int"));
+
+    assertThat(offer(target, write("p/1", 1, 0), write("p/2", 2, 1)))
+        .extracting(Answer::getVerdict, Answer::getHoldsOther)
+        .containsExactly(tuple(STALE, false), tuple(STALE, true));
+  }
+
+  @Test
+  void noPageIsListedWhileTheDeletedKeysAreInAnotherOrder() {
+    createTable(server.either("text", "varchar(9) COLLATE utf8mb4_bin"));
+    Target target = connect(MAPPING);
+    offer(target, write("p/x", 1, 0, ""), write("p/X", 1, 0, ""));
+    if (server == Server.POSTGRES) {
+      server.execute("CREATE EXTENSION IF NOT EXISTS citext");
+    }
+    server.execute(
+        server.either(
+            "ALTER TABLE t ALTER id TYPE citext",
+            "ALTER TABLE t MODIFY id varchar(9) COLLATE utf8mb4_general_ci"),
+        "INSERT INTO t VALUES ('a', 1), ('B', 1), ('C', 1)");
+
+    assertThatThrownBy(() -> target.page("", 2, false).join()).hasMessageContaining("order");
+    assertThat(problemsOf(target)).isEmpty();
+
+    server.execute("DELETE FROM fencepost_fence_deleted WHERE id = 'X'");
+    assertThat(entitiesAfter("", connect(MAPPING))).containsExactly("p/a", "p/B", "p/C", "p/x");
+  }
+
+  @Test
+  void butAWiderColumnKeepsItsOrder() throws SQLException {
+    for (List<String> types :
+        List.of(
+            List.of("int", "bigint"), List.of("varchar(2)", server.either("text", "char(9)")))) {
+      server.empty();
+      createTable(types.get(0));
+      Target target = connect(MAPPING);
+      offer(target, write("p/1", 1, 0), write("p/2", 1, 0, ""));
+      server.execute(
+          server.either("ALTER TABLE t ALTER id TYPE ", "ALTER TABLE t MODIFY id ") + types.get(1));
+      try (Connection backup = server.process().connect()) {
+        backup.setAutoCommit(false);
+        Sql.run(backup, "SELECT * FROM fencepost_fence_deleted");
+
+        assertThat(entitiesAfter("", target)).containsExactly("p/1", "p/2");
+      }
+      target.close();
+    }
   }
 
   @Test
