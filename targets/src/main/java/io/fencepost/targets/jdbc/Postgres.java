@@ -84,6 +84,8 @@ record Postgres(String url) implements Dialect {
     properties.setProperty("logServerErrorDetail", "false");
     // A plan kept from when a table was small would scan it when it is large.
     properties.setProperty("prepareThreshold", "0");
+    // One that outlived its transaction would keep its parameters' types when a column is altered.
+    properties.setProperty("preparedStatementCacheQueries", "0");
     return properties;
   }
 

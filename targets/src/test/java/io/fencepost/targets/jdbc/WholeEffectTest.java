@@ -340,6 +340,32 @@ class WholeEffectTest extends OnEachServer {
   }
 
   @Test
+  void aStatementFollowsAColumnToItsNewType() {
+    server.execute("CREATE TABLE t (v float4)");
+    Target target = connect(statement("INSERT INTO t VALUES (:value.n)"));
+    offer(target, write("1", 1, 0, json("{'n':1.5}")));
+    server.execute(
+        server.either("ALTER TABLE t ALTER v TYPE float8", "ALTER TABLE t MODIFY v double"));
+
+    offer(target, write("1", 2, 1, json("{'n':1234567.891}")));
+    assertThat(server.query("SELECT max(v) FROM t")).containsExactly("1234567.891");
+  }
+
+  @Test
+  void andLeavesNoPreparedStatementsBehind() {
+    if (server == Server.POSTGRES) {
+      server.execute("CREATE TABLE t (v int)");
+      Target target =
+          connect(statement("INSERT INTO t SELECT count(*) FROM pg_prepared_statements"));
+      for (int token = 1; token <= 50; token++) {
+        offer(target, write("1", token, token - 1));
+      }
+
+      assertThat(server.query("SELECT count(*) FROM t WHERE v < 5")).containsExactly("50");
+    }
+  }
+
+  @Test
   void aRepeatWhoseRowIsThereNeedsNoDeletedKeys() {
     if (server == Server.POSTGRES) {
       server.execute("CREATE TABLE t (id text PRIMARY KEY, v int)");
