@@ -290,6 +290,35 @@ class ResyncTest {
     assertThat(nursery.out()).containsPattern("late +unadopted");
   }
 
+  @Test
+  void givingUpExplainsAMissingRowOnlyIfThereNeverWasOne() throws Exception {
+    postgres.execute(
+        "CREATE TABLE doses (id text PRIMARY KEY, n int CONSTRAINT low CHECK (n < 9))");
+    add(
+        "drugs",
+        """
+        {"fence_table": "doses_fence",
+         "columns": {"table": "doses", "key_column": "id", "fields": {"n": ""}}}
+        """);
+    put("drugs", List.of("had"), "1");
+    for (String entity : List.of("had", "had", "never", "never")) {
+      change(List.of(entity), Change.put("drugs", "11"));
+      eventually().until(() -> cluster.statusOf("drugs").parked() == 1);
+      String token = "--token=" + client.get(entity).version();
+      run("give-up", "drugs", entity, token, "--reason=test", "--yes").assertSucceeded();
+      awaitDelivery("drugs");
+    }
+    assertThat(count(run("verify", "drugs", "--json").assertSucceeded(), "given_up")).isEqualTo(2);
+
+    postgres.execute("ALTER TABLE doses DROP CONSTRAINT low", "TRUNCATE doses");
+
+    assertThat(run("verify", "drugs").exitCode()).as("A verify of a lost row").isEqualTo(DIFFERS);
+    run("resync", "drugs").assertSucceeded();
+    assertThat(query("SELECT id || n FROM doses"))
+        .as("Rows after giving up")
+        .containsExactly("had11");
+  }
+
   private static List<String> query(String sql) throws SQLException {
     List<String> found = new ArrayList<>();
     try (Connection connection = postgres.connect();

@@ -8,6 +8,7 @@ import io.fencepost.core.state.QueueEntry;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ParkedChain;
@@ -43,9 +44,9 @@ public final class Expectations {
   public record Page(Database database, List<Expected> expected, int records, RecordCursor next) {}
 
   /**
-   * @param givenUp whether the database was meant to get this token without its data
+   * @param givenUp present if the database was meant to get this token without its data
    */
-  public record Latest(long token, boolean givenUp) {}
+  public record Latest(long token, Optional<GiveUp> givenUp) {}
 
   private static final class Parts {
     final Map<String, StoredPart> byEntity = new LinkedHashMap<>();
@@ -270,7 +271,7 @@ public final class Expectations {
     Map<String, Latest> latest = new HashMap<>();
     for (String entity : entities) {
       partOf(state.records().read(entity), database)
-          .map(part -> new Latest(part.getToken(), givenUp.contains(entity, part.getToken())))
+          .map(part -> new Latest(part.getToken(), givenUp.find(entity, part.getToken())))
           .ifPresent(found -> latest.put(entity, found));
     }
     return latest;

@@ -121,6 +121,7 @@ final class Controls {
       queue
           .rejection(wish.getEntity(), wish.getToken())
           .map(chain -> wish.toBuilder().setAtMs(nowMillis).setMessage(chain.getMessage()))
+          .map(it -> it.setKeepsRow(queue.meetsRow(wish.getEntity(), wish.getToken())))
           .ifPresent(control::setGiveUp);
       propose(control.build(), () -> done.accept(outcomeOf(wish, queue)), done);
     }

@@ -13,6 +13,7 @@ import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.StepPart;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -182,6 +183,21 @@ public final class ApplyQueue {
   /** Slow: for when a database has answered something unexpected. */
   public boolean holds(String entity, long token) {
     return backlog.holds(entity, token) || line.holds(entity, token);
+  }
+
+  /** Slow: whether that update, which is its entity's oldest, is known to follow a value. */
+  public boolean meetsRow(String entity, long token) {
+    List<QueueEntry> entries = new ArrayList<>(line.between(0, line.end()));
+    backlog.readChain(
+        entity,
+        token - 1,
+        shelved -> {
+          entries.add(shelved);
+          return false;
+        });
+    return entries.stream()
+        .filter(it -> it.token() == token && it.entity().equals(entity) && !it.first())
+        .anyMatch(it -> givenUp.find(entity, it.previous()).map(GiveUp::getKeepsRow).orElse(true));
   }
 
   void add(String entity, long token, StepPart part, long timeMillis) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -31,6 +32,12 @@ public final class GivenUp {
   /** Workers may ask. */
   public boolean contains(String entity, long token) {
     return storage.get(Table.PARKED, Backlog.key(section, entity, token)) != null;
+  }
+
+  /** Workers may ask. */
+  public Optional<GiveUp> find(String entity, long token) {
+    return Optional.ofNullable(storage.get(Table.PARKED, Backlog.key(section, entity, token)))
+        .map(stored -> Stored.parse(GiveUp.parser(), stored));
   }
 
   /** Those after that update, or from the first if the entity is empty. */

@@ -18,6 +18,7 @@ import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.ComparedPage;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.FindUnknownRequest;
+import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.InspectedPart;
@@ -111,12 +112,17 @@ public final class Comparer {
           && row.getToken() < expected.token();
     }
 
+    /** Giving an update up leaves the earlier value, and so does not explain a row that is gone. */
+    boolean explainsRow(GiveUp decision) {
+      return !(is(Standing.DIFFERENT) && decision.getKeepsRow() && row.getValue().isEmpty());
+    }
+
     void settle(Latest latest) {
       long held = result.getDatabaseToken();
       result.setToken(latest.token());
       if (held < latest.token()) {
         result.setStanding(Standing.LAGGING);
-      } else if (held == latest.token() && latest.givenUp()) {
+      } else if (held == latest.token() && latest.givenUp().filter(this::explainsRow).isPresent()) {
         result.setStanding(Standing.GIVEN_UP);
       } else if (held == latest.token() && is(Standing.AHEAD)) {
         result.setStanding(Standing.IN_STEP);

@@ -84,7 +84,7 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
   }
 
   private List<Finding> checkExistingRows(Connection connection) throws SQLException {
-    if (!way.hasUnfencedRows(connection, tables.hasFence(connection))) {
+    if (!mayHaveUnfencedRows(connection)) {
       return List.of();
     }
     return List.of(
@@ -92,5 +92,21 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
             "existing rows",
             "The table has rows that Fencepost did not write. Unless that is done already, run"
                 + " `fencepost import`, or the first update of an entity with such a row is parked."));
+  }
+
+  /** A check alters nothing. So any row counts while the deleted keys do not fit the key column. */
+  private boolean mayHaveUnfencedRows(Connection connection) throws SQLException {
+    try {
+      return way.hasUnfencedRows(connection, tables.hasFence(connection));
+    } catch (SQLException failure) {
+      if (dialect.troubleOf(failure) == Trouble.LOST_CONNECTION) {
+        throw failure;
+      }
+      connection.rollback();
+      if (way.alterations(connection).isEmpty()) {
+        throw failure;
+      }
+      return way.hasUnfencedRows(connection, /* hasFence= */ false);
+    }
   }
 }

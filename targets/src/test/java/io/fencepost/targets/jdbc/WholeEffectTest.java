@@ -379,6 +379,15 @@ class WholeEffectTest extends OnEachServer {
   }
 
   @Test
+  void aTableWithAnotherTypeOfKeyPassesTheCheck() {
+    server.execute("CREATE TABLE t (id varchar(9) PRIMARY KEY, v int)");
+    offer(connect(MAPPING), write("1", 1, 0, "{}"));
+    server.execute("DROP TABLE t", "CREATE TABLE t (id bigint PRIMARY KEY, v int)");
+
+    assertThat(problemsOf(connect(MAPPING))).as("Problems with another key").isEmpty();
+  }
+
+  @Test
   void aPolicyOnTheReadyMadeTableStopsNoRepeatAndNoReadOfTokens() {
     if (server == Server.POSTGRES) {
       Target target = connect("{fence_table: t}");
