@@ -243,6 +243,13 @@ class ResyncTest {
     assertThat(query("SELECT id || n FROM beds"))
         .as("Rows after a lost fence")
         .containsExactlyInAnyOrder("own2", "deleted7", "idle7", "new7");
+
+    String version = "--if-version=" + client.get("idle").version();
+    assertThat(run("reconcile", "wards", "idle", version, "--keep=row").exitCode())
+        .as("A decision for the row")
+        .isZero();
+    assertThat(query("SELECT token FROM beds_fence WHERE entity = 'idle'"))
+        .containsExactly(Long.toString(client.get("idle").version()));
   }
 
   @Test

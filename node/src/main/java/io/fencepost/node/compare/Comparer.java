@@ -67,7 +67,11 @@ public final class Comparer {
   private record Pair(Expected expected, HeldRow row, ComparedEntity.Builder result) {
     boolean isToBeRestored(CompareRequest request) {
       if (request.hasReconcile()) {
-        return is(Standing.UNADOPTED) || (is(Standing.AHEAD) && row.getToken() < expected.token());
+        // Once the decision has made the part like the row, that lacks only its token.
+        boolean isKept = is(Standing.BEHIND) && row.getToken() == 0 && !row.getValue().isEmpty();
+        return isKept
+            || is(Standing.UNADOPTED)
+            || (is(Standing.AHEAD) && row.getToken() < expected.token());
       }
       return is(Standing.BEHIND)
           || is(Standing.DIFFERENT)

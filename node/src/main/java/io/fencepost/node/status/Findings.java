@@ -110,7 +110,7 @@ final class Findings {
 
   void fenceIsMissing(String database) {
     alarms.add(
-        "The fence table of %1$s is missing or was emptied, so its updates are kept for it. Put the table back if you can. If it is lost, or a backup from before it was restored, run `fencepost database create-tables %1$s` and then `fencepost database resync %1$s`."
+        "The fence table of %1$s is missing or was emptied, so its updates are kept for it. Put the table back if you can. If it is lost, or a backup from before it was restored, pause the database, run `fencepost database create-tables %1$s` and then `fencepost database resync %1$s` (with --only-fence-lost if no data was lost), and resume it."
             .formatted(database));
   }
 
