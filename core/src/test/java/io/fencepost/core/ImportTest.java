@@ -331,6 +331,34 @@ final class ImportTest {
     }
   }
 
+  @Test
+  void afterAPauseAnImportBeginsAtTheStartAndNoEarlierRunGoesOn() {
+    AdoptRequest.Builder page = AdoptRequest.newBuilder().setDatabase(RECORDS);
+    for (int pauses = 0; pauses < 3; pauses++) {
+      ImportBookmark start = adopt().getBookmark();
+      assertThat(start.getRows()).as("Rows that a new run skips").isZero();
+      ImportBookmark reached = start.toBuilder().setAfter(PATIENT).setRows(1).build();
+      adopt(page.setBookmark(reached));
+      world.pass(20);
+      pause(false);
+      assertThat(adopt(page).getBookmark()).isEqualTo(reached);
+
+      pause(true);
+      pause(false);
+      world.electSomewhere();
+      world.pass(200);
+
+      assertThat(adopt().getBookmark().getRows()).as("Rows that a new run skips").isZero();
+      List<Object> answers = new ArrayList<>();
+      world.leaderOf(PATIENT).adopt(page.build(), answers::add, answers::add);
+      assertThat(answers)
+          .as("The answer to an earlier run")
+          .hasOnlyElementsOfType(Failure.class)
+          .hasSize(1);
+      assertThat(((Failure) answers.get(0)).getCode()).isEqualTo(Code.PRECONDITION_FAILED);
+    }
+  }
+
   private void pause(boolean paused) {
     List<Object> outcome = new ArrayList<>();
     QueueControl control =

@@ -79,10 +79,23 @@ final class Controls {
     } else if (control.getPaused()) {
       propose(control, () -> await(new Pause(queue, done)), done);
     } else if (control.hasPaused()) {
-      resume(control, done);
+      resume(withImportBegunAnew(control, queue), done);
     } else {
       propose(control, () -> done.accept(Optional.empty()), done);
     }
+  }
+
+  /**
+   * A restore may have brought back rows that an import has passed. Not at the pause itself, since
+   * a page that is let in before that is replayed would still move the bookmark.
+   */
+  private QueueControl withImportBegunAnew(QueueControl resumption, ApplyQueue queue) {
+    QueueControl both =
+        resumption.toBuilder()
+            .setImportBookmark(queue.bookmarkAfterPause(context.proposals().timeMillis()))
+            .build();
+    boolean wasInterrupted = queue.isPaused() && queue.database().getImporting();
+    return wasInterrupted && context.proposals().mayLog(Formats.neededBy(both)) ? both : resumption;
   }
 
   private void resume(QueueControl control, Consumer<Optional<Failure>> done) {

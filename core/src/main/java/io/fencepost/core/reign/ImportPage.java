@@ -96,7 +96,7 @@ final class ImportPage {
       QueueControl.Builder control =
           QueueControl.newBuilder()
               .setDatabase(queue.database().getName())
-              .setImportBookmark(bookmark);
+              .setImportBookmark(bookmark.toBuilder().clearLeaps().addAllLeaps(queue.pauseMarks()));
       reign.proposals().add(control.build(), () -> {}, () -> {});
     }
   }
@@ -135,7 +135,8 @@ final class ImportPage {
   }
 
   private ImportBookmark.Builder ownBookmark() {
-    ImportBookmark.Builder bookmark = queue.importBookmark().toBuilder().clearLeaps();
+    ImportBookmark.Builder bookmark =
+        queue.importBookmark().toBuilder().clearLeaps().addAllLeaps(queue.pauseMarks());
     long leap = reign.state().lastLeap();
     return leap == 0 ? bookmark : bookmark.addLeaps(leap);
   }

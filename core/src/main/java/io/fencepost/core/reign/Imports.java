@@ -46,6 +46,8 @@ final class Imports {
   private static final Adoption OVERDUE = Adoption.unavailable("The row has not come in time.");
   private static final String PAUSED =
       "The database is paused, and so may be in the middle of a restore. Resume it first.";
+  private static final String WAS_PAUSED =
+      "The database was paused meanwhile, so a restore may have brought back rows that were passed.";
   private static final String LEAPT =
       "The restart guard was overridden meanwhile, so rows that were adopted may have been lost.";
 
@@ -104,6 +106,8 @@ final class Imports {
       failed.accept(Failures.ofThisCopy(Code.PRECONDITION_FAILED, PAUSED));
     } else if (isFromBeforeALeap(request)) {
       failed.accept(Failures.ofThisCopy(Code.PRECONDITION_FAILED, LEAPT));
+    } else if (isFromBeforeAPause(request)) {
+      failed.accept(Failures.ofThisCopy(Code.PRECONDITION_FAILED, WAS_PAUSED));
     } else if (pages.size() >= ImportPage.MAX_OPEN) {
       failed.accept(Failures.busy("The shard has enough rows to adopt."));
     } else {
@@ -135,6 +139,12 @@ final class Imports {
     return leap != 0
         && (request.getEntitiesCount() > 0 || request.getBookmark().getRows() > 0)
         && !request.getBookmark().getLeapsList().contains(leap);
+  }
+
+  private boolean isFromBeforeAPause(AdoptRequest request) {
+    ApplyQueue queue = reign.state().queues().withId(request.getDatabase().getId());
+    return (request.getEntitiesCount() > 0 || request.getBookmark().getSerializedSize() > 0)
+        && !request.getBookmark().getLeapsList().containsAll(queue.pauseMarks());
   }
 
   /** A patch that has ended gets the same answer again, whatever state the database is in. */

@@ -86,6 +86,23 @@ public final class ApplyQueue {
         : ImportBookmark.newBuilder().setChangedIn(database.getChangedIn()).build();
   }
 
+  /**
+   * To be logged when a pause ends. It fits no description of the database, so the next import
+   * begins at the start. Its mark, which is negative as no leap is, stops a run from before.
+   */
+  public ImportBookmark bookmarkAfterPause(long logMillis) {
+    return ImportBookmark.newBuilder()
+        .setChangedIn(-1)
+        .setRows(bookmark.getRows())
+        .addLeaps(Long.MIN_VALUE | logMillis)
+        .build();
+  }
+
+  /** What a run's bookmark must hold, to show that it began after the last pause. */
+  public List<Long> pauseMarks() {
+    return bookmark.getLeapsList().stream().filter(mark -> mark < 0).distinct().toList();
+  }
+
   public boolean hasBeenUsed() {
     return mayHaveBeenOffered() || bookmark.getRows() > 0;
   }
