@@ -10,4 +10,4 @@
 
 A peer that answers nothing for 1.5 s, as on an overloaded machine, still counts as unreachable. How much of the trouble in that record this fix would have spared is not known.
 
-**Test.** `DirectoryTest.aPeerThatAnswersOtherCallsIsNotSilentThoughEachQuestionWaitsBehindThem`, with the mutant `busy-peer-taken-for-silent`, and `ApiServerTest`.
+**Test.** `DirectoryTest.aPeerThatAnswersOtherCallsIsNotSilentThoughEachQuestionWaitsBehindThem`, with the mutant `busy-peer-taken-for-silent`, and `ApiServerTest`, with the mutant `closed-connection-logged-as-bug`.

@@ -10,4 +10,4 @@
 
 At worst, receipts stay for that much longer again. No format changed.
 
-**Test.** In `ReceiptsTest`, `norDoesTheLongestWaitOfAWriteIdThatWasOldWhenItCame` and `oldWriteIdsCannotKeepReceiptsForEver`, and the mutant `old-write-ids-keep-receipts`. It has no case, since one would take over ten minutes.
+**Test.** In `ReceiptsTest`, `norDoesTheLongestWaitOfAWriteIdThatWasOldWhenItCame` and `oldWriteIdsCannotKeepReceiptsForEver`, and the mutant `old-write-ids-keep-receipts`. The case N590 takes eleven minutes. It says `BUG` with the fix taken out, and `gone` with it.

@@ -6,6 +6,6 @@
 
 **Cause.** That of [N460](bug-N460-procedure-turns-the-sync-off.md), whose fix the tester did not have yet: a session looked at the setting only when it began.
 
-**Fix.** That of N460. Each delivery now also sets the value that it finds, for its own transaction, so that a reload just before the commit changes nothing. That last moment has no test of its own. It costs nothing more.
+**Fix.** That of N460. Each delivery now also sets the value that it finds, for its own transaction, so that a reload just before the commit changes nothing. It costs nothing more.
 
-**Test.** `IndirectWritesTest.aCommitIsSyncedWhateverAProcedureHasSet`, and the case N620.
+**Test.** `IndirectWritesTest.aCommitIsSyncedWhateverAProcedureHasSet`, and the case N620. For the last moment, `SynchronousStandbyTest.aReloadAfterTheLastCheckLeavesTheSyncOn` and the mutant `late-reload-turns-sync-off`.

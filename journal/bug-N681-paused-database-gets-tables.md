@@ -6,6 +6,6 @@
 
 **Cause.** The probe that finds out when an importing database is back went on during a pause, and a read makes the tables of a database that was never used. So would the listing of an `import` that waited.
 
-**Fix.** Nothing is probed during a pause, and a waiting `import` asks about a pause before each new try. That last step has no test of its own. It costs nothing.
+**Fix.** Nothing is probed during a pause, and a waiting `import` asks about a pause before each new try. It costs nothing.
 
-**Test.** `ImportTest.norIsItProbed`, the mutant `paused-database-is-probed`, and the case N681.
+**Test.** `ImportTest.norIsItProbed`, the mutant `paused-database-is-probed`, and the case N681. For the waiting `import`, `ImportOutageTest.anImportThatWaitsForItsListingStopsOnceTheDatabaseIsPaused` and the mutant `waiting-import-ignores-pause`.

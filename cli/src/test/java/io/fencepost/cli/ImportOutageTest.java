@@ -20,11 +20,14 @@ import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Promise 5, by every way in, while "pharmacy" is importing and has been killed. */
 final class ImportOutageTest {
@@ -58,6 +61,32 @@ final class ImportOutageTest {
     assertThat(client.get(PATIENT).parts().values()).containsExactly("\"nuts\"", "\"nuts\"");
     eventually().until(() -> client.get("nobody").unknownParts().isEmpty());
     assertThat(client.get("unfit").unknownParts()).containsExactly("pharmacy");
+  }
+
+  /** It may be in the middle of a restore when it answers again, and a listing may make tables. */
+  @Test
+  void anImportThatWaitsForItsListingStopsOnceTheDatabaseIsPaused(@TempDir Path folder)
+      throws Exception {
+    cluster.processes().kill("pharmacy");
+    Path progress = folder.resolve("progress");
+    Process waiting =
+        CommandRun.builder(
+                "import", "--wait=600", "pharmacy", "--dir", cluster.processes().directory())
+            .redirectErrorStream(true)
+            .redirectOutput(progress.toFile())
+            .start();
+    try {
+      eventually().until(() -> Files.readString(progress).contains("could not be listed"));
+
+      CommandRun.of("database", "pause", "pharmacy", "--dir", cluster.processes().directory())
+          .assertSucceeded();
+
+      eventually().alias("the import stops").until(() -> !waiting.isAlive());
+      assertThat(waiting.exitValue()).isOne();
+      assertThat(progress).content().contains("The database is paused");
+    } finally {
+      waiting.destroyForcibly().waitFor();
+    }
   }
 
   private static void overHttp(HttpNode http, String key) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fencepost.targets.Target;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,26 @@ class SynchronousStandbyTest extends OnEachServer {
       assertThatThrownBy(call::join).hasMessageContaining("standby");
     } finally {
       server.executeAsAdmin("ALTER SYSTEM RESET synchronous_commit");
+      requireStandby("");
+    }
+  }
+
+  /** A session heeds a reload between any two commands, so also just before its commit. */
+  @Test
+  void aReloadAfterTheLastCheckLeavesTheSyncOn() throws SQLException {
+    try (Connection delivery = server.process().connect()) {
+      delivery.setAutoCommit(false);
+      new PostgresAtomicity().requireBeforeCommit(delivery);
+
+      server.executeAsAdmin(
+          "ALTER SYSTEM SET synchronous_commit = off",
+          "ALTER SYSTEM SET work_mem = '5MB'",
+          "SELECT pg_reload_conf()");
+      await().until(() -> Sql.text(delivery, "SHOW work_mem").equals("5MB"));
+
+      assertThat(Sql.text(delivery, "SHOW synchronous_commit")).isEqualTo("on");
+    } finally {
+      server.executeAsAdmin("ALTER SYSTEM RESET synchronous_commit", "ALTER SYSTEM RESET work_mem");
       requireStandby("");
     }
   }
