@@ -10,10 +10,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.ReceiptsReport;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.Saved;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +102,32 @@ class ReceiptBudgetTest {
 
     shard.restartFrom(image -> image.getReceiptsBuilder().clearBytesByKeyPeriod());
     assertThat(shard.report().getReceipts()).isEqualTo(before);
+  }
+
+  @Test
+  void eachHalfOfASplitCountsOnlyItsShareAndStillAnswersRepeats() {
+    SeededShards world = new SeededShards(1);
+    world.found(
+        List.of(Database.newBuilder().setId(1).setName("records").build()),
+        new SeededTables(world));
+    world.pass(20);
+    List<Request.Builder> patches =
+        IntStream.range(0, 20).mapToObj(n -> keyed(n).setEntity("patient/" + n)).toList();
+    List<Saved> answers = patches.stream().map(it -> world.ask(it).getSaved()).toList();
+    world.ask(unkeyed(0, 0));
+    ReceiptsReport whole = world.leaderOf(PATIENT).report().orElseThrow().getReceipts();
+    assertThat(whole.getUnkeyedBytes()).isPositive();
+
+    world.splitSomewhere();
+    world.pass(50);
+
+    assertThat(world.leaders()).hasSize(2);
+    for (Shard half : world.leaders()) {
+      ReceiptsReport counted = half.report().orElseThrow().getReceipts();
+      assertThat(counted.getKeyedBytes()).as("of keys").isEqualTo((whole.getKeyedBytes() + 1) / 2);
+      assertThat(counted.getUnkeyedBytes()).isEqualTo((whole.getUnkeyedBytes() + 1) / 2);
+    }
+    assertThat(patches.stream().map(it -> world.ask(it).getSaved())).isEqualTo(answers);
   }
 
   private Request.Builder keyed(int number) {

@@ -8,6 +8,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Chains {
   private static final int MAX_CHAINS = 20_000;
   private static final int FETCH_GROWTH = 8;
+
+  /** A batch more than the sweep keeps in hand. The database may be hanging, so no more. */
+  private static final int MAX_CHAINS_WITH_MISSED = 5_000;
 
   /** Ready to send, with a fresh update. These go first. */
   private final ArrayDeque<Chain> readyFresh = new ArrayDeque<>();
@@ -43,6 +48,10 @@ final class Chains {
   private final Map<String, Chain> byEntity = new HashMap<>();
   private final List<Chain> finishedDuringFetch = new ArrayList<>();
   private final Set<String> shelvedDuringFetch = new HashSet<>();
+
+  /** Entities that were shelved unseen, because batches or a probe took long. */
+  private final Set<String> missed = new LinkedHashSet<>();
+
   private long nextPosition;
   private int held;
   private boolean fetching;
@@ -80,6 +89,24 @@ final class Chains {
         takeUp(entry);
       }
     }
+  }
+
+  /** As far as there is room. They then go before the sweep. */
+  void takeUpMissed() {
+    Iterator<String> entities = missed.iterator();
+    while (entities.hasNext() && byEntity.size() - held < MAX_CHAINS_WITH_MISSED) {
+      String entity = entities.next();
+      entities.remove();
+      Chain chain = queue.isParked(entity) ? null : adopt(entity);
+      if (chain != null) {
+        file(chain);
+      }
+    }
+  }
+
+  /** The database has not been there for them, so they are backlog like the rest. */
+  void forgetMissed() {
+    missed.clear();
   }
 
   /** Its chains are in no other batch until they are filed again. It may be empty. */
@@ -195,6 +222,8 @@ final class Chains {
       }
       chain.behind = true;
       file(chain);
+    } else if (chain == null && missed.size() < Batch.MAX_ENTRIES) {
+      missed.add(entry.entity());
     }
   }
 

@@ -131,6 +131,9 @@ public final class Courier {
     if (!isDelivering()) {
       catchUp.makeRoomForOthers(nowNanos);
     }
+    if (queue.isPaused()) {
+      chains.forgetMissed();
+    }
     if (queue.count() == 0) {
       return;
     }
@@ -190,6 +193,7 @@ public final class Courier {
 
   /** Fresh updates gather for a moment, since each batch costs the database a sync. */
   private void deliver(long nowNanos) {
+    chains.takeUpMissed();
     if (nowNanos >= nextDeliveryNanos && inFlight.size() < MAX_BATCHES_IN_FLIGHT) {
       nextDeliveryNanos = nextBeat(nowNanos, settings.deliveryMillis() * 1_000_000L);
       chains.takeUpLine();
@@ -292,6 +296,9 @@ public final class Courier {
 
   private void failed(Batch batch, String why, long sentNanos) {
     health.failed(batch, why, sentNanos);
+    if (health.isDown()) {
+      chains.forgetMissed();
+    }
     if (batch.kind != Batch.Kind.RETRY) {
       batch.items.forEach(item -> chains.leftOpen(item.chain()));
     }

@@ -1,5 +1,6 @@
 package io.fencepost.core.state;
 
+import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
@@ -31,6 +32,11 @@ final class BytesByAge {
     older.clear();
     total -= dropped;
     return dropped;
+  }
+
+  /** No count becomes 0, since replay goes by whether there is any. */
+  BytesByAge times(double share) {
+    return new BytesByAge(Maps.transformValues(bytes, all -> (long) Math.ceil(all * share)));
   }
 
   Map<Long, Long> image() {

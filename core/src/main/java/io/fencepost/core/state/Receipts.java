@@ -33,8 +33,8 @@ public final class Receipts {
   private final CommitReceipts commits;
   private final TreeMap<Long, Long> tokenAtMillis;
   private final TreeMap<Long, Long> bornMillisBySecond;
-  private final BytesByAge ofKeys;
-  private final BytesByAge withParts;
+  private BytesByAge ofKeys;
+  private BytesByAge withParts;
   private ReceiptHorizon horizon;
   private long highestToken;
 
@@ -153,6 +153,21 @@ public final class Receipts {
         .putAllBytesByKeyPeriod(ofKeys.image())
         .putAllBytesByBornSecond(withParts.image())
         .build();
+  }
+
+  /**
+   * Both halves of a split keep all receipts until they expire, but each counts only its share of
+   * them, since it has only a share of the budget. Returns the child's image.
+   */
+  ReceiptsImage divide(double childsShare) {
+    ReceiptsImage child =
+        image().toBuilder()
+            .putAllBytesByKeyPeriod(ofKeys.times(childsShare).image())
+            .putAllBytesByBornSecond(withParts.times(childsShare).image())
+            .build();
+    ofKeys = ofKeys.times(1 - childsShare);
+    withParts = withParts.times(1 - childsShare);
+    return child;
   }
 
   private void store(String entity, Receipt receipt) {

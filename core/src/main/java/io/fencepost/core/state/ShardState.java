@@ -228,6 +228,8 @@ public final class ShardState {
         queues.all().forEach(queue -> queue.beginShedding(range));
       }
       ShardImage.Builder child = image().get().toBuilder().setInherited(true);
+      double childsShare = (double) (range.getUntil() - at) / (range.getUntil() - range.getFrom());
+      child.setReceipts(receipts.divide(childsShare));
       splits.found(begin.getSplit(), child.setRange(range.toBuilder().setFrom(at)).build());
       keepOnly(range.toBuilder().setUntil(at).build());
     }

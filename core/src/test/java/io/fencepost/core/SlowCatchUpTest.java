@@ -1,0 +1,86 @@
+package io.fencepost.core;
+
+import static io.fencepost.core.Requests.commit;
+import static io.fencepost.core.Requests.lock;
+import static io.fencepost.core.Requests.part;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.QueueControl;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A batch takes longer than an update stays in the line, and the backlog fills every place. */
+class SlowCatchUpTest {
+  private static final int BACKLOG = 30_000;
+
+  private final LoneShard shard = new LoneShard(Map.of());
+
+  SlowCatchUpTest() {
+    shard.bringPharmacyBack();
+    write("first");
+    shard.pass(ofSeconds(1));
+  }
+
+  @Test
+  void freshUpdatesStillOvertakeTheBacklog() {
+    pause(true);
+    write("old/first");
+    pileUp();
+    shard.delayAnswers("pharmacy", ofSeconds(4));
+    pause(false);
+
+    assertThatFreshUpdatesOvertakeWithin(ofSeconds(4));
+  }
+
+  @Test
+  void soDoThoseThatComeWhileTheDatabaseIsBackAndHasYetToAnswer() {
+    shard.takePharmacyDown();
+    write("old/first");
+    shard.pass(ofSeconds(1));
+    pileUp();
+    shard.bringPharmacyBack();
+    shard.delayAnswers("pharmacy", ofSeconds(4));
+
+    // The outage began with a burst, so 20,000 entities are in hand, and go first.
+    assertThatFreshUpdatesOvertakeWithin(ofSeconds(40));
+  }
+
+  private void pileUp() {
+    for (int n = 0; n < BACKLOG; n++) {
+      write("old/" + n);
+    }
+    shard.pass(ofSeconds(5));
+  }
+
+  private void assertThatFreshUpdatesOvertakeWithin(Duration time) {
+    List<String> fresh = new ArrayList<>();
+    for (int n = 0; n < 20; n++) {
+      shard.pass(ofMillis(300));
+      fresh.add("the sweep's last/" + n);
+      write(fresh.get(n));
+    }
+    shard.pass(time);
+
+    assertThat(shard.pharmacyQueue().getPending()).isGreaterThan(BACKLOG / 5);
+    assertThat(shard.delivered().stream().filter(fresh::contains))
+        .as("fresh updates that were offered")
+        .hasSameSizeAs(fresh);
+    shard.pass(ofSeconds(120));
+    assertThat(shard.delivered()).doesNotHaveDuplicates().hasSize(2 + BACKLOG + fresh.size());
+  }
+
+  private void pause(boolean paused) {
+    shard.control(QueueControl.newBuilder().setDatabase("pharmacy").setPaused(paused));
+  }
+
+  private void write(String entity) {
+    long token = shard.ask(lock(entity)).getGranted().getToken();
+    assertThat(shard.ask(commit(token, part("pharmacy", "1")).setEntity(entity)).hasSaved())
+        .isTrue();
+  }
+}
