@@ -38,6 +38,8 @@ import picocli.CommandLine.Parameters;
 final class DatabaseRemoveCommand implements Callable<Integer> {
   private static final String LACKS =
       "%1$s lacks updates whose only copy is in the records. %2$s Run `fencepost database resync %1$s` first, or give --discard-backlog to lose them.";
+  private static final String AHEAD =
+      "%1$s has tokens that were never committed, so it may not hold what the records do. %2$s Look at what `fencepost database verify %1$s` lists as ahead, and give --discard-backlog to lose the records' side.";
   private static final String KEPT = "It was not removed, and is listed as before.";
 
   @Mixin private Endpoints endpoints;
@@ -121,6 +123,9 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
           "%s could not be compared with the records, so it may lack updates. %s Mend it, or give --discard-backlog to lose whatever it lacks. %s"
               .formatted(name, KEPT, Throwables.getRootCause(failed).getMessage()),
           failed);
+    }
+    if (tally.count(Standing.AHEAD) > 0) {
+      throw new IllegalStateException(AHEAD.formatted(name, KEPT));
     }
     return tally.count(Standing.BEHIND, Standing.DIFFERENT, Standing.UNADOPTED) > 0;
   }

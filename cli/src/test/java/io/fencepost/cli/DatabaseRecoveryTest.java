@@ -87,6 +87,15 @@ class DatabaseRecoveryTest {
   }
 
   @Test
+  void norIsOneRemovedWhoseRowWasOverwrittenUnderAHigherToken() throws Exception {
+    writeBehindTheClustersBack("a", 1L << 45, deliver("a", "1"));
+
+    assertThat(database("remove", "pharmacy", "--yes", "--wait-seconds=120").err())
+        .as("the answer to the removal")
+        .contains("never committed", "listed as before");
+  }
+
+  @Test
   void aDatabaseThatIsAheadIsReportedAgainUntilItIsRestored() throws Exception {
     LocalCluster processes = cluster.processes();
     long first = deliver("a", "1");

@@ -48,6 +48,12 @@ interface Dialect {
     return List.of();
   }
 
+  /** The same for those that it may give a value to, but cheap enough for every transaction. */
+  default List<Enumeration> enumerationsUsedBy(Connection connection, String sql)
+      throws SQLException {
+    return List.of();
+  }
+
   /** A regular expression for the strings and quoted names, in which a colon is no parameter. */
   String quotedText();
 

@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -16,6 +17,13 @@ record Enumeration(String owner, String place, boolean isSet, List<String> membe
   static Enumeration of(String owner, String place, String type) {
     List<String> members = MEMBER.matcher(type).results().map(it -> it.group(1)).toList();
     return new Enumeration(owner, place, type.startsWith("set"), members);
+  }
+
+  static Optional<String> misreaderAmong(List<Enumeration> types) {
+    return types.stream()
+        .filter(Enumeration::hasMisplacedNumber)
+        .map(Enumeration::owner)
+        .findFirst();
   }
 
   boolean isBits() {

@@ -1,9 +1,13 @@
 package io.fencepost.targets.jdbc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Ascii;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +32,11 @@ sealed interface Form {
   /** The form of the server's text for something that has such a value within it. */
   default Form ofText() {
     return Scalar.TEXT;
+  }
+
+  /** Whether the field has a spelling that is never written, but may be that of what is held. */
+  default boolean isOutdated(JsonNode field) {
+    return false;
   }
 
   enum Scalar implements Form {
@@ -71,6 +80,39 @@ sealed interface Form {
 
     private static boolean sameTime(String wanted, String found) {
       return Times.normalize(wanted).equals(Times.normalize(found));
+    }
+  }
+
+  /** An earlier version adopted it as text such as "$1,234.50". */
+  record Money() implements Form {
+    private static final Pattern DOLLARS = Pattern.compile("-?\\$\\d{1,3}(,\\d{3}){0,6}\\.\\d\\d");
+
+    @Override
+    public boolean isOutdated(JsonNode field) {
+      return DOLLARS.matcher(field.asText()).matches();
+    }
+
+    @Override
+    public boolean sameValue(JsonNode field, JsonNode held) {
+      return Scalar.NUMBER.sameValue(
+          isOutdated(field) ? TextNode.valueOf(field.asText().replaceAll("[$,]", "")) : field,
+          held);
+    }
+  }
+
+  /** MariaDB's bytes, which an earlier version adopted as the text that they are in UTF-8. */
+  record Binary() implements Form {
+    @Override
+    public boolean isOutdated(JsonNode field) {
+      return field.isTextual() && !Bytes.areSpelled(field.asText());
+    }
+
+    @Override
+    public boolean sameValue(JsonNode field, JsonNode held) {
+      return isOutdated(field)
+          ? UTF_8.newEncoder().canEncode(field.asText())
+              && Bytes.spell(field.asText().getBytes(UTF_8)).equals(held.asText())
+          : Scalar.HEX.sameValue(field, held);
     }
   }
 

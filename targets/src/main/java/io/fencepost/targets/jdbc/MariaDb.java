@@ -159,6 +159,13 @@ record MariaDb(String url) implements Dialect {
   }
 
   @Override
+  public List<Enumeration> enumerationsUsedBy(Connection connection, String sql)
+      throws SQLException {
+    return MariaDbCatalogue.enumerationsUsedBy(
+        connection, MariaDbCatalogue.statement(connection, sql), NamedStatement.outline(this, sql));
+  }
+
+  @Override
   public String quotedText() {
     return "'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"|`[^`]*`|#[^\\n]*";
   }

@@ -3,16 +3,38 @@ package io.fencepost.targets.jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What the account can see of the server's tables and stored programs, apart from its own. */
 final class MariaDbCatalogue {
   private static final String NOT_THE_SERVERS =
       " NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')";
+
+  private static final String COLUMNS =
+      """
+      SELECT table_schema, table_name, column_name, column_type FROM information_schema.columns
+      WHERE data_type IN ('enum', 'set', 'bit') AND table_schema"""
+          + NOT_THE_SERVERS;
+
+  private static final String PARAMETERS =
+      """
+      SELECT specific_schema, specific_name, IF(routine_type = 'PROCEDURE', ordinal_position, ''),
+        dtd_identifier FROM information_schema.parameters
+      WHERE data_type IN ('enum', 'set', 'bit') AND ordinal_position > 0 AND specific_schema"""
+          + NOT_THE_SERVERS;
+
+  /** What may be a routine with arguments, in an outline. A quoted name is a row of apostrophes. */
+  private static final Pattern CALLED =
+      Pattern.compile(
+          "(?:(?<schema>'++|[\\w$]++)\\s*+\\.\\s*+)?(?<name>'++|[\\w$]++)\\s*+\\(",
+          Pattern.UNICODE_CHARACTER_CLASS);
 
   /**
    * @param name for a trigger, that of its table
@@ -88,21 +110,37 @@ final class MariaDbCatalogue {
 
   static List<Enumeration> enumerations(Connection connection, Entry statement)
       throws SQLException {
-    String query =
-        """
-        SELECT table_schema, table_name, column_name, column_type FROM information_schema.columns
-        WHERE data_type IN ('enum', 'set', 'bit') AND table_schema %1$s
-        UNION ALL
-        SELECT specific_schema, specific_name, IF(routine_type = 'PROCEDURE', ordinal_position, ''),
-          dtd_identifier FROM information_schema.parameters
-        WHERE data_type IN ('enum', 'set', 'bit') AND ordinal_position > 0 AND specific_schema %1$s"""
-            .formatted(NOT_THE_SERVERS);
+    return enumerations(connection, statement, COLUMNS + " UNION ALL " + PARAMETERS, List.of());
+  }
+
+  /** With these conditions the server opens few tables, and reads few routines. */
+  static List<Enumeration> enumerationsUsedBy(
+      Connection connection, Entry statement, String outline) throws SQLException {
+    Set<List<String>> called = new HashSet<>();
+    for (Matcher call = CALLED.matcher(outline); call.find(); ) {
+      String schema = MariaDbInspector.nameIn(statement.text, call, "schema");
+      String name = MariaDbInspector.nameIn(statement.text, call, "name");
+      called.add(List.of(schema.isEmpty() ? statement.schema : schema, name));
+    }
+    String columns = COLUMNS + " AND LOCATE(LOWER(CONVERT(table_name USING utf8mb4)), LOWER(?))";
+    List<Enumeration> found =
+        new ArrayList<>(enumerations(connection, statement, columns, List.of(statement.text)));
+    for (List<String> routine : called) {
+      String parameters = PARAMETERS + " AND specific_schema = ? AND specific_name = ?";
+      found.addAll(enumerations(connection, statement, parameters, routine));
+    }
+    return found;
+  }
+
+  private static List<Enumeration> enumerations(
+      Connection connection, Entry statement, String query, List<String> arguments)
+      throws SQLException {
     Sql.RowReader<Optional<Enumeration>> ifNamed =
         row ->
             statement.mayName(new Entry(row.getString(1), row.getString(2), ""))
                 ? Optional.of(Enumeration.of(row.getString(2), row.getString(3), row.getString(4)))
                 : Optional.empty();
-    return Sql.query(connection, query, List.of(), ifNamed).stream()
+    return Sql.query(connection, query, arguments, ifNamed).stream()
         .flatMap(Optional::stream)
         .toList();
   }

@@ -46,7 +46,7 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
     PRINTED(Scalar.HEX),
     TEXT(Scalar.TEXT),
     JSON(Scalar.JSON),
-    BYTES(Scalar.HEX);
+    BYTES(new Form.Binary());
 
     @SuppressWarnings("ImmutableEnumChecker") // Every form is.
     private final Form form;

@@ -44,8 +44,34 @@ final class Positions {
             () -> new Destinations(sql, NamedStatement.outline(dialect, sql)).storedWhole());
   }
 
-  void requireNoneAmong(Connection connection, List<JsonNode> arguments) throws SQLException {
+  /** What arguments are judged by, which may be some seconds old. Call this before the others. */
+  List<Enumeration> known(Connection connection) throws SQLException {
     bill.fault(connection, this::lookAgain);
+    return named;
+  }
+
+  /**
+   * Once the statement has run, its locks keep its tables and routines as they are. If there is
+   * more than was known, the transaction fails as in a deadlock, and so is run again.
+   */
+  void requireNoMoreThan(Connection connection, List<Enumeration> known) throws SQLException {
+    if (!known.containsAll(dialect.enumerationsUsedBy(connection, statement.sql()))) {
+      lookAgain(connection);
+      if (!known.containsAll(named)) {
+        throw new SQLException("A column or a parameter has just changed its type.", "40001");
+      }
+    }
+  }
+
+  /** A table or routine in which a bound number would become another. A repair counts at once. */
+  Optional<String> misreaderOfNumbers(Connection connection) throws SQLException {
+    if (Enumeration.misreaderAmong(named).isPresent()) {
+      lookAgain(connection);
+    }
+    return Enumeration.misreaderAmong(named);
+  }
+
+  void requireNoneAmong(Connection connection, List<JsonNode> arguments) throws SQLException {
     // A repair of the column counts at once.
     if (faultAmong(arguments).isPresent()) {
       lookAgain(connection);

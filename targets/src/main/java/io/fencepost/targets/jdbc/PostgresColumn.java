@@ -42,7 +42,7 @@ record PostgresColumn(String name, String declared, PostgresTypes.Type type) imp
 
   @Override
   public Form form() {
-    return type.form();
+    return type.encoding() == Encoding.MONEY ? new Form.Money() : type.form();
   }
 
   @Override
@@ -105,7 +105,7 @@ record PostgresColumn(String name, String declared, PostgresTypes.Type type) imp
     boolean isJson = type.encoding() == Encoding.JSON;
     boolean isNested = type.encoding() == Encoding.ARRAY || type.encoding() == Encoding.COMPOSITE;
     boolean isNumeric =
-        form() == Form.Scalar.NUMBER || form().equals(new Form.ArrayOf(Form.Scalar.NUMBER));
+        type.form() == Form.Scalar.NUMBER || form().equals(new Form.ArrayOf(Form.Scalar.NUMBER));
     if ((isNumeric || isNested || type.base().equals("jsonb"))
         && Numbers.zerosIn(field, isNumeric) > MAX_ZEROS) {
       throw new Unfit("The exponents in the field for " + name + " are too large.");

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Changes a mapped table's rows within one transaction, and reads back what it wrote. Even in their
@@ -64,7 +65,8 @@ final class RowWriter {
   }
 
   /** No key comes twice. */
-  void put(List<Row> rows) throws SQLException {
+  void put(List<Row> given) throws SQLException {
+    List<Row> rows = respelled(given);
     Map<Set<Integer>, List<Row>> updates = new LinkedHashMap<>();
     List<Row> inserts = new ArrayList<>();
     for (Row row : rows) {
@@ -96,6 +98,38 @@ final class RowWriter {
       requireGone(List.copyOf(deleted));
       readBack(List.copyOf(lastPut.values()));
     }
+  }
+
+  /** An outdated field that means what its column holds is written as the column gives it. */
+  private List<Row> respelled(List<Row> rows) throws SQLException {
+    Map<String, Row> outdated = new HashMap<>();
+    for (Row row : rows) {
+      if (IntStream.range(0, columns.size())
+          .anyMatch(i -> columns.get(i).form().isOutdated(row.values().get(i)))) {
+        outdated.put(row.key(), row);
+      }
+    }
+    if (outdated.isEmpty()) {
+      return rows;
+    }
+    table
+        .read(
+            List.copyOf(outdated.keySet()),
+            Ration.inPassing(),
+            found -> respelled(outdated.getOrDefault(found.key(), found), found))
+        .forEach(row -> outdated.replace(row.key(), row));
+    return rows.stream().map(row -> outdated.getOrDefault(row.key(), row)).toList();
+  }
+
+  private Row respelled(Row row, Row found) {
+    List<JsonNode> values = new ArrayList<>(row.values());
+    for (int i = 0; i < columns.size(); i++) {
+      Form form = columns.get(i).form();
+      if (form.isOutdated(values.get(i)) && form.same(values.get(i), found.values().get(i))) {
+        values.set(i, found.values().get(i));
+      }
+    }
+    return new Row(row.key(), values);
   }
 
   private void requireGone(List<String> keys) throws SQLException {

@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +24,6 @@ final class Statements implements Way {
   private static final String UNCAST =
       "%1$s has an ENUM or SET of numbers, which would take a bound number for a position. So a number is rejected unless the statement says CAST(:%2$s AS CHAR) for such a column, and CAST(:%2$s AS SIGNED) or the like for any other.";
 
-  private final Map<String, CleanBill> bills = new ConcurrentHashMap<>();
   private final Map<NamedStatement, Positions> positions = new ConcurrentHashMap<>();
   private final Dialect dialect;
   private final FenceTable fence;
@@ -57,6 +57,7 @@ final class Statements implements Way {
   public void write(Connection connection, List<Write> writes) throws SQLException {
     NamedStatement current = write;
     List<List<JsonNode>> runs = new ArrayList<>();
+    Map<Positions, List<Enumeration>> judgedBy = new HashMap<>();
     for (Write each : writes) {
       NamedStatement needed = statementFor(each);
       if (!needed.equals(current)) {
@@ -65,12 +66,16 @@ final class Statements implements Way {
         current = needed;
       }
       List<JsonNode> arguments = needed.arguments(each);
-      requirePlainNumbers(connection, needed, arguments);
       Positions guard = positions.computeIfAbsent(needed, it -> new Positions(dialect, it));
+      judgedBy.putIfAbsent(guard, guard.known(connection));
+      requirePlainNumbers(connection, guard, needed.uncastNumberAmong(arguments));
       guard.requireNoneAmong(connection, arguments);
       runs.add(guard.withPlainBits(arguments));
     }
     dialect.runEach(connection, current.sql(), runs);
+    for (Map.Entry<Positions, List<Enumeration>> each : judgedBy.entrySet()) {
+      each.getKey().requireNoMoreThan(connection, each.getValue());
+    }
   }
 
   /** Only the restore statement is bound to be right whatever the state was. */
@@ -111,7 +116,7 @@ final class Statements implements Way {
             "The server accepts the statements. They were not run, so what a procedure or a trigger"
                 + " does is untested."));
     for (String sql : statements) {
-      misreaderOfNumbers(connection, sql)
+      Enumeration.misreaderAmong(dialect.enumerationsNamedBy(connection, sql))
           .map(name -> Findings.warning("mapping", UNCAST.formatted(name, "value.FIELD")))
           .filter(warning -> !findings.contains(warning))
           .ifPresent(findings::add);
@@ -125,28 +130,15 @@ final class Statements implements Way {
   }
 
   /** No server says where a parameter goes, so the statement must say what each is. */
-  private void requirePlainNumbers(
-      Connection connection, NamedStatement statement, List<JsonNode> arguments)
-      throws SQLException {
-    Optional<String> field = statement.uncastNumberAmong(arguments);
-    if (field.isEmpty()) {
+  private static void requirePlainNumbers(
+      Connection connection, Positions guard, Optional<String> uncastField) throws SQLException {
+    if (uncastField.isEmpty()) {
       return;
     }
-    Optional<String> misreader =
-        bills
-            .computeIfAbsent(statement.sql(), sql -> new CleanBill())
-            .fault(connection, it -> misreaderOfNumbers(it, statement.sql()));
+    Optional<String> misreader = guard.misreaderOfNumbers(connection);
     if (misreader.isPresent()) {
-      throw new Unfit(UNCAST.formatted(misreader.get(), field.get()));
+      throw new Unfit(UNCAST.formatted(misreader.get(), uncastField.get()));
     }
-  }
-
-  private Optional<String> misreaderOfNumbers(Connection connection, String sql)
-      throws SQLException {
-    return dialect.enumerationsNamedBy(connection, sql).stream()
-        .filter(Enumeration::hasMisplacedNumber)
-        .map(Enumeration::owner)
-        .findFirst();
   }
 
   private NamedStatement statementFor(Write each) throws Unfit {

@@ -101,6 +101,24 @@ class ExactValuesTest extends OnEachServer {
   }
 
   @Test
+  void aFieldThatAnEarlierVersionAdoptedAsTextMayStayAsItIs() {
+    createTable("n int, v " + server.either("money", "blob"));
+    server.execute("INSERT INTO t VALUES (1, 0, %s)".formatted(server.either("-1234.5", "'hi'")));
+    Target target = connect("{columns: {table: t, key_column: id, fields: {n: n, v: v}}}");
+    String part = json("{'n':%d,'v':'%s'}");
+    Write same = write("1", 1, 0, part.formatted(1, server.either("-$1,234.50", "hi")));
+    Write other = write("1", 2, 1, part.formatted(2, server.either("$1,234.50", "Hi")));
+
+    assertThat(verdicts(target, same, other))
+        .as("Verdicts for the earlier spelling")
+        .containsExactly(APPLIED, REJECTED);
+    HeldRow row = read(target, 1);
+    assertThat(row.getValue().toStringUtf8()).containsAnyOf("-1234.5", "x6869");
+    assertThat(target.matches(same.getValue(), row.getValue())).isTrue();
+    assertThat(target.matches(other.getValue(), row.getValue())).isFalse();
+  }
+
+  @Test
   void aRowThatNoPartCouldLeaveIsUnfitAndNeverInStep() {
     createTable("v int, whole text");
     server.execute(

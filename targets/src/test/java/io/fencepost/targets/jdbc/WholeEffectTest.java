@@ -366,6 +366,44 @@ class WholeEffectTest extends OnEachServer {
   }
 
   @Test
+  void aColumnThatHasJustBecomeBitsOrAnEnumerationCountsAtOnce() {
+    if (server == Server.MARIADB) {
+      server.execute("CREATE TABLE t (v int)");
+      Target target = connect(statement("INSERT INTO `t` (v) VALUES (:value.n) -- 😀"));
+      offer(target, write("1", 1, 0, json("{'n':7}")));
+
+      server.execute("DELETE FROM t", "ALTER TABLE t MODIFY v bit(32)");
+      offer(target, write("2", 1, 0, json("{'n':3E+1}")));
+      assertThat(server.query("SELECT v + 0 FROM t")).containsExactly("30");
+
+      server.execute("DELETE FROM t", "ALTER TABLE t MODIFY v enum('a', 'b')");
+      assertThat(verdicts(target, write("3", 1, 0, json("{'n':'2'}")))).containsExactly(REJECTED);
+
+      server.execute("ALTER TABLE t MODIFY v enum('2', '1')");
+      assertThat(verdicts(target, write("4", 1, 0, json("{'n':1}")))).containsExactly(REJECTED);
+      assertThat(server.query("SELECT v FROM t")).isEmpty();
+    }
+  }
+
+  @Test
+  void andSoDoesSuchAParameter() {
+    if (server == Server.MARIADB) {
+      String procedure =
+          "CREATE OR REPLACE PROCEDURE put(n %s) SQL SECURITY INVOKER INSERT INTO t VALUES (n)";
+      server.execute("CREATE TABLE t (v text)", procedure.formatted("text"));
+      Target target = connect(statement("CALL Put (:value.n)"));
+      offer(target, write("1", 1, 0, json("{'n':'7'}")));
+      server.execute(procedure.formatted("enum('a', 'b')"));
+
+      assertThat(
+              verdicts(
+                  target, write("2", 1, 0, json("{'n':'2'}")), write("3", 1, 0, json("{'n':'a'}"))))
+          .containsExactly(REJECTED, APPLIED);
+      assertThat(server.query("SELECT v FROM t")).containsExactly("7", "a");
+    }
+  }
+
+  @Test
   void aRepeatWhoseRowIsThereNeedsNoDeletedKeys() {
     if (server == Server.POSTGRES) {
       server.execute("CREATE TABLE t (id text PRIMARY KEY, v int)");

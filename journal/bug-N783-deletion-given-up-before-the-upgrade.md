@@ -1,0 +1,12 @@
+# N783. A deletion that was given up under cffc0f2 makes the next update park
+
+**How it showed.** A deletion in a mapped table was given up. After the upgrade, the entity's next update was rejected, as one that began from a deleted part although no deletion was ever delivered.
+
+**Who found it.** Found by an independent tester of upgrades, on real processes.
+
+**Cause.** Commit cffc0f2 did not note such a key among the deleted ones. The database then looks just as it does for a row that the same version misread as a deletion (N241).
+
+**Still open.** No fix was built. Letting the update pass would let it overwrite a misread row, which loses data. Only the shard's list of given-up updates tells the two apart, and a write does not carry it.
+Nothing is lost: commit the part again, and give the rejected update up.
+
+**Test.** The case N783, which is expected to fail.
