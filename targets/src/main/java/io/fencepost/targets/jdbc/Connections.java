@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.JdbcAddress;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -93,7 +94,9 @@ final class Connections implements AutoCloseable {
     config.setMaximumPoolSize(size);
     config.setMinimumIdle(0);
     config.setInitializationFailTimeout(-1);
-    config.setConnectionTimeout(Dialect.CONNECT_SECONDS * 1_000);
+    // The driver waits for each silent host in turn.
+    int hosts = JdbcAddress.parse(dialect.url()).hostsWithPorts().size();
+    config.setConnectionTimeout(hosts * Dialect.CONNECT_SECONDS * 1_000L);
     config.setValidationTimeout(1_000);
     config.setAutoCommit(false);
     // A lock must return the latest token, and must not cover the gaps between rows.

@@ -275,7 +275,7 @@ public final class JdbcTarget implements StampedTarget {
     checkArgument(
         url.startsWith("jdbc:mariadb:") || url.startsWith("jdbc:mysql:"),
         "A JDBC URL must begin with jdbc:postgresql:, jdbc:mariadb: or jdbc:mysql:.");
-    return new MariaDb(url.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:"));
+    return MariaDb.at(url);
   }
 
   private static Way wayOf(Dialect dialect, Database database) {

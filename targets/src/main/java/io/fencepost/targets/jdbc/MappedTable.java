@@ -249,7 +249,7 @@ final class MappedTable implements Way {
             : Findings.problem(
                 "mapping", layout.key() + " may name several rows. Give it a unique index."));
     for (String column : inspector.requiredColumns(connection, layout.table())) {
-      if (!column.equals(layout.key()) && !layout.columns().contains(column)) {
+      if (isUnmapped(column)) {
         findings.add(
             Findings.warning(
                 "mapping",
@@ -257,7 +257,20 @@ final class MappedTable implements Way {
                     .formatted(column)));
       }
     }
+    for (var drawn : inspector.forbiddenSequences(connection, layout.table()).entrySet()) {
+      if (isUnmapped(drawn.getKey())) {
+        findings.add(
+            Findings.problem(
+                "rights",
+                "No row can be inserted, since %s draws from the sequence %s. Grant USAGE on it."
+                    .formatted(drawn.getKey(), drawn.getValue())));
+      }
+    }
     return findings;
+  }
+
+  private boolean isUnmapped(String column) {
+    return !column.equals(layout.key()) && !layout.columns().contains(column);
   }
 
   @Override

@@ -76,6 +76,17 @@ record MariaDb(String url) implements Dialect {
     System.setProperty("mariadb.logging.disable", "true");
   }
 
+  /**
+   * In a mode such as {@code sequential}, the driver would replace a lost connection unseen, and so
+   * commit an empty transaction in a session without Fencepost's settings. Without a mode it only
+   * connects to the first host that answers. Under {@code replication} all others are replicas.
+   */
+  static MariaDb at(String url) {
+    return new MariaDb(
+        url.replaceFirst("^(jdbc:\\w+:replication://[^,/]*)[^/]*", "$1")
+            .replaceFirst("^jdbc:\\w+(:[a-z-]+)?://", "jdbc:mariadb://"));
+  }
+
   @Override
   public Properties driverProperties() {
     Properties properties = new Properties();

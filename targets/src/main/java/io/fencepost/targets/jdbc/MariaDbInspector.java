@@ -83,6 +83,12 @@ final class MariaDbInspector implements Inspector {
               "durability",
               "Recovery undoes commits that the binary log lost. Set sync_binlog = 1."));
     }
+    if (holds(connection, "@@log_bin AND @@sql_log_bin AND @@binlog_format = 'STATEMENT'")) {
+      findings.add(
+          Findings.problem(
+              "connection",
+              "InnoDB would refuse every write under READ COMMITTED. Set binlog_format to MIXED or ROW."));
+    }
     if (MariaDb.isReadOnly(connection)) {
       findings.add(Findings.problem("rights", "The server is read-only. Name the primary."));
     }

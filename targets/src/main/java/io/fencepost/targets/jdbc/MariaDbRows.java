@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.fencepost.targets.jdbc.MariaDbColumn.Description;
 import io.fencepost.targets.jdbc.MariaDbColumn.Encoding;
@@ -20,12 +21,16 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Fields are bound one by one, and the server converts them in its strict mode. */
 final class MariaDbRows implements Rows {
   /** A column takes up to three. */
   private static final int MAX_VALUES = 65_535 / 3;
+
+  /** Neighbours in a batch that are written in the same time zone. */
+  private record Stretch(String prefix, List<Row> rows) {}
 
   private final Connection connection;
   private final Layout layout;
@@ -114,13 +119,19 @@ final class MariaDbRows implements Rows {
 
   @Override
   public void insert(List<Row> rows) throws SQLException {
+    for (Stretch stretch : stretchesOf(rows)) {
+      insert(stretch.prefix(), stretch.rows());
+    }
+  }
+
+  private void insert(String prefix, List<Row> rows) throws SQLException {
     for (List<Row> some : Lists.partition(rows, MAX_VALUES / (columns.size() + 1))) {
       for (List<Row> piece : Sql.pieces(some)) {
         List<@Nullable Object> parameters = new ArrayList<>();
         for (Row row : piece) {
           parameters.addAll(parametersOf(row, Set.of()));
         }
-        Sql.update(connection, insertSql(piece.size()), parameters);
+        Sql.update(connection, prefix + insertSql(piece.size()), parameters);
       }
     }
   }
@@ -128,11 +139,15 @@ final class MariaDbRows implements Rows {
   /** Not an upsert, which would want the unmapped columns and could hit another unique key. */
   @Override
   public int update(List<Row> rows, Set<Integer> unchanged) throws SQLException {
-    List<List<@Nullable Object>> runs = new ArrayList<>();
-    for (Row row : rows) {
-      runs.add(parametersOf(row, unchanged));
+    int updated = 0;
+    for (Stretch stretch : stretchesOf(rows)) {
+      List<List<@Nullable Object>> runs = new ArrayList<>();
+      for (Row row : stretch.rows()) {
+        runs.add(parametersOf(row, unchanged));
+      }
+      updated += MariaDb.updateEach(connection, stretch.prefix() + updateSql(unchanged), runs);
     }
-    return MariaDb.updateEach(connection, updateSql(unchanged), runs);
+    return updated;
   }
 
   @Override
@@ -282,11 +297,32 @@ final class MariaDbRows implements Rows {
         : "CONVERT(? USING %s) COLLATE %s".formatted(keyColumn.charset(), keyColumn.collation());
   }
 
+  private List<Stretch> stretchesOf(List<Row> rows) throws SQLException {
+    Set<String> unspellable =
+        MariaDbTimestamps.unspellable(
+            connection, rows.stream().flatMap(this::timestampsOf).toList());
+    List<Stretch> stretches = new ArrayList<>();
+    for (Row row : rows) {
+      String prefix =
+          timestampsOf(row).anyMatch(unspellable::contains) ? timestamps.statementPrefix() : "";
+      if (stretches.isEmpty() || !Iterables.getLast(stretches).prefix().equals(prefix)) {
+        stretches.add(new Stretch(prefix, new ArrayList<>()));
+      }
+      Iterables.getLast(stretches).rows().add(row);
+    }
+    return stretches;
+  }
+
+  private Stream<String> timestampsOf(Row row) {
+    return IntStream.range(0, columns.size())
+        .filter(i -> columns.get(i).encoding() == Encoding.TIMESTAMP)
+        .mapToObj(i -> row.values().get(i).asText());
+  }
+
   private String insertSql(int rows) {
     String row = "(" + eachColumn(i -> columns.get(i).placeholder()) + ", ?)";
-    return "%sINSERT INTO %s (%s, %s) VALUES %s"
+    return "INSERT INTO %s (%s, %s) VALUES %s"
         .formatted(
-            timestamps.statementPrefix(),
             layout.table(),
             String.join(", ", layout.columns()),
             layout.key(),
@@ -302,8 +338,7 @@ final class MariaDbRows implements Rows {
               String value = unchanged.contains(i) ? column.name() : column.placeholder();
               return column.name() + " = " + value;
             });
-    return "%sUPDATE %s SET %s WHERE %s = ?"
-        .formatted(timestamps.statementPrefix(), layout.table(), changes, layout.key());
+    return "UPDATE %s SET %s WHERE %s = ?".formatted(layout.table(), changes, layout.key());
   }
 
   private String deleteSql() {

@@ -7,19 +7,24 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A TIMESTAMP is a moment, but MariaDB takes and shows it as a local time, and the hour in which
  * the clocks go back has two moments for each. So a field carries its offset, and a statement that
- * writes one runs in a zone without such an hour. That zone is the session's present offset, and
- * not UTC, so that NOW() in the department's defaults and triggers means what it always did.
+ * writes the moment which the server would not choose runs in a zone without such an hour. That
+ * zone is the session's present offset, and not UTC, so that NOW() in the department's defaults and
+ * triggers means what it always did. All others keep the session's zone, since triggers inherit it.
  *
  * @param sessionZone in which a field without an offset is meant
- * @param statementPrefix goes before an INSERT or UPDATE
+ * @param statementPrefix goes before an INSERT or UPDATE of one of the {@link #unspellable} moments
  */
 record MariaDbTimestamps(String sessionZone, String statementPrefix) {
   static final MariaDbTimestamps NONE = new MariaDbTimestamps("", "");
@@ -42,6 +47,27 @@ record MariaDbTimestamps(String sessionZone, String statementPrefix) {
             List.of(),
             row -> new MariaDbTimestamps(row.getString(1), prefixFor(row.getInt(2))))
         .get(0);
+  }
+
+  /** Those of the fields for whose moment the session's zone has no local time of its own. */
+  static Set<String> unspellable(Connection connection, List<String> fields) throws SQLException {
+    String comesBack = "IF(UNIX_TIMESTAMP(CONVERT_TZ(?, '+00:00', @@time_zone)) = ?, 'y', 'n')";
+    List<String> moments =
+        fields.stream().distinct().filter(it -> Times.moment(it).isPresent()).toList();
+    Set<String> found = new HashSet<>();
+    for (List<String> piece : Sql.pieces(moments)) {
+      List<Object> parameters = new ArrayList<>();
+      for (String field : piece) {
+        OffsetDateTime second = Times.moment(field).orElseThrow().withNano(0);
+        parameters.addAll(List.of(inUtc(second), second.toEpochSecond()));
+      }
+      String sql = "SELECT CONCAT(" + Sql.repeat(comesBack, piece.size()) + ")";
+      String answers = Sql.text(connection, sql, parameters.toArray());
+      IntStream.range(0, piece.size())
+          .filter(i -> answers.charAt(i) == 'n')
+          .forEach(i -> found.add(piece.get(i)));
+    }
+    return found;
   }
 
   /** Takes what {@link #SELECTED} gives. */

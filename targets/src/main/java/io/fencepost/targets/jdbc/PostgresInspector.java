@@ -8,6 +8,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.postgresql.core.BaseConnection;
 
@@ -104,6 +106,23 @@ final class PostgresInspector implements Inspector {
         WHERE indrelid = ?::regclass AND '"' || attname || '"' = ?
           AND indisunique AND indisvalid AND indnkeyatts = 1 AND indpred IS NULL""";
     return !Sql.text(connection, sql, table, column).isEmpty();
+  }
+
+  /** EXPLAIN does not test this right. An identity column needs none. */
+  @Override
+  public Map<String, String> forbiddenSequences(Connection connection, String table)
+      throws SQLException {
+    String sql =
+        """
+        SELECT '"' || attname || '"', seqrelid::regclass::text FROM pg_attrdef
+          JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+          JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
+          JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND refobjid = seqrelid
+        WHERE adrelid = ?::regclass AND NOT has_sequence_privilege(seqrelid, 'USAGE, UPDATE')""";
+    Map<String, String> found = new TreeMap<>();
+    Sql.query(connection, sql, List.of(table), row -> Map.entry(row.getString(1), row.getString(2)))
+        .forEach(it -> found.put(it.getKey(), it.getValue()));
+    return found;
   }
 
   @Override

@@ -161,6 +161,34 @@ class ExactValuesTest extends OnEachServer {
     }
   }
 
+  /** Only one of the two moments that are called 02:30 needs another zone, and it gets it alone. */
+  @Test
+  void aTriggerSeesAMomentOfEitherSeasonAsAnyOtherWriterWouldShowIt() throws SQLException {
+    if (server == Server.MARIADB) {
+      createTable("v timestamp(3) NULL");
+      server.execute("CREATE TABLE copies (id int, v datetime)");
+      addTrigger("t", "INSERT INTO copies VALUES (NEW.id, NEW.v)");
+      Target target = connect(TypeSamples.prepare(server), MAPPING);
+      List<String> moments =
+          List.of(
+              "2026-07-15T08:00:00.250+02:00",
+              "2026-10-25T02:30:00+02:00",
+              "2026-10-25T02:30:00+01:00",
+              "2026-12-15T08:00:00+01:00");
+      for (int token = 1; token <= 2; token++) {
+        Write[] writes = new Write[moments.size()];
+        for (int id = 0; id < writes.length; id++) {
+          String moment = moments.get(token == 1 ? id : writes.length - 1 - id);
+          writes[id] = write("" + id, token, token - 1, json("{'v':'" + moment + "'}"));
+        }
+        assertThat(verdicts(target, writes)).containsOnly(APPLIED);
+      }
+      assertThat(server.query("SELECT HOUR(v) FROM copies WHERE id IN (0, 3)"))
+          .as("the hours that the trigger saw")
+          .containsExactly("8", "8", "8", "8");
+    }
+  }
+
   /** In that mode CONCAT passes over a NULL. */
   @Test
   void aNullIsReadAsNullInOraclesMode() {

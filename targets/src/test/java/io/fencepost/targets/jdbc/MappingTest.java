@@ -70,6 +70,24 @@ class MappingTest extends OnEachServer {
   }
 
   @Test
+  void aSequenceThatAnInsertNeedsMustBeUsable() {
+    if (server == Server.POSTGRES) {
+      server.execute(
+          "CREATE TABLE t (id serial PRIMARY KEY, v serial, drawn serial, own int GENERATED ALWAYS AS IDENTITY)",
+          "REVOKE ALL ON t_id_seq, t_v_seq, t_drawn_seq, t_own_seq FROM CURRENT_USER");
+      Target target = connect("{columns: {table: t, key_column: id, fields: {v: v}}}");
+      assertThat(problemsOf(target))
+          .as("the problems with sequences")
+          .contains("t_drawn_seq")
+          .hasLineCount(1);
+
+      server.execute("GRANT USAGE ON t_drawn_seq TO CURRENT_USER");
+      assertThat(problemsOf(target)).isEmpty();
+      assertThat(verdicts(target, write("1", 1, 0, json("{'v':5}")))).containsExactly(APPLIED);
+    }
+  }
+
+  @Test
   void anAbsentFieldIsNullAnUnmappedColumnStaysAndADeletionRemovesTheRow() {
     server.execute(
         "INSERT INTO patients (id, name, weight, ward) VALUES (1, 'Ann', 60, 9), (2, 'Bo', 70, 9)");
