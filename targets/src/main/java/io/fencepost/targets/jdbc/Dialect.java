@@ -57,6 +57,11 @@ interface Dialect {
   /** A regular expression for the strings and quoted names, in which a colon is no parameter. */
   String quotedText();
 
+  /** Whether the server may run some of what {@link NamedStatement} takes for this comment. */
+  default boolean mayRun(String comment) {
+    return false;
+  }
+
   /** Runs a department's statement once for each list of arguments, in order. */
   void runEach(Connection connection, String sql, List<List<JsonNode>> runs) throws SQLException;
 

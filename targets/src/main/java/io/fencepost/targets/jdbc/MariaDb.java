@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,6 +34,9 @@ record MariaDb(String url) implements Dialect {
 
   /** A table's lock gives the same error as a row's, so the length of the wait tells them apart. */
   private static final int TABLE_WAIT_SECONDS = 3;
+
+  /** Halfway from two rows' waits. The server times them by its wall clock, which may be ahead. */
+  private static final long LONGEST_ROW_WAIT_NANOS = 2_500_000_000L;
 
   /** Only MariaDB reads the comment. MySQL always waits a second. */
   private static final String NO_WAIT = "1 /*M! - 1 */";
@@ -181,6 +183,12 @@ record MariaDb(String url) implements Dialect {
     return "'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"|`[^`]*`|#[^\\n]*";
   }
 
+  /** Without a space after them, two dashes are two signs. */
+  @Override
+  public boolean mayRun(String comment) {
+    return comment.matches("(?s)(--\\S|/\\*M?!).*");
+  }
+
   @Override
   public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
       throws SQLException {
@@ -305,7 +313,7 @@ record MariaDb(String url) implements Dialect {
 
   @Override
   public boolean isTableLocked(Connection connection, SQLException timeOut, long nanos) {
-    return nanos >= TimeUnit.SECONDS.toNanos(TABLE_WAIT_SECONDS);
+    return nanos > LONGEST_ROW_WAIT_NANOS;
   }
 
   /** The session's time-outs cover every wait for a node. */

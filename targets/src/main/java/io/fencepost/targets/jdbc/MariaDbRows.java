@@ -3,7 +3,6 @@ package io.fencepost.targets.jdbc;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.fencepost.targets.jdbc.MariaDbColumn.Description;
 import io.fencepost.targets.jdbc.MariaDbColumn.Encoding;
@@ -305,10 +304,10 @@ final class MariaDbRows implements Rows {
     for (Row row : rows) {
       String prefix =
           timestampsOf(row).anyMatch(unspellable::contains) ? timestamps.statementPrefix() : "";
-      if (stretches.isEmpty() || !Iterables.getLast(stretches).prefix().equals(prefix)) {
+      if (stretches.isEmpty() || !stretches.get(stretches.size() - 1).prefix().equals(prefix)) {
         stretches.add(new Stretch(prefix, new ArrayList<>()));
       }
-      Iterables.getLast(stretches).rows().add(row);
+      stretches.get(stretches.size() - 1).rows().add(row);
     }
     return stretches;
   }

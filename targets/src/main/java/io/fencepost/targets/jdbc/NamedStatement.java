@@ -41,6 +41,10 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
       Pattern.compile(
           "(?is)[\\s(]*(INSERT|UPDATE|DELETE|MERGE|REPLACE|CALL|SELECT|WITH|DO(?!\\s*('|LANGUAGE)))\\b.*");
 
+  private static final String HIDDEN_CODE =
+      "the server would run what looks like a comment. Put a space after -- or between the two"
+          + " signs, and use no /*! comment.";
+
   static NamedStatement parse(Dialect dialect, String text) {
     Matcher found =
         Pattern.compile(
@@ -50,7 +54,9 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
     List<String> parameters = new ArrayList<>();
     Set<Integer> cast = new HashSet<>();
     StringBuilder sql = new StringBuilder();
+    boolean hidesCode = false;
     while (found.find()) {
+      hidesCode |= dialect.mayRun(found.group());
       String name = found.group("name");
       if (name != null) {
         checkArgument(
@@ -74,7 +80,7 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
         sql.substring(0, end),
         List.copyOf(parameters),
         Set.copyOf(cast),
-        defectOf(outline.substring(0, end)));
+        hidesCode ? HIDDEN_CODE : defectOf(outline.substring(0, end)));
   }
 
   /**

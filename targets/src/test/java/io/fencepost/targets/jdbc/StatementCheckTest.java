@@ -105,6 +105,27 @@ class StatementCheckTest extends OnEachServer {
     }
   }
 
+  /** A statement loses the comments at its end, and these would take its WHERE with them. */
+  @Test
+  void whatOnlyLooksLikeACommentIsNotCutOff() {
+    if (server == Server.MARIADB) {
+      server.execute(
+          "CREATE TABLE visits (entity text, n int)", "INSERT INTO visits VALUES ('other', 1)");
+      for (String sql :
+          List.of(
+              "UPDATE visits SET n = 5--1 WHERE entity = :entity",
+              "UPDATE visits SET n = 5 /*! WHERE entity = 'a' */",
+              "UPDATE visits SET n = 5 /*M! WHERE entity = 'a' */")) {
+        try (Target target = with(sql)) {
+          assertThat(problemsOf(target)).as("the problems of %s", sql).contains("like a comment");
+          assertThatThrownBy(() -> offer(target, write("a", 1, 0)))
+              .hasMessageContaining("like a comment");
+        }
+      }
+      assertThat(server.query("SELECT n FROM visits")).containsExactly("1");
+    }
+  }
+
   @Test
   void checkingOneChangesNothing() {
     server.execute("INSERT INTO notes VALUES ('kept')");

@@ -148,6 +148,19 @@ class StuckUpdateTest extends OnEachServer {
     }
   }
 
+  @Test
+  void aTablesWaitIsToldFromTwoRowsWaitsThoughTheServersClockRunsFast() throws SQLException {
+    if (server == Server.MARIADB) {
+      MariaDb dialect = MariaDb.at(server.process().url());
+      try (Connection connection = server.process().connect()) {
+        assertThat(dialect.isTableLocked(connection, new SQLException(), 2_900_000_000L))
+            .as("a wait for a table that ends early")
+            .isTrue();
+        assertThat(dialect.isTableLocked(connection, new SQLException(), 2_100_000_000L)).isFalse();
+      }
+    }
+  }
+
   /** MariaDB has none. */
   @Test
   void aRowPolicysRefusalIsARejection() {
