@@ -8,9 +8,11 @@ import io.fencepost.protocol.Response;
 import io.fencepost.protocol.wire.Frame;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +65,8 @@ final class Exchange implements Caller {
   private int halfReadBytes;
   private boolean paused;
   private long writes;
+  private boolean dropped;
+  private @Nullable Future<?> stallCheck;
 
   Exchange(Exchanges exchanges, String name, ScheduledExecutorService loop, Carrier carrier) {
     this.exchanges = exchanges;
@@ -123,6 +127,11 @@ final class Exchange implements Caller {
     exchanges.remove(this);
     loop.execute(
         () -> {
+          dropped = true;
+          // It would keep the carrier and its unfinished frame, which are no longer counted.
+          if (stallCheck != null) {
+            stallCheck.cancel(false);
+          }
           unanswered.clear();
           carrier.abort();
         });
@@ -160,8 +169,12 @@ final class Exchange implements Caller {
   }
 
   private void watchForStall() {
+    if (dropped) {
+      return;
+    }
     long writesBefore = writes;
-    loop.schedule(() -> dropIfStalled(writesBefore), STALL_LIMIT.toSeconds(), TimeUnit.SECONDS);
+    stallCheck =
+        loop.schedule(() -> dropIfStalled(writesBefore), STALL_LIMIT.toSeconds(), TimeUnit.SECONDS);
   }
 
   private void dropIfStalled(long writesBefore) {

@@ -73,6 +73,14 @@ class StalledStreamTest implements Exchange.Carrier {
     assertThat(exchanges.heldBytes()).isZero();
   }
 
+  @Test
+  void noTimerKeepsAStreamThatWasDropped() {
+    exchange.drop();
+    clock.runPendingTasks();
+
+    assertThat(clock.runScheduledPendingTasks()).as("the wait for a timer").isNegative();
+  }
+
   private void pass(long seconds) {
     for (int second = 0; second < seconds; second++) {
       clock.advanceTimeBy(1, TimeUnit.SECONDS);
