@@ -339,7 +339,10 @@ record Postgres(String url) implements Dialect {
     return !ROW_ADDRESS.matcher(where).find() && !Sql.text(connection, TABLE_LOCKS).isEmpty();
   }
 
-  /** No time-out runs while the server waits for the rest of a half-sent batch. */
+  /**
+   * No time-out runs while the server waits for the rest of a half-sent batch. A delivery locks the
+   * stamp before it has an id, and the address may give sessions another name.
+   */
   @Override
   public void endStalledTransactions(Connection connection) throws SQLException {
     Sql.run(
@@ -347,8 +350,9 @@ record Postgres(String url) implements Dialect {
         """
         SELECT pg_terminate_backend(pid) FROM pg_stat_activity
         WHERE usename = session_user AND datname = current_database()
-          AND application_name = 'fencepost' AND wait_event_type = 'Client'
-          AND backend_xid IS NOT NULL AND state_change < clock_timestamp() - interval '%s s'"""
+          AND application_name IN ('fencepost', NULLIF(current_setting('application_name'), ''))
+          AND (backend_xid IS NOT NULL OR pid IN (SELECT pid FROM pg_locks WHERE mode = 'RowShareLock'))
+          AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '%s s'"""
             .formatted(IDLE_SECONDS));
   }
 

@@ -51,6 +51,24 @@ class StampTableTest extends OnEachServer implements Ownership {
   }
 
   @Test
+  void aPauseEndsASessionOfAnyNameThatHasStalledBeforeItsFirstWrite() throws Exception {
+    if (server == Server.POSTGRES) {
+      String name = "&ApplicationName=lab";
+      Target target = connectAs(owner, server.process().url() + name);
+      assertApplies(target, write("a", 1, 0));
+      try (Relay relay = new Relay(server.process())) {
+        relay.arm(Relay.Fault.STALL, "half-sent");
+        connectAs(owner, relay.url() + name).apply(List.of(write("half-sent", 1, 0)));
+        relay.struck.join();
+
+        assertThat(target.markPause().handle((done, failure) -> failure == null).join())
+            .as("A pause beside a dead session")
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
   void aWarmUpStampsNoFenceThatMayBeHalfRestored() {
     offer(connect("{}"), write("a", 1, 0));
     owner.usage = Usage.USED;
