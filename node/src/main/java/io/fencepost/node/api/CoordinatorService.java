@@ -51,7 +51,7 @@ final class CoordinatorService {
     // Callers hang up on a waiting lock as a matter of course.
     context.setShouldReportUnloggedExceptions(false);
     Ticket ticket = Ticket.of(context);
-    // Armeria keeps the parsed request until the call ends, even if it is refused.
+    // Even if it is refused, so that a caller who floods the node with lists is dropped.
     ticket.add(KeptRequests.overheadOf(request), Admission.mayWait(request));
     CompletableFuture<Response> answer = submit(request, ticket, ApiServer.callerName(context));
     ((ServerCallStreamObserver<Response>) observer).setOnCancelHandler(() -> answer.cancel(false));

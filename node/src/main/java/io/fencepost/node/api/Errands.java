@@ -44,7 +44,7 @@ final class Errands implements ServerInterceptor {
   }
 
   ServerServiceDefinition count(BindableService service) {
-    return ServerInterceptors.intercept(GrpcMessages.guardRequests(service.bindService()), this);
+    return GrpcMessages.guardRequests(ServerInterceptors.intercept(service, this));
   }
 
   @Override
@@ -66,7 +66,7 @@ final class Errands implements ServerInterceptor {
       @Override
       public void onMessage(Q request) {
         long listBytes = ELEMENT_BYTES * Messages.elementsOf((Message) request);
-        // Armeria keeps the parsed request until the call ends, even if it is refused.
+        // Even if it is refused, so that a caller who floods the node with lists is dropped.
         ticket.add(listBytes, /* mayWait= */ false);
         bytes = listBytes + ((Message) request).getSerializedSize();
         super.onMessage(request);

@@ -1,6 +1,7 @@
 package io.fencepost.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.awaitility.Awaitility.await;
 
 import com.linecorp.armeria.client.WebClient;
@@ -17,12 +18,22 @@ import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ReportRequest;
+import io.fencepost.protocol.wire.GrpcMessages;
 import io.fencepost.targets.AllowedHosts;
 import io.fencepost.targets.ConnectionPolicy;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import java.io.InputStream;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +58,7 @@ final class ErrandsTest {
   private final WebClient http =
       WebClient.builder("h2c://" + address).responseTimeout(PATIENCE).build();
   private volatile boolean reportsAreStuck;
+  private volatile WeakReference<Charter> shared = new WeakReference<>(null);
 
   private final ApiServer server =
       new ApiServer(
@@ -58,6 +70,7 @@ final class ErrandsTest {
 
             @Override
             public CompletableFuture<Identity> share(Charter charter) {
+              shared = new WeakReference<>(charter);
               return later(identity());
             }
           },
@@ -135,6 +148,66 @@ final class ErrandsTest {
           .withThrowableThat()
           .withMessageContaining(Host.NOT_A_MEMBER);
     }
+  }
+
+  @Test
+  void aCallDoesNotKeepItsParsedRequest() {
+    Charter charter = Charter.newBuilder().addMembers(Member.getDefaultInstance()).build();
+    assertThat(begins(call(AdminGrpc.getShareMethod(), charter))).isTrue();
+
+    awaitCollected();
+  }
+
+  @Test
+  void norDoesOneThatIsRefused() {
+    ServerCall.Listener<Charter> refuser =
+        new ServerCall.Listener<>() {
+          @Override
+          public void onHalfClose() {
+            throw new IllegalStateException("Busy");
+          }
+        };
+    ServerServiceDefinition service =
+        ServerServiceDefinition.builder(AdminGrpc.SERVICE_NAME)
+            .addMethod(AdminGrpc.getShareMethod(), (call, headers) -> keeping(refuser))
+            .build();
+    ServerCall.Listener<?> listener =
+        receive(GrpcMessages.guardRequests(service).getMethods().iterator().next());
+    assertThat(shared.get()).isNotNull();
+
+    assertThatIllegalStateException().isThrownBy(listener::onHalfClose);
+
+    awaitCollected();
+    Reference.reachabilityFence(listener);
+  }
+
+  /** As gRPC's own listener keeps a request. */
+  private ServerCall.Listener<Charter> keeping(ServerCall.Listener<Charter> next) {
+    List<Charter> kept = new ArrayList<>();
+    return new SimpleForwardingServerCallListener<>(next) {
+      @Override
+      public void onMessage(Charter request) {
+        kept.add(request);
+        shared = new WeakReference<>(kept.get(0));
+      }
+    };
+  }
+
+  private static <Q, A> ServerCall.Listener<Q> receive(ServerMethodDefinition<Q, A> method) {
+    ServerCall.Listener<Q> listener = method.getServerCallHandler().startCall(null, new Metadata());
+    listener.onMessage(method.getMethodDescriptor().parseRequest(InputStream.nullInputStream()));
+    return listener;
+  }
+
+  /** Well before a call's own time is up. */
+  private void awaitCollected() {
+    await("the parsed request is let go")
+        .atMost(ApiServer.TRANSFER_TIMEOUT.dividedBy(2))
+        .until(
+            () -> {
+              System.gc();
+              return shared.get() == null;
+            });
   }
 
   private <T> CompletableFuture<T> later(T answer) {

@@ -4,9 +4,11 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Message;
 import io.fencepost.protocol.ControlRequest;
 import io.fencepost.protocol.PlacementChange;
+import io.grpc.ForwardingServerCallListener;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
@@ -17,7 +19,57 @@ import java.util.Objects;
 /** Makes gRPC parse with {@link Messages}. */
 public final class GrpcMessages {
   private interface Reader {
-    Message read(Message type, byte[] bytes) throws IOException;
+    Object read(Message type, byte[] bytes) throws IOException;
+  }
+
+  /** A request's bytes, until they are parsed. */
+  private static final class Unparsed {
+    private final Message type;
+    private byte[] bytes;
+
+    Unparsed(Message type, byte[] bytes) {
+      this.type = type;
+      this.bytes = bytes;
+    }
+
+    Message take() {
+      byte[] taken = bytes;
+      bytes = new byte[0];
+      try {
+        return readRequest(type, taken);
+      } catch (IOException malformed) {
+        throw isNot(type, malformed);
+      }
+    }
+  }
+
+  private static final class Parsing extends ForwardingServerCallListener<Object> {
+    private ServerCall.Listener<Object> handler;
+
+    Parsing(ServerCall.Listener<Object> handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    protected ServerCall.Listener<Object> delegate() {
+      return handler;
+    }
+
+    @Override
+    public void onMessage(Object request) {
+      handler.onMessage(((Unparsed) request).take());
+    }
+
+    @Override
+    public void onHalfClose() {
+      try {
+        handler.onHalfClose();
+      } catch (RuntimeException refusal) {
+        // gRPC's own listener lets go of the request only if the method returns.
+        handler = new ServerCall.Listener<>() {};
+        throw refusal;
+      }
+    }
   }
 
   private GrpcMessages() {}
@@ -30,14 +82,20 @@ public final class GrpcMessages {
     return guarded.build();
   }
 
-  private static <Q, A> ServerMethodDefinition<Q, A> guardRequests(
+  /**
+   * Armeria keeps what a marshaller returns until some time after the call, when nothing counts it
+   * any more. So it gets only an {@link Unparsed}, and the request goes to the handler alone.
+   */
+  @SuppressWarnings("unchecked") // The handler is given only what the method's own type parses.
+  private static <Q, A> ServerMethodDefinition<Object, A> guardRequests(
       ServerMethodDefinition<Q, A> definition) {
-    MethodDescriptor<Q, A> method = definition.getMethodDescriptor();
+    ServerMethodDefinition<Object, A> any = (ServerMethodDefinition<Object, A>) definition;
+    MethodDescriptor<Object, A> method = any.getMethodDescriptor();
     return ServerMethodDefinition.create(
         method.toBuilder()
-            .setRequestMarshaller(with(method.getRequestMarshaller(), GrpcMessages::readRequest))
+            .setRequestMarshaller(with(method.getRequestMarshaller(), Unparsed::new))
             .build(),
-        definition.getServerCallHandler());
+        (call, headers) -> new Parsing(any.getServerCallHandler().startCall(call, headers)));
   }
 
   /** The same method, whose answers have no unknown fields. A report may have long lists. */
@@ -77,13 +135,17 @@ public final class GrpcMessages {
         try {
           return (T) reader.read(type, stream.readAllBytes());
         } catch (IOException malformed) {
-          throw Status.INVALID_ARGUMENT
-              .withDescription(
-                  "A message is not a %s: %s"
-                      .formatted(type.getDescriptorForType().getFullName(), malformed.getMessage()))
-              .asRuntimeException();
+          throw isNot(type, malformed);
         }
       }
     };
+  }
+
+  private static RuntimeException isNot(Message type, IOException malformed) {
+    return Status.INVALID_ARGUMENT
+        .withDescription(
+            "A message is not a %s: %s"
+                .formatted(type.getDescriptorForType().getFullName(), malformed.getMessage()))
+        .asRuntimeException();
   }
 }
