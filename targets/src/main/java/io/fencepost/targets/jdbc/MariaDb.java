@@ -108,6 +108,7 @@ record MariaDb(String url) implements Dialect {
    * The modes keep the server from storing or showing one value for another, such as the next
    * number for key 0. Two are replaced and not cut out, since under the first an empty string is
    * NULL. A limit that the server sets for every SELECT would stop a department's statement short.
+   * A commit must neither begin another transaction nor end the session.
    *
    * <p>Only MariaDB reads the comment. MySQL cannot tell an idle transaction from an idle session.
    */
@@ -118,7 +119,7 @@ record MariaDb(String url) implements Dialect {
           REGEXP_REPLACE(@@sql_mode, 'EMPTY_STRING_IS_NULL|PAD_CHAR_TO_FULL_LENGTH', 'STRICT_ALL_TABLES'),
           ',STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION,NO_AUTO_VALUE_ON_ZERO'),
         innodb_lock_wait_timeout = %2$s, lock_wait_timeout = %4$s,
-        sql_select_limit = 18446744073709551615,
+        sql_select_limit = 18446744073709551615, completion_type = NO_CHAIN,
         net_read_timeout = %1$s, net_write_timeout = %1$s, wait_timeout = %3$s
         /*M! , wait_timeout = DEFAULT, idle_transaction_timeout = %1$s,
         max_statement_time = %3$s */"""

@@ -189,6 +189,17 @@ class ExactValuesTest extends OnEachServer {
     }
   }
 
+  @Test
+  void aServerThatChainsItsTransactionsCanBeRead() {
+    if (server == Server.MARIADB) {
+      createTable("v int");
+      Target target =
+          connect(server.process().url() + "&sessionVariables=completion_type=CHAIN", MAPPING);
+      assertThat(verdicts(target, write("1", 1, 0, json("{'v':5}")))).containsExactly(APPLIED);
+      assertThat(read(target, 1).getValue().toStringUtf8()).contains("5");
+    }
+  }
+
   /** In that mode CONCAT passes over a NULL. */
   @Test
   void aNullIsReadAsNullInOraclesMode() {
