@@ -6,6 +6,7 @@
 
 **Cause.** InnoDB cannot log statements under READ COMMITTED, which deliveries use, and the check did not look at that setting.
 
-**Fix.** It reports the setting as a problem, and names the two formats that work.
+**Fix.** It warns of the setting. Since [N851](bug-N851-check-refuses-an-unlogged-database.md) it also tries a write of no rows to the mapped table and the fence, and a refusal is a problem.
+Before either exists, `add` has only the warning.
 
 **Test.** The case N777.

@@ -82,11 +82,15 @@ record MariaDb(String url) implements Dialect {
    * In a mode such as {@code sequential}, the driver would replace a lost connection unseen, and so
    * commit an empty transaction in a session without Fencepost's settings. Without a mode it only
    * connects to the first host that answers. Under {@code replication} all others are replicas.
+   * Among several hosts, none may take longer than the pool allows for it.
    */
   static MariaDb at(String url) {
-    return new MariaDb(
+    String plain =
         url.replaceFirst("^(jdbc:\\w+:replication://[^,/]*)[^/]*", "$1")
-            .replaceFirst("^jdbc:\\w+(:[a-z-]+)?://", "jdbc:mariadb://"));
+            .replaceFirst("^jdbc:\\w+(:[a-z-]+)?://", "jdbc:mariadb://");
+    boolean hasSeveralHosts = plain.matches("jdbc:mariadb://[^/]*,.*");
+    return new MariaDb(
+        hasSeveralHosts ? plain.replaceAll("(?i)(?<=[?&])connectTimeout=[^&]*&?", "") : plain);
   }
 
   @Override

@@ -17,6 +17,9 @@ import java.util.regex.Pattern;
 
 final class MariaDbInspector implements Inspector {
   private static final long LEAST_PACKET_BYTES = 4 << 20;
+  private static final int CANNOT_BE_LOGGED = 1665;
+  private static final String LOGS_STATEMENTS =
+      "@@log_bin AND @@sql_log_bin AND @@binlog_format = 'STATEMENT'";
   private static final Pattern ENGINE = Pattern.compile("(?m)^\\) ENGINE=(\\w+)");
 
   private static final Pattern CALL =
@@ -83,11 +86,11 @@ final class MariaDbInspector implements Inspector {
               "durability",
               "Recovery undoes commits that the binary log lost. Set sync_binlog = 1."));
     }
-    if (holds(connection, "@@log_bin AND @@sql_log_bin AND @@binlog_format = 'STATEMENT'")) {
+    if (holds(connection, LOGS_STATEMENTS)) {
       findings.add(
-          Findings.problem(
+          Findings.warning(
               "connection",
-              "InnoDB would refuse every write under READ COMMITTED. Set binlog_format to MIXED or ROW."));
+              "Unless the binary log leaves this database out, InnoDB refuses every write. Set binlog_format to MIXED or ROW."));
     }
     if (MariaDb.isReadOnly(connection)) {
       findings.add(Findings.problem("rights", "The server is read-only. Name the primary."));
@@ -106,7 +109,7 @@ final class MariaDbInspector implements Inspector {
     Matcher engine =
         ENGINE.matcher(Sql.query(connection, sql, List.of(), row -> row.getString(2)).get(0));
     if (!engine.find() || engine.group(1).equals("InnoDB")) {
-      return List.of();
+      return holds(connection, LOGS_STATEMENTS) ? checkLogged(connection, table) : List.of();
     }
     return List.of(
         Findings.problem(
@@ -163,6 +166,21 @@ final class MariaDbInspector implements Inspector {
     String sql =
         "SHOW COLUMNS FROM " + table + " WHERE `Null` = 'NO' AND `Default` IS NULL AND Extra = ''";
     return Sql.query(connection, sql, List.of(), row -> quoted(row, "Field"));
+  }
+
+  /** The log's filters cannot be read without a right, so a write of no rows finds out. */
+  private static List<Finding> checkLogged(Connection connection, String table) {
+    try {
+      Sql.run(connection, "INSERT INTO %1$s SELECT * FROM %1$s WHERE FALSE".formatted(table));
+    } catch (SQLException refused) {
+      if (refused.getErrorCode() == CANNOT_BE_LOGGED) {
+        return List.of(
+            Findings.problem(
+                "connection",
+                "InnoDB refuses writes to " + table + ". Set binlog_format to MIXED or ROW."));
+      }
+    }
+    return List.of();
   }
 
   static String nameIn(String sql, Matcher call, String group) {

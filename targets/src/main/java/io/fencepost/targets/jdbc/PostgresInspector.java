@@ -108,7 +108,10 @@ final class PostgresInspector implements Inspector {
     return !Sql.text(connection, sql, table, column).isEmpty();
   }
 
-  /** EXPLAIN does not test this right. An identity column needs none. */
+  /**
+   * EXPLAIN does not test this right. An identity column needs none, and another function than
+   * nextval may have its own.
+   */
   @Override
   public Map<String, String> forbiddenSequences(Connection connection, String table)
       throws SQLException {
@@ -118,7 +121,9 @@ final class PostgresInspector implements Inspector {
           JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
           JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
           JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND refobjid = seqrelid
-        WHERE adrelid = ?::regclass AND NOT has_sequence_privilege(seqrelid, 'USAGE, UPDATE')""";
+        WHERE adrelid = ?::regclass AND NOT has_sequence_privilege(seqrelid, 'USAGE, UPDATE')
+          AND strpos(' ' || replace(pg_get_expr(adbin, adrelid), '(', '( '),
+            ' nextval( ' || quote_literal(seqrelid::regclass::text)) > 0""";
     Map<String, String> found = new TreeMap<>();
     Sql.query(connection, sql, List.of(table), row -> Map.entry(row.getString(1), row.getString(2)))
         .forEach(it -> found.put(it.getKey(), it.getValue()));

@@ -75,6 +75,9 @@ class MappingTest extends OnEachServer {
       server.execute(
           "CREATE TABLE t (id serial PRIMARY KEY, v serial, drawn serial, own int GENERATED ALWAYS AS IDENTITY)",
           "REVOKE ALL ON t_id_seq, t_v_seq, t_drawn_seq, t_own_seq FROM CURRENT_USER");
+      server.execute(
+          "CREATE FUNCTION no_nextval(regclass) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+          "ALTER TABLE t ADD named int DEFAULT no_nextval('t_id_seq'), ALTER drawn SET DEFAULT (nextval('t_drawn_seq') + 1)");
       Target target = connect("{columns: {table: t, key_column: id, fields: {v: v}}}");
       assertThat(problemsOf(target))
           .as("the problems with sequences")

@@ -38,11 +38,12 @@ class SeveralHostsTest extends OnEachServer {
     }
   }
 
-  @Test
-  void aSilentFirstHostIsPassedOver() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&connectTimeout=5000"})
+  void aSilentFirstHostIsPassedOver(String parameter) throws IOException {
     try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       String hosts = ":sequential://127.0.0.1:" + silent.getLocalPort() + ",";
-      String url = server.process().url().replace("://", hosts);
+      String url = server.process().url().replace("://", hosts) + parameter;
       assertThat(verdicts(connect(url, "{}"), write("a", 1, 0))).containsExactly(APPLIED);
     }
   }
