@@ -132,7 +132,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     } else if (found.hasRow()) {
       both.put("row_text", found.getRow().toStringUtf8());
     }
-    System.out.writeBytes(RecordJson.line(both));
+    System.out.writeBytes(RecordJson.printableLine(both));
     System.out.flush();
   }
 

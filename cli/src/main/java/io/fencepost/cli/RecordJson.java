@@ -11,11 +11,14 @@ import io.fencepost.protocol.JsonTrees;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Records as the commands print and read them: {@code {"version", "parts"}}, numbers exact. */
 final class RecordJson {
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private static final Pattern CONTROL = Pattern.compile("[\\x7f-\\x9f]");
 
   private RecordJson() {}
 
@@ -32,6 +35,15 @@ final class RecordJson {
 
   static byte[] line(ObjectNode json) {
     return (json + "\n").getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** The same value, with an escape for each control character that JSON allows in a string. */
+  static byte[] printableLine(ObjectNode json) {
+    String escaped =
+        CONTROL
+            .matcher(json + "\n")
+            .replaceAll(found -> "\\\\u%04x".formatted((int) found.group().charAt(0)));
+    return escaped.getBytes(StandardCharsets.UTF_8);
   }
 
   /** In JSON, a raw line break can only be white space. */

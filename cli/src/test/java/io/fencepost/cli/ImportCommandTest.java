@@ -35,6 +35,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class ImportCommandTest {
   private static final int ROWS = 20_000;
@@ -152,6 +154,30 @@ final class ImportCommandTest {
         slow.destroyForcibly().waitFor();
       }
       run("database", "remove", "post", "--discard-backlog", "--yes").assertSucceeded();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(DatabaseServer.Kind.class)
+  void aReadyMadeRowWithAnEmptyKeyKeepsTheImportOpen(DatabaseServer.Kind kind) throws Exception {
+    try (DatabaseServer server = DatabaseServer.start(kind, folder.resolve("server"))) {
+      run("database", "add", "lab", server.url()).assertSucceeded();
+      try {
+        run("import", "lab").assertSucceeded();
+        server.execute("INSERT INTO fencepost_parts VALUES ('', 0, '{}')");
+        assertThat(run("import", "lab", "--wait", 0).exitCode()).as("the import's exit").isOne();
+
+        server.execute("INSERT INTO fencepost_parts VALUES ('sample/%s', 0, '{}')".formatted(kind));
+        CommandRun listing = run("import", "lab");
+        assertThat(listing.exitCode()).isOne();
+        assertThat(listing.out()).startsWith("\t").hasLineCount(1);
+
+        server.execute("DELETE FROM fencepost_parts WHERE entity = ''");
+        run("import", "lab").assertSucceeded();
+        assertThat(cluster.connect().get("sample/" + kind).part("lab")).contains("{}");
+      } finally {
+        run("database", "remove", "lab", "--discard-backlog", "--yes").assertSucceeded();
+      }
     }
   }
 

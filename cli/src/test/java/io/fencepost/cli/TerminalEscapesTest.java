@@ -3,6 +3,8 @@ package io.fencepost.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.UnfitRow;
 import java.io.ByteArrayOutputStream;
@@ -29,6 +31,16 @@ class TerminalEscapesTest {
     }
 
     assertThat(out.toString(UTF_8).lines()).as("the unfit rows").contains("a?b??[2J\twhy?[2J");
+  }
+
+  @Test
+  void aRowThatIsShownAsJsonHasEscapesInstead() {
+    ObjectNode shown = JsonNodeFactory.instance.objectNode();
+    shown.putRawValue("row", RecordJson.onOneLine("\"\\\\\2332J\""));
+
+    assertThat(new String(RecordJson.printableLine(shown), UTF_8))
+        .as("the row")
+        .isEqualTo("{\"row\":\"\\\\\\u009b2J\"}\n");
   }
 
   @Test

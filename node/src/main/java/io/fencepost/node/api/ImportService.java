@@ -1,5 +1,7 @@
 package io.fencepost.node.api;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Throwables;
 import io.fencepost.core.Failures;
 import io.fencepost.core.Shard;
@@ -9,17 +11,21 @@ import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.HighestToken;
 import io.fencepost.protocol.HighestTokenRequest;
 import io.fencepost.protocol.ImportGrpc;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ListRowsRequest;
+import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.Target;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** What {@code fencepost import} asks of this node. What is UNAVAILABLE may be tried again. */
 final class ImportService extends ImportGrpc.ImportImplBase {
@@ -35,8 +41,7 @@ final class ImportService extends ImportGrpc.ImportImplBase {
   public void listRows(ListRowsRequest request, StreamObserver<HeldRows> observer) {
     AdminService.reply(
         observer,
-        targetOf(request.getDatabase())
-            .page(request.getAfter(), PAGE_ROWS, /* withValues= */ false)
+        pageOf(targetOf(request.getDatabase()), request)
             .handle(
                 (rows, failure) -> {
                   if (failure != null) {
@@ -45,6 +50,32 @@ final class ImportService extends ImportGrpc.ImportImplBase {
                   }
                   return HeldRows.newBuilder().addAllRows(rows).build();
                 }));
+  }
+
+  /** A ready-made table's first page begins after the empty key, but its row must be reported. */
+  private static CompletableFuture<List<HeldRow>> pageOf(Target target, ListRowsRequest request) {
+    Database database = request.getDatabase();
+    if (!request.getAfter().isEmpty()
+        || !DatabaseSpec.isJdbc(database.getAddress())
+        || database.getJdbc().hasColumns()) {
+      return target.page(request.getAfter(), PAGE_ROWS, /* withValues= */ false);
+    }
+    return target
+        .page("", PAGE_ROWS - 1, /* withValues= */ false)
+        .thenCompose(
+            rows ->
+                target
+                    .read(List.of(""), /* withValues= */ true)
+                    .thenApply(found -> withNameless(found.get(0), rows)));
+  }
+
+  private static List<HeldRow> withNameless(HeldRow nameless, List<HeldRow> rows) {
+    if (nameless.getToken() == 0 && nameless.getValue().isEmpty()) {
+      return rows;
+    }
+    // The page after that key would be the first one again.
+    checkState(!rows.isEmpty(), "A key is empty, and so names no entity. Correct that row.");
+    return Stream.concat(Stream.of(HeldRow.getDefaultInstance()), rows.stream()).toList();
   }
 
   @Override
