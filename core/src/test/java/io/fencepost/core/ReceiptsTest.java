@@ -162,6 +162,32 @@ class ReceiptsTest {
     assertThat(shard.ask(patch).getFailure().getCode()).isEqualTo(Code.PRECONDITION_FAILED);
   }
 
+  @Test
+  void aCommitThatFollowsALongFreezeIsRefusedSinceItsReceiptWouldNotLast() {
+    long token = shard.ask(lock(PATIENT)).getGranted().getToken();
+    shard.freeze(ofSeconds(3));
+
+    Failure failure = shard.ask(commit(token, part("records", "1"))).getFailure();
+
+    assertThat(failure.getCode()).as("the late commit's answer").isEqualTo(Code.FENCED);
+    long next = shard.ask(lock(PATIENT)).getGranted().getToken();
+    assertThat(shard.ask(commit(next, part("records", "2"))).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aCommitThatWasAcceptedBeforeALongFreezeIsSavedAndSoIsItsCopy() {
+    long token = shard.ask(lock(PATIENT)).getGranted().getToken();
+    shard.stallSyncs();
+    long first = shard.send(commit(token, part("records", "1")));
+    shard.freeze(ofSeconds(3));
+
+    long copy = shard.send(commit(token, part("records", "1")));
+    shard.resume();
+
+    assertThat(shard.answerTo(first).getSaved().getVersion()).isEqualTo(token);
+    assertThat(shard.answerTo(copy).getSaved().getVersion()).isEqualTo(token);
+  }
+
   /** At one of these moments, the freeze comes just before a new period of keys is due. */
   @ParameterizedTest
   @ValueSource(ints = {29, 30, 31, 32, 33})

@@ -44,6 +44,9 @@ final class Commits {
     Grant grant = reign.locks().grant(call.entity(), call.request().getCommit().getToken());
     if (grant == null) {
       answerWithoutGrant(call);
+    } else if (grants.isOverdue(grant)) {
+      grants.expire(grant);
+      answerWithoutGrant(call);
     } else if (!grant.isCommitting()) {
       consider(call, grant);
     } else if (grant.copies.size() < MAX_COPIES) {

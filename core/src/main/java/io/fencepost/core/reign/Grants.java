@@ -57,8 +57,7 @@ final class Grants implements Turns {
     }
     int leaseMillis = grant.leaseMillis;
     if (!grant.isCommitting()) {
-      long heldMillis = (reign.ports().nanoClock().getAsLong() - grant.grantedNanos) / 1_000_000;
-      long leftMillis = Math.max(0, reign.settings().maxHoldMillis() - heldMillis);
+      long leftMillis = Math.max(0, reign.settings().maxHoldMillis() - heldMillis(grant));
       leaseMillis = (int) Math.min(leaseMillis, leftMillis);
       stopLease(grant);
       startLease(grant, leaseMillis);
@@ -79,6 +78,14 @@ final class Grants implements Turns {
       revoke(grant);
     }
     answer.run();
+  }
+
+  /**
+   * After a freeze, a commit may come before its lease's timer has run. Receipts go by token, and
+   * allow only the longest hold between a grant and its commit.
+   */
+  boolean isOverdue(Grant grant) {
+    return !grant.isCommitting() && heldMillis(grant) > reign.settings().maxHoldMillis();
   }
 
   /** Ends a grant that has no commit in flight. */
@@ -163,7 +170,11 @@ final class Grants implements Turns {
     grant.lease = reign.timers().after(millis, () -> expire(grant));
   }
 
-  private void expire(Grant grant) {
+  private long heldMillis(Grant grant) {
+    return (reign.ports().nanoClock().getAsLong() - grant.grantedNanos) / 1_000_000;
+  }
+
+  void expire(Grant grant) {
     reign.counts().setExpiredLeases(reign.counts().getExpiredLeases() + 1);
     revoke(grant);
   }

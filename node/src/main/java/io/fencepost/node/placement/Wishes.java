@@ -200,7 +200,7 @@ final class Wishes {
           "The node at %s cannot take the place of %s. Start a new one, with its own name and address.",
           wish.getNewAddress(), old);
     }
-    if (state == State.LEAVING || state == State.GONE) {
+    if (state == State.GONE || (state == State.LEAVING && answers(charter, old))) {
       return added;
     } else if (!answers(charter, old)) {
       return declareGone(added, old);

@@ -69,6 +69,23 @@ class WishesTest {
   }
 
   @Test
+  void aRepeatedReplaceDeclaresGoneANodeThatHasDiedSinceAndNoOther() {
+    PlacementChange.Builder replace = change();
+    replace.getReplaceBuilder().setOldName("n0").setNewAddress(cluster.start().getAddress());
+    cluster.wish(replace);
+    cluster.wish(replace);
+    assertThat(Layouts.isGone(cluster.charter, "n0")).isFalse();
+
+    cluster.kill("n0");
+    cluster.wish(replace);
+
+    assertThat(Layouts.isGone(cluster.charter, "n0")).as("whether it is gone").isTrue();
+    cluster.wish(replace);
+    cluster.settle();
+    assertThat(cluster.charter.getRemovedList()).containsExactly("n0");
+  }
+
+  @Test
   void aRepeatedSplitSplitsOnce() {
     long until = cluster.charter.getShards(0).getRange().getUntil();
     PlacementChange.Builder split = change().setSplit(SplitWish.newBuilder().setUntil(until));
