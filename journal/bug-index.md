@@ -200,6 +200,42 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N730. A repeat parked after the key column had changed its type](bug-N730-repeat-meets-unaligned-deleted-keys.md)
 - [N731. A BIT column parked a number that was meant for another](bug-N731-bit-flag-parks-a-double.md)
 - [N740. A read waited 3.7 s for an importing database that was away](bug-N740-change-of-leader-doubles-the-wait-for-a-row.md)
+- [N750. Closed streams kept their unfinished frames, and filled the heap](bug-N750-closed-streams-keep-their-frames.md)
+- [N760. After a split, patches with an idempotency key were refused for a day or two](bug-N760-split-doubles-the-receipts.md)
+- [N761. While a slow database caught up, some fresh updates waited for the whole backlog](bug-N761-slow-catch-up-starves-live-updates.md)
+- [N770. A PostgreSQL statement cut values to a column's old type](bug-N770-altered-column-keeps-its-old-type.md)
+- [N771. Under a fail-over URL, a new session lacked Fencepost's settings](bug-N771-driver-reconnects-without-settings.md)
+- [N772. `database check` missed a sequence that the account may not use](bug-N772-check-misses-a-sequence.md)
+- [N773. Under a fail-over URL, a reset lost an update](bug-N773-reset-loses-a-transaction-silently.md)
+- [N774. A trigger saw a time of the other season an hour off](bug-N774-trigger-sees-another-season.md)
+- [N775 and N776. A dead PostgreSQL session was not always ended](bug-N775-dead-session-is-never-ended.md)
+- [N777. `database check` missed a binary log of statements](bug-N777-check-misses-a-log-of-statements.md)
+- [N778. Two minus signs cut off a statement's WHERE](bug-N778-two-signs-taken-for-a-comment.md)
+- [N779. A fast clock made a locked table pass for a locked row](bug-N779-fast-clock-hides-a-locked-table.md)
+- [N780. After an upgrade, imported rows with money or a BLOB took no update](bug-N780-upgrade-parks-money-and-blobs.md)
+- [N781. An import kept its place over a restore](bug-N781-import-keeps-its-place-over-a-restore.md)
+- [N782. An update that was given up hid a lost row](bug-N782-given-up-hides-a-lost-row.md)
+- [N783. A deletion that was given up under cffc0f2 makes the next update park](bug-N783-deletion-given-up-before-the-upgrade.md)
+- [N784. A backup from before a second `add` cannot be resynced (open)](bug-N784-restore-from-before-a-second-add.md)
+- [N785. A decision to keep the row never arrived](bug-N785-keeping-the-row-never-arrives.md)
+- [N787. `verify` could not read a MariaDB that chains its transactions](bug-N787-server-chains-its-transactions.md)
+- [N788. After an upgrade, imported rows with a `jsonb[]` take no update (open)](bug-N788-upgrade-parks-an-imported-array.md)
+- [N789. An update that an earlier version gave up can hide a lost row (open)](bug-N789-earlier-give-up-hides-a-lost-row.md)
+- [N790. A table with another type of key failed the check](bug-N790-another-key-type-fails-the-check.md)
+- [N792. The lists of refused calls stayed in memory](bug-N792-refused-lists-stay-in-memory.md)
+- [N820. A repeat without a row was stuck after the key column had changed its type](bug-N820-repeat-without-a-row.md)
+- [N821. Deleted keys could not follow a key column to a domain](bug-N821-key-column-becomes-a-domain.md)
+- [N822. An import skipped rows, and said that it had adopted every one](bug-N822-deleted-keys-in-another-order.md)
+- [N823. A MariaDB column that had just become a BIT or an ENUM took another value](bug-N823-column-has-just-become-bits.md)
+- [N824. `verify` makes Fencepost's tables in a paused database](bug-N824-verify-makes-tables-while-paused.md)
+- [N825. `database remove` dropped the only copy of a row that was ahead](bug-N825-remove-ignores-a-higher-token.md)
+- [N830. An import passed over a ready-made row whose key is empty](bug-N830-import-passes-an-empty-key.md)
+- [N831. `reconcile` printed a row's control characters](bug-N831-reconcile-prints-control-characters.md)
+- [N850. A URL's own `connectTimeout` kept a node from the second host](bug-N850-silent-first-host-with-a-longer-timeout.md)
+- [N851. `database check` refused a database that the binary log leaves out](bug-N851-check-refuses-an-unlogged-database.md)
+- [N852. `database check` demanded a right that a function has for itself](bug-N852-check-refuses-a-sequence-behind-a-function.md)
+- [N860. A repeated `nodes replace` did not declare a dead node gone](bug-N860-repeated-replace-leaves-a-dead-node.md)
+- [N861. A leader's freeze used up the receipts of late commits](bug-N861-freeze-uses-up-a-receipt.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)
