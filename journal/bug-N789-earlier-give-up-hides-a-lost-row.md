@@ -8,6 +8,6 @@
 
 **Still open.** No exact fix is possible. In one history the entity's first update is given up, and it never has a row. In the other its second is given up, and the row is lost later.
 Once the queue has let go of those updates, the record, the decision and the database have the same form in both. Calling both `different` would be wrong for the first, and a resync would then deliver what an operator gave up.
-The entity is still listed, as `given_up`. Its next update ends the doubt.
+The entity is still listed, as `given_up`. Its next update ends the doubt, and until then [`database remove` refuses](bug-N882-remove-drops-a-given-up-part.md).
 
 **Test.** The case N789, which is expected to fail.

@@ -40,6 +40,8 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
       "%1$s lacks updates whose only copy is in the records. %2$s Run `fencepost database resync %1$s` first, or give --discard-backlog to lose them.";
   private static final String AHEAD =
       "%1$s has tokens that were never committed, so it may not hold what the records do. %2$s Look at what `fencepost database verify %1$s` lists as ahead, and give --discard-backlog to lose the records' side.";
+  private static final String GIVEN_UP =
+      "%1$s lacks parts whose latest updates were given up, and nothing tells whether it still has what came before them. %2$s Commit a part that it accepts for each entity that `fencepost database verify %1$s` lists as given_up, or stop the writers and give --discard-backlog to lose the records' side.";
   private static final String KEPT = "It was not removed, and is listed as before.";
 
   @Mixin private Endpoints endpoints;
@@ -100,9 +102,7 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
       if (!list.await(charter, Duration.ofSeconds(waitSeconds), this::isDrained)) {
         throw refusal(new StatusSource(endpoints).fetch(), KEPT);
       }
-      if (lacksAny()) {
-        throw new IllegalStateException(LACKS.formatted(name, KEPT));
-      }
+      requireEveryPart();
       return closed;
     } catch (IllegalStateException refused) {
       list.record(
@@ -113,7 +113,7 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
   }
 
   /** An empty queue and no alarm do not tell: it may have been restored while nobody looked. */
-  private boolean lacksAny() throws InterruptedException {
+  private void requireEveryPart() throws InterruptedException {
     Tally tally = new Tally(0);
     try (ComparisonCalls calls = new ComparisonCalls(endpoints);
         Sweep sweep = new Sweep(calls, name, 0)) {
@@ -127,7 +127,12 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
     if (tally.count(Standing.AHEAD) > 0) {
       throw new IllegalStateException(AHEAD.formatted(name, KEPT));
     }
-    return tally.count(Standing.BEHIND, Standing.DIFFERENT, Standing.UNADOPTED) > 0;
+    if (tally.count(Standing.BEHIND, Standing.DIFFERENT, Standing.UNADOPTED) > 0) {
+      throw new IllegalStateException(LACKS.formatted(name, KEPT));
+    }
+    if (tally.count(Standing.GIVEN_UP) > 0) {
+      throw new IllegalStateException(GIVEN_UP.formatted(name, KEPT));
+    }
   }
 
   private boolean isDrained(ClusterStatus status) {

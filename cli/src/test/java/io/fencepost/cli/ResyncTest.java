@@ -326,6 +326,35 @@ class ResyncTest {
         .containsExactly("had11");
   }
 
+  @Test
+  void aDeletionThatWasGivenUpLeavesARowThatMustNotBeLostEither() throws Exception {
+    postgres.execute("CREATE TABLE cots (id text PRIMARY KEY, n int)");
+    add(
+        "nursery",
+        """
+        {"fence_table": "cots_fence",
+         "columns": {"table": "cots", "key_column": "id", "fields": {"n": ""}}}
+        """);
+    put("nursery", List.of("kept"), "1");
+    postgres.execute(
+        "CREATE TABLE stays (cot text REFERENCES cots)", "INSERT INTO stays VALUES ('kept')");
+    for (Change refused : List.of(Change.delete("nursery"), Change.put("nursery", "\"x\""))) {
+      change(List.of("kept"), refused);
+      eventually().until(() -> cluster.statusOf("nursery").parked() == 1);
+      String token = "--token=" + client.get("kept").version();
+      run("give-up", "nursery", "kept", token, "--reason=test", "--yes").assertSucceeded();
+      awaitDelivery("nursery");
+    }
+    run("verify", "nursery").assertSucceeded();
+    assertThat(run("remove", "nursery", "--yes", "--wait-seconds=120").err())
+        .as("The answer to the removal")
+        .contains("given_up", "listed as before");
+
+    postgres.execute("TRUNCATE stays, cots");
+
+    assertThat(run("verify", "nursery").exitCode()).as("A verify of a lost row").isEqualTo(DIFFERS);
+  }
+
   private static List<String> query(String sql) throws SQLException {
     List<String> found = new ArrayList<>();
     try (Connection connection = postgres.connect();

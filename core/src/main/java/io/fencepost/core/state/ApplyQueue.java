@@ -213,8 +213,9 @@ public final class ApplyQueue {
           return false;
         });
     return entries.stream()
-        .filter(it -> it.token() == token && it.entity().equals(entity) && !it.first())
-        .anyMatch(it -> givenUp.find(entity, it.previous()).map(GiveUp::getKeepsRow).orElse(true));
+        .filter(it -> it.token() == token && it.entity().equals(entity))
+        .anyMatch(
+            it -> givenUp.find(entity, it.previous()).map(GiveUp::getKeepsRow).orElse(!it.first()));
   }
 
   void add(String entity, long token, StepPart part, long timeMillis) {

@@ -210,7 +210,7 @@ final class Delivery {
       Connection connection, List<Integer> piece, SQLException failure, long nanos)
       throws SQLException {
     if (!hasMetLock || waitsForLocks) {
-      dialect.endStalledTransactions(connection);
+      shared.stamps().endStalledTransactions(connection);
     }
     hasMetLock = true;
     if (dialect.isTableLocked(connection, failure, nanos)) {

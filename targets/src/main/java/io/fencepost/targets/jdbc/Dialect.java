@@ -121,6 +121,10 @@ interface Dialect {
   boolean isTableLocked(Connection connection, SQLException timeOut, long nanos)
       throws SQLException;
 
-  /** Ends the transactions of frozen nodes, where the server's own time-outs might not. */
-  void endStalledTransactions(Connection connection) throws SQLException;
+  /**
+   * Ends the transactions of frozen nodes, where the server's own time-outs might not.
+   *
+   * @param stamp the table that every delivery locks
+   */
+  void endStalledTransactions(Connection connection, FenceTable stamp) throws SQLException;
 }

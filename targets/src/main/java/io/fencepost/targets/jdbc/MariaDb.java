@@ -323,7 +323,7 @@ record MariaDb(String url) implements Dialect {
 
   /** The session's time-outs cover every wait for a node. */
   @Override
-  public void endStalledTransactions(Connection connection) {}
+  public void endStalledTransactions(Connection connection, FenceTable stamp) {}
 
   /**
    * The server goes on with a pipeline after an error, and would wait out each locked row in turn.

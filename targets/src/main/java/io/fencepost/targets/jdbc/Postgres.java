@@ -341,19 +341,23 @@ record Postgres(String url) implements Dialect {
 
   /**
    * No time-out runs while the server waits for the rest of a half-sent batch. A delivery locks the
-   * stamp before it has an id, and the address may give sessions another name.
+   * stamp before it has an id, and the address may give sessions another name. The department's own
+   * may have that name too, but they do not lock the stamp.
    */
   @Override
-  public void endStalledTransactions(Connection connection) throws SQLException {
-    Sql.run(
+  public void endStalledTransactions(Connection connection, FenceTable stamp) throws SQLException {
+    Sql.query(
         connection,
         """
         SELECT pg_terminate_backend(pid) FROM pg_stat_activity
         WHERE usename = session_user AND datname = current_database()
           AND application_name IN ('fencepost', NULLIF(current_setting('application_name'), ''))
-          AND (backend_xid IS NOT NULL OR pid IN (SELECT pid FROM pg_locks WHERE mode = 'RowShareLock'))
+          AND (application_name = 'fencepost' AND backend_xid IS NOT NULL OR pid IN (
+            SELECT pid FROM pg_locks WHERE relation = to_regclass(?) AND mode <> 'AccessShareLock'))
           AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '%s s'"""
-            .formatted(IDLE_SECONDS));
+            .formatted(IDLE_SECONDS),
+        List.of(stamp.name()),
+        row -> true);
   }
 
   private static @Nullable ServerErrorMessage serverMessageOf(SQLException failure) {

@@ -97,6 +97,10 @@ final class StampTable {
     }
   }
 
+  void endStalledTransactions(Connection connection) throws SQLException {
+    dialect.endStalledTransactions(connection, shape.table());
+  }
+
   void passPause(long pause) {
     passedPause = pause;
   }
@@ -201,7 +205,7 @@ final class StampTable {
         throw failure;
       }
       connection.rollback();
-      dialect.endStalledTransactions(connection);
+      endStalledTransactions(connection);
       return false;
     }
   }

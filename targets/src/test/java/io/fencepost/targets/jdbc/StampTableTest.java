@@ -15,9 +15,12 @@ import io.fencepost.targets.Ownership;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
 import io.fencepost.targets.Usage;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -64,6 +67,24 @@ class StampTableTest extends OnEachServer implements Ownership {
         assertThat(target.markPause().handle((done, failure) -> failure == null).join())
             .as("A pause beside a dead session")
             .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aDepartmentsSessionOfTheSameNameAndAccountIsNotEnded() throws Exception {
+    if (server == Server.POSTGRES) {
+      String url = server.process().url() + "&ApplicationName=lab";
+      Target target = connectAs(owner, url);
+      assertApplies(target, write("a", 1, 0));
+      try (Connection clerk = DriverManager.getConnection(url)) {
+        clerk.setAutoCommit(false);
+        Sql.run(clerk, "SELECT 1 FROM fencepost_parts FOR UPDATE");
+        TimeUnit.SECONDS.sleep(Dialect.IDLE_SECONDS);
+
+        target.apply(List.of(write("a", 2, 1))).handle((answers, failure) -> true).join();
+
+        assertThat(clerk.isValid(0)).as("Whether the clerk is still connected").isTrue();
       }
     }
   }
