@@ -10,7 +10,7 @@ import java.util.HexFormat;
  * "\x..."}}.
  */
 final class Bytes {
-  private static final String PREFIX = "\\x";
+  static final String PREFIX = "\\x";
   private static final String ESCAPE = "$bytes";
 
   private Bytes() {}

@@ -34,7 +34,7 @@ sealed interface Form {
     return Scalar.TEXT;
   }
 
-  /** Whether the field has a spelling that is never written, but may be that of what is held. */
+  /** Whether what is held may be the field's value in the spelling of an earlier version. */
   default boolean isOutdated(JsonNode field) {
     return false;
   }
@@ -100,19 +100,34 @@ sealed interface Form {
     }
   }
 
-  /** MariaDB's bytes, which an earlier version adopted as the text that they are in UTF-8. */
+  /** MariaDB's bytes, which an earlier version read and wrote as text in UTF-8. */
   record Binary() implements Form {
     @Override
     public boolean isOutdated(JsonNode field) {
-      return field.isTextual() && !Bytes.areSpelled(field.asText());
+      return !field.isNull() && !Bytes.areSpelled(field.asText());
     }
 
     @Override
     public boolean sameValue(JsonNode field, JsonNode held) {
+      String text = Objects.toString(MariaDb.bound(field));
       return isOutdated(field)
-          ? UTF_8.newEncoder().canEncode(field.asText())
-              && Bytes.spell(field.asText().getBytes(UTF_8)).equals(held.asText())
+          ? UTF_8.newEncoder().canEncode(text)
+              && Bytes.spell(text.getBytes(UTF_8)).equals(held.asText())
           : Scalar.HEX.sameValue(field, held);
+    }
+  }
+
+  /** MariaDB's text, which is given 1 or 0 for a truth value. Some versions gave it the word. */
+  record Flagged() implements Form {
+    @Override
+    public boolean isOutdated(JsonNode field) {
+      return field.isBoolean();
+    }
+
+    @Override
+    public boolean sameValue(JsonNode field, JsonNode held) {
+      return Scalar.TEXT.sameValue(field, held)
+          || (field.isBoolean() && held.asText().equals(Integer.toString(field.asInt())));
     }
   }
 

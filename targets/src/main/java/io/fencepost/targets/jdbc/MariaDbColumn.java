@@ -102,7 +102,7 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
 
   @Override
   public Form form() {
-    return encoding.form;
+    return isFreeText() ? new Form.Flagged() : encoding.form;
   }
 
   /** Zero and invalid dates, an enum's error value, and what FLOAT(M,D) would round again. */
@@ -111,7 +111,7 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
     return switch (encoding) {
       case JSON, TIMESTAMP -> true;
       case TIME -> type().startsWith("date");
-      case TEXT -> type().equals("enum") || type().equals("set");
+      case TEXT -> !isFreeText();
       case FLOAT, DOUBLE -> declared.contains(",");
       default -> false;
     };
@@ -175,7 +175,8 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
   }
 
   private Object parameterOf(JsonNode field) throws Unfit {
-    String text = Objects.toString(Fields.text(field));
+    boolean hasFlags = isFreeText() || encoding == Encoding.BYTES;
+    String text = Objects.toString(hasFlags ? MariaDb.bound(field) : Fields.text(field));
     return switch (encoding) {
       case DECIMAL, DOUBLE -> Objects.requireNonNull(MariaDb.bound(field));
       case UNSIGNED -> wholeNumberOf(field);
@@ -194,12 +195,20 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
     return isShort ? number.stripTrailingZeros().toPlainString() : number.toString();
   }
 
+  private boolean isFreeText() {
+    return encoding == Encoding.TEXT && !type().equals("enum") && !type().equals("set");
+  }
+
+  /** An earlier version adopted whatever was not UTF-8 as U+FFFD, which must not replace it. */
   private byte[] bytesOf(String text) throws Unfit {
-    if (!Bytes.areSpelled(text)) {
+    if (Bytes.areSpelled(text)) {
+      return Bytes.parse(text);
+    }
+    if (text.startsWith(Bytes.PREFIX) || text.contains("\ufffd")) {
       throw new Unfit(
           "The field for " + name + " must be \\x and then two hexadecimal digits for each byte.");
     }
-    return Bytes.parse(text);
+    return text.getBytes(UTF_8);
   }
 
   private JsonNode numberOf(String text) throws Unfit {

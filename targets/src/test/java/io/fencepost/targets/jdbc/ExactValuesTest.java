@@ -29,7 +29,7 @@ class ExactValuesTest extends OnEachServer {
       """
       int | -0; "7" | 1.5; 0.1; 1e-400; 2147483648; "7x"; ""
       decimal(5,2) | 61.5; "61.50"; 6.15e1; -0.0 | 61.555; 0.001; 1000
-      varchar(3) | 1.0; 1e3; [1]; "" | "abc "; "abcd"; true
+      varchar(3) | 1.0; 1e3; [1]; "" | "abc "; "abcd"
       char(3) | "a"; 123 | "a "
       float4 | 0.1; 0.100000001; 0.10000000149011612; 16777216; "1.5" | 0.123456789; 16777217; 1e-50; 1e39
       float8 | -0.0; 0.10000000000000001; 1.9999999999999998E23; 2e23 | 9007199254740993; 1e-400; 1e400
@@ -46,6 +46,7 @@ class ExactValuesTest extends OnEachServer {
       timestamp(3) | "2027-01-04 10:30"; "2027-01-04" | "2027-01-04T10:30:00Z"; "2027-01-04T10:30:00.0004"; "now"
       timestamptz | "2026-10-25T02:30:00+02:00"; "2026-10-25T01:30Z" | "2026-10-25T02:30:00"; "2027-01-04T10:30:00.123456789Z"
       interval | "01:30:00" | "90 minutes"; 90
+      varchar(3) | "t" | true
       bytea | "\\\\xFF00" | "text"
       name | "n" | "nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn"
       jsonb | {"b":1e3,"a":1e2000} | {"$json":"{\\"a\\":1,\\"a\\":2}"}; [1e99999,1e99999]
@@ -66,7 +67,9 @@ class ExactValuesTest extends OnEachServer {
       float(5,2) | 0.1 | 0.125
       enum('a','b') | "a" | "A"; "a "; 1; "2"; ""
       set('a','b') | "a,b"; "" | "b,a"; "a,a"; 3
-      binary(2) | "\\\\xFF00" | "\\\\xff"; "ab"
+      binary(2) | "\\\\xFF00"; "ab" | "\\\\xff"; "a"
+      blob | "é"; ""; {"a":[1]}; 5; 1.50; true | "\\\\xf"; "\\ufffdPNG"; "\\ud800"
+      char(1) | true; false | "true"
       text CHARACTER SET latin1 | "é" | "😀"; {"$bytes":"\\\\x41"}
       """;
 
@@ -107,7 +110,7 @@ class ExactValuesTest extends OnEachServer {
     Target target = connect("{columns: {table: t, key_column: id, fields: {n: n, v: v}}}");
     String part = json("{'n':%d,'v':'%s'}");
     Write same = write("1", 1, 0, part.formatted(1, server.either("-$1,234.50", "hi")));
-    Write other = write("1", 2, 1, part.formatted(2, server.either("$1,234.50", "Hi")));
+    Write other = write("1", 2, 1, part.formatted(2, server.either("$1,234.50", "H\ufffd")));
 
     assertThat(verdicts(target, same, other))
         .as("Verdicts for the earlier spelling")
@@ -116,6 +119,24 @@ class ExactValuesTest extends OnEachServer {
     assertThat(row.getValue().toStringUtf8()).containsAnyOf("-1234.5", "x6869");
     assertThat(target.matches(same.getValue(), row.getValue())).isTrue();
     assertThat(target.matches(other.getValue(), row.getValue())).isFalse();
+  }
+
+  @Test
+  void aTruthValueInTextKeepsTheSpellingThatItHas() {
+    if (server == Server.MARIADB) {
+      createTable("n int, v varchar(9)");
+      server.execute("INSERT INTO t VALUES (1, 0, '1'), (2, 0, 'true'), (3, 0, '0')");
+      Target target = connect("{columns: {table: t, key_column: id, fields: {n: n, v: v}}}");
+
+      for (String key : List.of("1", "2", "3")) {
+        assertThat(verdicts(target, write(key, 1, 0, json("{'n':1,'v':true}"))))
+            .containsExactly(APPLIED);
+      }
+
+      assertThat(server.query("SELECT v FROM t ORDER BY id"))
+          .as("The flags")
+          .containsExactly("1", "true", "1");
+    }
   }
 
   @Test
