@@ -8,4 +8,4 @@
 
 **Fix.** With several hosts, that parameter is left out. The pool never waited longer than 2 s for one host anyway.
 
-**Test.** `SeveralHostsTest.aSilentFirstHostIsPassedOver`, and the case N850.
+**Test.** `SeveralHostsTest.aPoolOutwaitsAHostThatFallsSilent`, and the case N850.

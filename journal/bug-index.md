@@ -236,6 +236,9 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N852. `database check` demanded a right that a function has for itself](bug-N852-check-refuses-a-sequence-behind-a-function.md)
 - [N860. A repeated `nodes replace` did not declare a dead node gone](bug-N860-repeated-replace-leaves-a-dead-node.md)
 - [N861. A leader's freeze used up the receipts of late commits](bug-N861-freeze-uses-up-a-receipt.md)
+- [N890. A backlog did not drain through MariaDB's second host](bug-N890-backlog-behind-a-silent-host.md)
+- [N891. After a fail-over, a few failing entities stopped all others](bug-N891-failing-entities-behind-a-silent-host.md)
+- [N892. A read-only first host was never passed over](bug-N892-read-only-first-host.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)

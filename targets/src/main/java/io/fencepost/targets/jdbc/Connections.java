@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.base.Ticker;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.fencepost.protocol.JdbcOptions;
@@ -18,6 +19,7 @@ final class Connections implements AutoCloseable {
   private final Dialect dialect;
   private final JdbcOptions options;
   private final int size;
+  private final Hosts choice;
   private @Nullable HikariDataSource pool;
   private volatile String password = "";
   private boolean closed;
@@ -26,6 +28,7 @@ final class Connections implements AutoCloseable {
     this.dialect = dialect;
     this.options = options;
     this.size = size;
+    choice = new Hosts(dialect.urlsToChooseFrom(), Ticker.systemTicker());
   }
 
   /** Closing it rolls back what was not committed. */
@@ -73,7 +76,11 @@ final class Connections implements AutoCloseable {
     }
     if (pool == null) {
       Properties properties = properties();
-      DriverManager.getConnection(dialect.url(), properties).close();
+      if (choice.areSeveral()) {
+        choice.connect(properties).close();
+      } else {
+        DriverManager.getConnection(dialect.url(), properties).close();
+      }
       pool = new HikariDataSource(config(properties));
     }
     return pool;
@@ -89,12 +96,16 @@ final class Connections implements AutoCloseable {
 
   private HikariConfig config(Properties properties) {
     HikariConfig config = new HikariConfig();
-    config.setJdbcUrl(dialect.url());
-    config.setDataSourceProperties(properties);
+    if (choice.areSeveral()) {
+      config.setDataSource(choice.source(properties));
+    } else {
+      config.setJdbcUrl(dialect.url());
+      config.setDataSourceProperties(properties);
+    }
     config.setMaximumPoolSize(size);
     config.setMinimumIdle(0);
     config.setInitializationFailTimeout(-1);
-    // The driver waits for each silent host in turn.
+    // A new connection may wait for each silent host in turn.
     int hosts = JdbcAddress.parse(dialect.url()).hostsWithPorts().size();
     config.setConnectionTimeout(hosts * Dialect.CONNECT_SECONDS * 1_000L);
     config.setValidationTimeout(1_000);

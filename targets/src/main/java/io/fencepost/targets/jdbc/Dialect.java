@@ -22,6 +22,11 @@ interface Dialect {
   /** The URL as the driver wants it. */
   String url();
 
+  /** One for each host, if {@link Hosts} must choose among them in the driver's place. */
+  default List<String> urlsToChooseFrom() {
+    return List.of(url());
+  }
+
   Properties driverProperties();
 
   /** Run on each new connection. */

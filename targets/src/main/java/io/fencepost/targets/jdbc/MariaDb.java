@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** MariaDB and MySQL, both through MariaDB's driver. */
@@ -55,6 +56,8 @@ record MariaDb(String url) implements Dialect {
   /** Functions and triggers cannot run dynamic SQL. */
   private static final Pattern MAY_SPLICE = Pattern.compile("(?i)\\s*(CALL|BEGIN|IF)\\b");
 
+  private static final Pattern HOSTS = Pattern.compile("(?s)([^/]*//)([^/?]*)(.*)");
+
   private static final String BROKEN_TRIGGER = " has an error in its body";
 
   /** Bad data, a broken constraint, a view's check, and what a trigger usually signals. */
@@ -80,9 +83,9 @@ record MariaDb(String url) implements Dialect {
 
   /**
    * In a mode such as {@code sequential}, the driver would replace a lost connection unseen, and so
-   * commit an empty transaction in a session without Fencepost's settings. Without a mode it only
-   * connects to the first host that answers. Under {@code replication} all others are replicas.
-   * Among several hosts, none may take longer than the pool allows for it.
+   * commit an empty transaction in a session without Fencepost's settings. So it gets no mode, and
+   * {@link Hosts} chooses a host. Under {@code replication} all but the first are replicas. Among
+   * several hosts, none may take longer than the pool allows for it.
    */
   static MariaDb at(String url) {
     String plain =
@@ -91,6 +94,17 @@ record MariaDb(String url) implements Dialect {
     boolean hasSeveralHosts = plain.matches("jdbc:mariadb://[^/]*,.*");
     return new MariaDb(
         hasSeveralHosts ? plain.replaceAll("(?i)(?<=[?&])connectTimeout=[^&]*&?", "") : plain);
+  }
+
+  @Override
+  public List<String> urlsToChooseFrom() {
+    Matcher parts = HOSTS.matcher(url);
+    if (!parts.matches()) {
+      return List.of(url);
+    }
+    return Stream.of(parts.group(2).split(","))
+        .map(host -> parts.group(1) + host + parts.group(3))
+        .toList();
   }
 
   @Override

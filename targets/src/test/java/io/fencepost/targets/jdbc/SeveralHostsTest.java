@@ -5,13 +5,22 @@ import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
+import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,8 +58,116 @@ class SeveralHostsTest extends OnEachServer {
   }
 
   @Test
+  void aPoolOutwaitsAHostThatFallsSilent(@TempDir Path folder) throws SQLException {
+    try (DatabaseServer first = DatabaseServer.start(DatabaseServer.Kind.MARIADB, folder)) {
+      MariaDb dialect = MariaDb.at(behind(first.port()).url() + "&connectTimeout=5000");
+      try (Connections pool = new Connections(dialect, JdbcOptions.getDefaultInstance(), 2);
+          Connection before = pool.borrow()) {
+        assertThat(portOf(before)).isEqualTo(first.port());
+        first.freeze();
+        try (Connection after = pool.borrow()) {
+          assertThat(portOf(after)).isEqualTo(server.process().port());
+        } finally {
+          first.thaw();
+        }
+      }
+    }
+  }
+
+  @Test
+  void aPoolDoesNotTryAFailedHostForEachConnection() throws IOException, SQLException {
+    try (BrokenHost broken = new BrokenHost();
+        Connections pool =
+            new Connections(behind(broken.port()), JdbcOptions.getDefaultInstance(), 2);
+        Connection one = pool.borrow();
+        Connection another = pool.borrow()) {
+      assertThat(one).isNotSameAs(another);
+      assertThat(broken.tries).as("the tries of the failed host").hasValue(1);
+    }
+  }
+
+  @Test
+  void aFailedHostGetsItsPlaceBack() throws IOException, SQLException {
+    AtomicLong nanos = new AtomicLong();
+    Ticker clock =
+        new Ticker() {
+          @Override
+          public long read() {
+            return nanos.get();
+          }
+        };
+    try (BrokenHost broken = new BrokenHost()) {
+      Hosts hosts = new Hosts(behind(broken.port()).urlsToChooseFrom(), clock);
+      hosts.connect(new Properties()).close();
+      nanos.addAndGet(Hosts.TRIED_LAST.toNanos());
+      hosts.connect(new Properties()).close();
+      assertThat(broken.tries).as("the tries of the failed host").hasValue(2);
+    }
+  }
+
+  @Test
+  void aReadOnlyHostIsTheLastResort(@TempDir Path folder) throws SQLException {
+    try (DatabaseServer first = DatabaseServer.start(DatabaseServer.Kind.MARIADB, folder);
+        Connection admin = first.connectAsAdmin()) {
+      Sql.run(admin, "SET GLOBAL read_only = 1");
+      Hosts hosts = new Hosts(behind(first.port()).urlsToChooseFrom(), Ticker.systemTicker());
+      assertThat(portChosenBy(hosts)).as("the chosen host").isEqualTo(server.process().port());
+      server.process().kill();
+      assertThat(portChosenBy(hosts)).as("the only host that answers").isEqualTo(first.port());
+      server.start();
+      assertThat(portChosenBy(hosts)).as("a host that is back").isEqualTo(server.process().port());
+    }
+  }
+
+  @Test
   void noReplicaIsWrittenTo() {
     assertThat(MariaDb.at("jdbc:mysql:replication://primary:1,replica:2/lab?user=a,b").url())
         .isEqualTo("jdbc:mariadb://primary:1/lab?user=a,b");
+  }
+
+  private MariaDb behind(int firstPort) {
+    return MariaDb.at(
+        server.process().url().replace("://", ":sequential://127.0.0.1:" + firstPort + ","));
+  }
+
+  private static int portChosenBy(Hosts hosts) throws SQLException {
+    try (Connection connection = hosts.connect(new Properties())) {
+      return portOf(connection);
+    }
+  }
+
+  private static int portOf(Connection connection) throws SQLException {
+    return Integer.parseInt(Sql.text(connection, "SELECT @@port"));
+  }
+
+  /** Counts each connection, and then closes it. */
+  private static final class BrokenHost implements AutoCloseable {
+    final AtomicInteger tries = new AtomicInteger();
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+
+    BrokenHost() throws IOException {
+      Calls.inBackground(this::refuseAll);
+    }
+
+    int port() {
+      return listener.getLocalPort();
+    }
+
+    private void refuseAll() {
+      try {
+        while (true) {
+          Socket client = listener.accept();
+          tries.incrementAndGet();
+          client.close();
+        }
+      } catch (IOException closed) {
+        // The test is over.
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      listener.close();
+    }
   }
 }

@@ -1,0 +1,123 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.base.Ticker;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.io.PrintWriter;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.logging.Logger;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses among a MariaDB's hosts for each new session. The driver does that well only in the modes
+ * in which it also replaces a lost session unseen.
+ */
+final class Hosts {
+  /** For so long, a host that gave no session is tried after the others. */
+  static final Duration TRIED_LAST = Duration.ofMinutes(1);
+
+  private final List<String> urls;
+  private final Cache<String, Boolean> failed;
+
+  /** Takes a URL for each host. */
+  Hosts(List<String> urls, Ticker clock) {
+    this.urls = urls;
+    failed = CacheBuilder.newBuilder().ticker(clock).expireAfterWrite(TRIED_LAST).build();
+  }
+
+  boolean areSeveral() {
+    return urls.size() > 1;
+  }
+
+  /** A read-only host is the last resort, so that its own refusal says what is wrong. */
+  Connection connect(Properties properties) throws SQLException {
+    Set<String> last = Set.copyOf(failed.asMap().keySet());
+    SQLException failure = null;
+    String readOnly = null;
+    for (String url : urls.stream().sorted(Comparator.comparing(last::contains)).toList()) {
+      try {
+        Connection connection = unlessReadOnly(DriverManager.getConnection(url, properties));
+        failed.invalidate(url);
+        if (connection != null) {
+          return connection;
+        }
+        readOnly = readOnly == null ? url : readOnly;
+      } catch (SQLException unusable) {
+        failed.put(url, true);
+        failure = unusable;
+      }
+    }
+    if (readOnly == null) {
+      throw Objects.requireNonNull(failure);
+    }
+    return DriverManager.getConnection(readOnly, properties);
+  }
+
+  private static @Nullable Connection unlessReadOnly(Connection connection) throws SQLException {
+    boolean isWanted = false;
+    try {
+      isWanted = !MariaDb.isReadOnly(connection);
+      return isWanted ? connection : null;
+    } finally {
+      if (!isWanted) {
+        connection.close();
+      }
+    }
+  }
+
+  /** The same, in the form that a pool takes. */
+  DataSource source(Properties properties) {
+    return new DataSource() {
+      @Override
+      public Connection getConnection() throws SQLException {
+        return connect(properties);
+      }
+
+      @Override
+      public Connection getConnection(String user, String password) throws SQLException {
+        throw new SQLFeatureNotSupportedException();
+      }
+
+      @Override
+      public @Nullable PrintWriter getLogWriter() {
+        return null;
+      }
+
+      @Override
+      public void setLogWriter(PrintWriter unused) {}
+
+      @Override
+      public int getLoginTimeout() {
+        return urls.size() * Dialect.CONNECT_SECONDS;
+      }
+
+      @Override
+      public void setLoginTimeout(int unused) {}
+
+      @Override
+      public Logger getParentLogger() throws SQLFeatureNotSupportedException {
+        throw new SQLFeatureNotSupportedException();
+      }
+
+      @Override
+      public <T> T unwrap(Class<T> type) throws SQLException {
+        throw new SQLFeatureNotSupportedException();
+      }
+
+      @Override
+      public boolean isWrapperFor(Class<?> type) {
+        return false;
+      }
+    };
+  }
+}
