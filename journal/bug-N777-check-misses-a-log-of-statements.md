@@ -7,6 +7,6 @@
 **Cause.** InnoDB cannot log statements under READ COMMITTED, which deliveries use, and the check did not look at that setting.
 
 **Fix.** It warns of the setting. Since [N851](bug-N851-check-refuses-an-unlogged-database.md) it also tries a write of no rows to the mapped table and the fence, and a refusal is a problem.
-Before either exists, `add` has only the warning.
+Before the fence exists it tries a temporary table, since [N900](bug-N900-add-misses-a-log-of-statements-again.md).
 
-**Test.** The case N777.
+**Test.** `StatementLogTest`, and the cases N777 and N777b.

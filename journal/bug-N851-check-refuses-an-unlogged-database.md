@@ -8,4 +8,4 @@
 
 **Fix.** The format gives a warning. It is a problem only if the server refuses a write of no rows to the mapped table or the fence.
 
-**Test.** The case N851. The case N777 now maps a table, so that `add` has one to try.
+**Test.** `StatementLogTest.butNotForADatabaseThatTheLogLeavesOut`, and the case N851. This fix brought N777 back for a database without tables, which is [N900](bug-N900-add-misses-a-log-of-statements-again.md).

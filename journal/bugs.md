@@ -938,3 +938,17 @@ Since then, MariaDB's tables are no longer spared, and [both of those rules of t
 - **Cause:** not established. Commands took about 15 s each to start and end at that load, and three runs of the first test with its failed calls printed had none. In the second, that node had probably just lost its lead.
 - **Fix:** none. Their limits are unchanged.
 - **The mutant** `child-passes-for-forgotten-one` once halted its test's process instead of failing its assertion. Applied by hand, it failed for the reason that it names.
+
+## Checks that had become less strict
+
+- **What:** besides [N900](bug-N900-add-misses-a-log-of-statements-again.md), three checks let more pass than at `4063861`. The mutant `every-repeat-reads-deleted-keys` planted two defects, since its test no longer caught the first alone.
+  Since N712, the case N640 let its second scene make up for a deletion that the first had left. And `cases/run` gave every case the twelve minutes that only N590 needs.
+- **Found by:** an independent check of the changes to existing tests.
+- **Fix:** the mutant plants one defect again, and its test takes away the right to read the deleted keys. N640 demands the deletion in its first scene. The other cases have ten minutes again.
+  The test of N643 now also demands that a resync without `--only-fence-lost` lists the row and exits 3.
+
+## The case N860 on an overloaded machine
+
+- **What:** it once said `BUG` with its fix, at a load of 300 on 32 cores.
+- **Cause:** probably its minute, which must hold all the moves of two replacements. In a traced run at a load of 200, the dead node was declared gone at once, and the moves went on steadily for 64 s.
+- **Fix:** none. Its limit is unchanged. Run it on cores that do nothing else.

@@ -238,6 +238,10 @@ class ResyncTest {
     run("pause", "wards").assertSucceeded();
     run("create-tables", "wards", "--yes").assertSucceeded();
 
+    CommandRun unaided = run("resync", "wards");
+    assertThat(unaided.exitCode()).isEqualTo(DIFFERS);
+    assertThat(unaided.out()).containsPattern("own +unadopted");
+
     run("resync", "wards", "--only-fence-lost");
 
     assertThat(query("SELECT id || n FROM beds"))

@@ -158,12 +158,24 @@ public final class DatabaseServer implements AutoCloseable {
     unchecked(this::awaitConnection);
   }
 
+  /** The same with further arguments, which last until the next start. */
+  public synchronized void restartWith(String... arguments) {
+    launch(Map.of(), List.of(arguments));
+    unchecked(this::awaitConnection);
+  }
+
   /** The same with further environment variables, but returns its main process at once. */
   public synchronized ProcessHandle launch(Map<String, String> environment) {
+    return launch(environment, List.of());
+  }
+
+  private synchronized ProcessHandle launch(
+      Map<String, String> environment, List<String> arguments) {
     kill();
     List<String> command = new ArrayList<>(List.of("env"));
     environment.forEach((name, value) -> command.add(name + "=" + value));
     command.addAll(engine.command(folder, address, memoryMegabytes));
+    command.addAll(arguments);
     unchecked(() -> process = folder.launch(command, engine.stopSignal()));
     return requireNonNull(process).process();
   }

@@ -56,7 +56,9 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
       dialect.inspector().vet(connection, statement);
     }
     if (!exists) {
-      return List.of(Findings.good("rights", name + " may be created, and will be on first use."));
+      List<Finding> findings = new ArrayList<>(dialect.inspector().checkNewStorage(connection));
+      findings.add(Findings.good("rights", name + " may be created, and will be on first use."));
+      return findings;
     }
     List<Finding> findings = new ArrayList<>(dialect.inspector().checkStorage(connection, name));
     if (!dialect.inspector().isUnique(connection, name, dialect.quote("entity"))) {

@@ -24,6 +24,11 @@ interface Inspector {
   /** Nothing, if the table has transactions and outlasts a crash. */
   List<Finding> checkStorage(Connection connection, String table) throws SQLException;
 
+  /** The same for a table that Fencepost has yet to make. */
+  default List<Finding> checkNewStorage(Connection connection) throws SQLException {
+    return List.of();
+  }
+
   /**
    * The same for the tables that a department's statements write, as far as can be told. They have
    * just been vetted, in this transaction.

@@ -18,6 +18,8 @@ import java.util.regex.Pattern;
 final class MariaDbInspector implements Inspector {
   private static final long LEAST_PACKET_BYTES = 4 << 20;
   private static final int CANNOT_BE_LOGGED = 1665;
+  private static final int DATABASE_DENIED = 1044;
+  private static final String TRIAL_TABLE = "fencepost_trial";
   private static final String LOGS_STATEMENTS =
       "@@log_bin AND @@sql_log_bin AND @@binlog_format = 'STATEMENT'";
   private static final Pattern ENGINE = Pattern.compile("(?m)^\\) ENGINE=(\\w+)");
@@ -109,13 +111,37 @@ final class MariaDbInspector implements Inspector {
     Matcher engine =
         ENGINE.matcher(Sql.query(connection, sql, List.of(), row -> row.getString(2)).get(0));
     if (!engine.find() || engine.group(1).equals("InnoDB")) {
-      return holds(connection, LOGS_STATEMENTS) ? checkLogged(connection, table) : List.of();
+      return holds(connection, LOGS_STATEMENTS) ? checkLogged(connection, table, table) : List.of();
     }
     return List.of(
         Findings.problem(
             "durability",
             "%1$s uses %2$s, so its data may not commit with the fence. Run ALTER TABLE %1$s ENGINE = InnoDB."
                 .formatted(table, engine.group(1))));
+  }
+
+  /** A temporary table stands in for it, which commits nothing. */
+  @Override
+  public List<Finding> checkNewStorage(Connection connection) throws SQLException {
+    if (!holds(connection, LOGS_STATEMENTS)) {
+      return List.of();
+    }
+    try {
+      Sql.run(connection, "CREATE TEMPORARY TABLE " + TRIAL_TABLE + " (n int) ENGINE = InnoDB");
+    } catch (SQLException refused) {
+      if (refused.getErrorCode() != DATABASE_DENIED) {
+        throw refused;
+      }
+      return List.of(
+          Findings.problem(
+              "connection",
+              "No write could be tried. Set binlog_format to MIXED or ROW or, if the binary log leaves this database out, grant CREATE TEMPORARY TABLES."));
+    }
+    try {
+      return checkLogged(connection, TRIAL_TABLE, "a new table");
+    } finally {
+      Sql.run(connection, "DROP TEMPORARY TABLE " + TRIAL_TABLE);
+    }
   }
 
   @Override
@@ -169,7 +195,7 @@ final class MariaDbInspector implements Inspector {
   }
 
   /** The log's filters cannot be read without a right, so a write of no rows finds out. */
-  private static List<Finding> checkLogged(Connection connection, String table) {
+  private static List<Finding> checkLogged(Connection connection, String table, String name) {
     try {
       Sql.run(connection, "INSERT INTO %1$s SELECT * FROM %1$s WHERE FALSE".formatted(table));
     } catch (SQLException refused) {
@@ -177,7 +203,7 @@ final class MariaDbInspector implements Inspector {
         return List.of(
             Findings.problem(
                 "connection",
-                "InnoDB refuses writes to " + table + ". Set binlog_format to MIXED or ROW."));
+                "InnoDB refuses writes to " + name + ". Set binlog_format to MIXED or ROW."));
       }
     }
     return List.of();

@@ -413,6 +413,10 @@ class WholeEffectTest extends OnEachServer {
 
       assertThat(verdicts(target, write("1", 1, 0, "{}"), write("1", 2, 1, "{}")))
           .endsWith(APPLIED);
+
+      server.execute("REVOKE ALL ON fencepost_fence_deleted FROM CURRENT_USER");
+      assertThat(verdicts(target, write("1", 2, 1, "{}"), write("1", 3, 2, "{}")))
+          .endsWith(APPLIED);
     }
   }
 
