@@ -332,31 +332,33 @@ class ResyncTest {
 
   @Test
   void aDeletionThatWasGivenUpLeavesARowThatMustNotBeLostEither() throws Exception {
-    postgres.execute("CREATE TABLE cots (id text PRIMARY KEY, n int)");
+    postgres.execute("CREATE TABLE cribs (id text PRIMARY KEY, n int)");
     add(
-        "nursery",
+        "maternity",
         """
-        {"fence_table": "cots_fence",
-         "columns": {"table": "cots", "key_column": "id", "fields": {"n": ""}}}
+        {"fence_table": "cribs_fence",
+         "columns": {"table": "cribs", "key_column": "id", "fields": {"n": ""}}}
         """);
-    put("nursery", List.of("kept"), "1");
+    put("maternity", List.of("kept"), "1");
     postgres.execute(
-        "CREATE TABLE stays (cot text REFERENCES cots)", "INSERT INTO stays VALUES ('kept')");
-    for (Change refused : List.of(Change.delete("nursery"), Change.put("nursery", "\"x\""))) {
+        "CREATE TABLE stays (crib text REFERENCES cribs)", "INSERT INTO stays VALUES ('kept')");
+    for (Change refused : List.of(Change.delete("maternity"), Change.put("maternity", "\"x\""))) {
       change(List.of("kept"), refused);
-      eventually().until(() -> cluster.statusOf("nursery").parked() == 1);
+      eventually().until(() -> cluster.statusOf("maternity").parked() == 1);
       String token = "--token=" + client.get("kept").version();
-      run("give-up", "nursery", "kept", token, "--reason=test", "--yes").assertSucceeded();
-      awaitDelivery("nursery");
+      run("give-up", "maternity", "kept", token, "--reason=test", "--yes").assertSucceeded();
+      awaitDelivery("maternity");
     }
-    run("verify", "nursery").assertSucceeded();
-    assertThat(run("remove", "nursery", "--yes", "--wait-seconds=120").err())
+    run("verify", "maternity").assertSucceeded();
+    assertThat(run("remove", "maternity", "--yes", "--wait-seconds=120").err())
         .as("The answer to the removal")
         .contains("given_up", "listed as before");
 
-    postgres.execute("TRUNCATE stays, cots");
+    postgres.execute("TRUNCATE stays, cribs");
 
-    assertThat(run("verify", "nursery").exitCode()).as("A verify of a lost row").isEqualTo(DIFFERS);
+    assertThat(run("verify", "maternity").exitCode())
+        .as("A verify of a lost row")
+        .isEqualTo(DIFFERS);
   }
 
   private static List<String> query(String sql) throws SQLException {
