@@ -7,6 +7,6 @@
 **Cause.** The fix of W2 gave those types new spellings, and knew nothing of the parts that had the old ones.
 
 **Fix.** A field in the old spelling is accepted while it means the very value that its column holds. That costs a read of such a row before its update.
-A new amount must have the new spelling, and so must one whose row is lost. For bytes, see [N884](bug-N884-upgrade-parks-what-was-written-to-mariadb.md). Money is recognized only as the C and American locales print it. Other such updates are still parked, with a message that names the column: [N788](bug-N788-upgrade-parks-an-imported-array.md).
+A new amount must have the new spelling, and so must one whose row is lost. For bytes, see [N884](bug-N884-upgrade-parks-what-was-written-to-mariadb.md). Other locales and types came later, with [N788](bug-N788-upgrade-parks-an-imported-array.md).
 
 **Test.** `ExactValuesTest.aFieldThatAnEarlierVersionAdoptedAsTextMayStayAsItIs`, the mutant `earlier-spelling-is-rejected`, and the case N780.

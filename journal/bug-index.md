@@ -219,7 +219,7 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N784. A backup from before a second `add` cannot be resynced (open)](bug-N784-restore-from-before-a-second-add.md)
 - [N785. A decision to keep the row never arrived](bug-N785-keeping-the-row-never-arrives.md)
 - [N787. `verify` could not read a MariaDB that chains its transactions](bug-N787-server-chains-its-transactions.md)
-- [N788. After an upgrade, imported rows with a `jsonb[]` take no update (open)](bug-N788-upgrade-parks-an-imported-array.md)
+- [N788. After an upgrade, imported rows with a `jsonb[]` took no update](bug-N788-upgrade-parks-an-imported-array.md)
 - [N789. An update that an earlier version gave up can hide a lost row (open)](bug-N789-earlier-give-up-hides-a-lost-row.md)
 - [N790. A table with another type of key failed the check](bug-N790-another-key-type-fails-the-check.md)
 - [N792. The lists of refused calls stayed in memory](bug-N792-refused-lists-stay-in-memory.md)
@@ -227,7 +227,7 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N821. Deleted keys could not follow a key column to a domain](bug-N821-key-column-becomes-a-domain.md)
 - [N822. An import skipped rows, and said that it had adopted every one](bug-N822-deleted-keys-in-another-order.md)
 - [N823. A MariaDB column that had just become a BIT or an ENUM took another value](bug-N823-column-has-just-become-bits.md)
-- [N824. `verify` makes Fencepost's tables in a paused database](bug-N824-verify-makes-tables-while-paused.md)
+- [N824. `verify` made Fencepost's tables in a paused database](bug-N824-verify-makes-tables-while-paused.md)
 - [N825. `database remove` dropped the only copy of a row that was ahead](bug-N825-remove-ignores-a-higher-token.md)
 - [N830. An import passed over a ready-made row whose key is empty](bug-N830-import-passes-an-empty-key.md)
 - [N831. `reconcile` printed a row's control characters](bug-N831-reconcile-prints-control-characters.md)
@@ -236,6 +236,7 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N852. `database check` demanded a right that a function has for itself](bug-N852-check-refuses-a-sequence-behind-a-function.md)
 - [N860. A repeated `nodes replace` did not declare a dead node gone](bug-N860-repeated-replace-leaves-a-dead-node.md)
 - [N861. A leader's freeze used up the receipts of late commits](bug-N861-freeze-uses-up-a-receipt.md)
+- [N870. After an upgrade, imported rows with some composites take no update (open)](bug-N870-upgrade-parks-an-imported-composite.md)
 - [N890. A backlog did not drain through MariaDB's second host](bug-N890-backlog-behind-a-silent-host.md)
 - [N891. After a fail-over, a few failing entities stopped all others](bug-N891-failing-entities-behind-a-silent-host.md)
 - [N892. A read-only first host was never passed over](bug-N892-read-only-first-host.md)

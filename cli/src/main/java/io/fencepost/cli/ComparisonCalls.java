@@ -53,9 +53,10 @@ final class ComparisonCalls implements AutoCloseable {
   }
 
   /** Inside {@link #persist}. Any node would do, and a leader is known to be up. */
-  List<HeldRow> rowsAfter(String entity, String database) {
+  List<HeldRow> rowsAfter(String entity, String database, boolean asOnlooker) {
     String address = addressOfLeader(0);
-    ListRowsRequest.Builder request = ListRowsRequest.newBuilder().setAfter(entity);
+    ListRowsRequest.Builder request =
+        ListRowsRequest.newBuilder().setAfter(entity).setAsOnlooker(asOnlooker);
     Identity node = links.admin(address).identify(IdentifyRequest.getDefaultInstance());
     described(database, node.getCharter()).ifPresent(request::setDatabase);
     return links.rows(address).listRows(request.build()).getRowsList();

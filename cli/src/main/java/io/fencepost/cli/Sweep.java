@@ -93,11 +93,11 @@ final class Sweep implements AutoCloseable {
   }
 
   /** The database lists its rows in one sequence, and their shards look at them meanwhile. */
-  void rows(Tally tally) throws InterruptedException, ExecutionException {
+  void rows(boolean asOnlooker, Tally tally) throws InterruptedException, ExecutionException {
     double expectedRows = Math.max(1, tally.total());
     Queue<Future<Tally>> looking = new ArrayDeque<>();
     try (ProgressBar bar = new ProgressBar("Rows")) {
-      for (List<HeldRow> rows = list("", bar); !rows.isEmpty(); ) {
+      for (List<HeldRow> rows = list("", asOnlooker, bar); !rows.isEmpty(); ) {
         List<HeldRow> page = rows;
         looking.add(threads.submit(() -> findUnknown(page, tally, bar)));
         if (looking.size() == LANES - 1) {
@@ -105,7 +105,7 @@ final class Sweep implements AutoCloseable {
         }
         bar.advance(page.size() / expectedRows, page.size());
         rate.acquire(page.size());
-        rows = list(page.get(page.size() - 1).getEntity(), bar);
+        rows = list(page.get(page.size() - 1).getEntity(), asOnlooker, bar);
       }
       for (Future<Tally> last : looking) {
         last.get();
@@ -134,8 +134,9 @@ final class Sweep implements AutoCloseable {
     return tally;
   }
 
-  private List<HeldRow> list(String after, ProgressBar bar) throws InterruptedException {
-    return calls.persist(() -> calls.rowsAfter(after, database), bar::waitingFor);
+  private List<HeldRow> list(String after, boolean asOnlooker, ProgressBar bar)
+      throws InterruptedException {
+    return calls.persist(() -> calls.rowsAfter(after, database, asOnlooker), bar::waitingFor);
   }
 
   private Tally findUnknown(List<HeldRow> rows, Tally tally, ProgressBar bar)

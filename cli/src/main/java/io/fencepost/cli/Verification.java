@@ -84,13 +84,15 @@ final class Verification {
     // Only an alarm from before the comparison is answered by it.
     List<RestoreAlarm> alarms = calls.alarms(name);
     Tally tally = new Tally(mostExamples);
-    sweep.records(CompareRequest.getDefaultInstance(), tally);
+    // A resync is the operator's word that no restore is under way.
+    boolean asOnlooker = restoring == null;
+    sweep.records(CompareRequest.newBuilder().setAsOnlooker(asOnlooker).build(), tally);
     // A courier may have parked a chain just after the retry, for an answer from before the repair.
     if (restoring != null) {
       retryParked(calls);
     }
     if (listsRows) {
-      sweep.rows(tally);
+      sweep.rows(asOnlooker, tally);
     }
     boolean heldBack =
         restoring == null

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -26,7 +27,7 @@ import java.util.function.Supplier;
  * its stamp has it stamped if that is safe, and otherwise fails as in an outage.
  */
 public final class OwnedTarget implements Target {
-  /** Each target has two claims under way at most. */
+  /** Each target has two claims under way at most, and what its onlookers ask. */
   private static final Executor CLAIMS =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setNameFormat("fence-claim-%d").setDaemon(true).build());
@@ -50,6 +51,18 @@ public final class OwnedTarget implements Target {
   }
 
   private record Look(FenceState state, Standing standing) {}
+
+  private final class Onlooker implements RowSource {
+    @Override
+    public CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues) {
+      return asOnlooker(rows -> rows.read(entities, withValues));
+    }
+
+    @Override
+    public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
+      return asOnlooker(rows -> rows.page(after, mostRows, withValues));
+    }
+  }
 
   private final StampedTarget fence;
   private final FenceOwner owner;
@@ -95,6 +108,11 @@ public final class OwnedTarget implements Target {
   @Override
   public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
     return asOwner(() -> fence.page(after, mostRows, withValues));
+  }
+
+  @Override
+  public RowSource onlooker() {
+    return fence.isTable() ? new Onlooker() : this;
   }
 
   @Override
@@ -175,6 +193,34 @@ public final class OwnedTarget implements Target {
                 claimAfter(failure, /* warmingUp= */ false).thenCompose(claimed -> call.get()));
   }
 
+  private <T> CompletableFuture<T> asOnlooker(Function<RowSource, CompletableFuture<T>> call) {
+    return call.apply(fence.onlooker())
+        .exceptionallyCompose(failure -> onlookerAfter(failure).thenCompose(call));
+  }
+
+  private CompletableFuture<RowSource> onlookerAfter(Throwable failure) {
+    if (!(Throwables.getRootCause(failure) instanceof NotStamped)) {
+      return failedFuture(failure);
+    }
+    return CompletableFuture.supplyAsync(owner::isResumed, CLAIMS)
+        .thenCompose(
+            resumed ->
+                resumed
+                    ? claimAfter(failure, /* warmingUp= */ false)
+                        .thenApply(done -> fence.onlooker())
+                    : CompletableFuture.supplyAsync(this::onlookerInPause, CLAIMS));
+  }
+
+  /** A fence that could be stamped is read as it is. Its stamp may be yet to be restored. */
+  private RowSource onlookerInPause() {
+    Standing standing = look().standing();
+    return switch (standing) {
+      case OWN -> fence.onlooker();
+      case FREE -> fence.onlookerOfAnyFence();
+      case FOREIGN, LOST, UNDECIDED -> throw refuse(standing);
+    };
+  }
+
   private synchronized CompletableFuture<Boolean> claimAfter(Throwable failure, boolean warmingUp) {
     if (!(Throwables.getRootCause(failure) instanceof NotStamped)) {
       return failedFuture(failure);
@@ -209,11 +255,19 @@ public final class OwnedTarget implements Target {
         }
         throw new IllegalStateException(Standing.UNDECIDED.refusal);
       }
-      case FOREIGN -> owner.fenceIsForeign();
-      case LOST -> owner.fenceIsMissing();
-      case UNDECIDED -> {}
+      case FOREIGN, LOST, UNDECIDED -> {}
     }
-    throw new IllegalStateException(look.standing().refusal);
+    throw refuse(look.standing());
+  }
+
+  /** It also raises the alarm. */
+  private IllegalStateException refuse(Standing standing) {
+    if (standing == Standing.FOREIGN) {
+      owner.fenceIsForeign();
+    } else if (standing == Standing.LOST) {
+      owner.fenceIsMissing();
+    }
+    return new IllegalStateException(standing.refusal);
   }
 
   /** A mark is made after its pause was logged, so an answer that follows the look knows of it. */

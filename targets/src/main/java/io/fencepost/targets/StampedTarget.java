@@ -32,6 +32,11 @@ public interface StampedTarget extends Target {
   /** Whether the fence is a table, which can be lost apart from the data. */
   boolean isTable();
 
+  /** An {@link #onlooker} that needs no stamp, if the fence {@link #isTable}. */
+  default RowSource onlookerOfAnyFence() {
+    return onlooker();
+  }
+
   /** Whether this user may stamp it. */
   default CompletableFuture<List<Finding>> checkStamping() {
     return CompletableFuture.completedFuture(List.of());

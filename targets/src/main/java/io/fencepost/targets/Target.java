@@ -3,7 +3,6 @@ package io.fencepost.targets;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding;
-import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +12,7 @@ import java.util.function.BooleanSupplier;
  * What a database must do. Each has connections and time-outs of its own, so that one that hangs
  * holds up no other.
  */
-public interface Target extends AutoCloseable {
+public interface Target extends RowSource, AutoCloseable {
   /**
    * Offers the writes in order, without blocking the calling thread. Several calls may be in
    * flight, also from a deposed leader and for the same entities.
@@ -38,19 +37,12 @@ public interface Target extends AutoCloseable {
   }
 
   /**
-   * What the database has committed for each entity, in order; never from a replica that lags. Like
-   * all calls here it does not block, and fails within a bounded time if there is no answer. Values
-   * may be large, so ask for a few hundred at a time, and for fewer if that fails.
+   * The target's own reads make, alter and stamp Fencepost's tables as they need to. These do none
+   * of that while the database is paused, since it may be in the middle of a restore.
    */
-  CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues);
-
-  /**
-   * The next entities that have a token or a value, in an order of the database's own. A page may
-   * be short anywhere, and is empty only at the end.
-   *
-   * @param after the last entity of the page before, or empty for the first page
-   */
-  CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues);
+  default RowSource onlooker() {
+    return this;
+  }
 
   /** The highest token below that bound, or 0. It goes through all rows, so it may take long. */
   default CompletableFuture<Long> highestToken(long below) {

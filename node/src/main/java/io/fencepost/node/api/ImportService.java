@@ -19,6 +19,7 @@ import io.fencepost.protocol.ImportGrpc;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ListRowsRequest;
 import io.fencepost.targets.DatabaseSpec;
+import io.fencepost.targets.RowSource;
 import io.fencepost.targets.Target;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -55,16 +56,17 @@ final class ImportService extends ImportGrpc.ImportImplBase {
   /** A ready-made table's first page begins after the empty key, but its row must be reported. */
   private static CompletableFuture<List<HeldRow>> pageOf(Target target, ListRowsRequest request) {
     Database database = request.getDatabase();
+    RowSource source = request.getAsOnlooker() ? target.onlooker() : target;
     if (!request.getAfter().isEmpty()
         || !DatabaseSpec.isJdbc(database.getAddress())
         || database.getJdbc().hasColumns()) {
-      return target.page(request.getAfter(), PAGE_ROWS, /* withValues= */ false);
+      return source.page(request.getAfter(), PAGE_ROWS, /* withValues= */ false);
     }
-    return target
+    return source
         .page("", PAGE_ROWS - 1, /* withValues= */ false)
         .thenCompose(
             rows ->
-                target
+                source
                     .read(List.of(""), /* withValues= */ true)
                     .thenApply(found -> withNameless(found.get(0), rows)));
   }

@@ -27,6 +27,7 @@ import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.RecordCursor;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.RowSource;
 import io.fencepost.targets.Target;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -191,6 +192,7 @@ public final class Comparer {
     Target target = leader.target(database);
     InspectedPart.Builder result = InspectedPart.newBuilder().setDatabase(database.getName());
     return target
+        .onlooker()
         .read(List.of(part.entity()), true)
         .thenApplyAsync(rows -> pair(List.of(part), rows, target), worker)
         .exceptionally(away -> List.of())
@@ -220,8 +222,9 @@ public final class Comparer {
             .filter(it -> !request.hasReconcile() || it.entity().equals(request.getReconcile()))
             .toList();
     List<String> entities = expected.stream().map(Expected::entity).toList();
+    RowSource source = request.getAsOnlooker() ? target.onlooker() : target;
     CompletableFuture<List<HeldRow>> reading =
-        entities.isEmpty() ? completedFuture(List.of()) : target.read(entities, true);
+        entities.isEmpty() ? completedFuture(List.of()) : source.read(entities, true);
     return reading.thenComposeAsync(
         rows -> {
           List<Pair> pairs = pair(expected, rows, target);

@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Lets Fencepost's own tables follow a change to the department's. If that fails, as for want of a
@@ -27,7 +28,12 @@ final class Alterations {
 
   /** Outside a transaction. It begins none that lasts. */
   void make(Connection connection) throws SQLException {
-    if (!isResting() && !needed(connection).isEmpty()) {
+    make(connection, () -> true);
+  }
+
+  /** It asks only if there is something to make. */
+  void make(Connection connection, BooleanSupplier mayMake) throws SQLException {
+    if (!isResting() && !needed(connection).isEmpty() && mayMake.getAsBoolean()) {
       makeInTurn(connection);
     }
   }

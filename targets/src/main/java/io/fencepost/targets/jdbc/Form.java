@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -14,7 +16,7 @@ import java.util.stream.IntStream;
  * Which spellings of a value mean the same in a column of some type. It decides whether a write was
  * kept exactly, and whether a row is in step, so it must never take two values for one.
  */
-sealed interface Form {
+interface Form {
   /** Whether a column that was given the field holds that very value, if it reads back so. */
   default boolean same(JsonNode field, JsonNode held) {
     if (held.isMissingNode()) {
@@ -83,20 +85,41 @@ sealed interface Form {
     }
   }
 
-  /** An earlier version adopted it as text such as "$1,234.50". */
-  record Money() implements Form {
+  /**
+   * An earlier version adopted it as the server's text, such as "$1,234.50" or "1.234,50 €".
+   *
+   * @param positive like {@code negative}, how the server prints an amount of the greatest length
+   */
+  record Money(String positive, String negative) implements Form {
     private static final Pattern DOLLARS = Pattern.compile("-?\\$\\d{1,3}(,\\d{3}){0,6}\\.\\d\\d");
+    private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
     @Override
     public boolean isOutdated(JsonNode field) {
-      return DOLLARS.matcher(field.asText()).matches();
+      return field.isTextual() && Numbers.valueOf(field) == null;
     }
 
     @Override
     public boolean sameValue(JsonNode field, JsonNode held) {
-      return Scalar.NUMBER.sameValue(
-          isOutdated(field) ? TextNode.valueOf(field.asText().replaceAll("[$,]", "")) : field,
-          held);
+      if (DOLLARS.matcher(field.asText()).matches()) {
+        return Scalar.NUMBER.sameValue(
+            TextNode.valueOf(field.asText().replaceAll("[$,]", "")), held);
+      }
+      return Scalar.NUMBER.sameValue(field, held)
+          || (held.isNumber() && field.asText().equals(printed(held.decimalValue())));
+    }
+
+    /** Puts its digits, which include all decimals, in place of the sample's last ones. */
+    private String printed(BigDecimal amount) {
+      String sample = amount.signum() < 0 ? negative : positive;
+      String digits = DIGIT.retainFrom(amount.toPlainString());
+      StringBuilder text = new StringBuilder(sample);
+      int at = sample.length();
+      for (int i = digits.length() - 1; i >= 0; i--) {
+        at = DIGIT.lastIndexIn(sample.substring(0, at));
+        text.setCharAt(at, digits.charAt(i));
+      }
+      return text.delete(DIGIT.indexIn(sample), at).toString();
     }
   }
 

@@ -15,6 +15,7 @@ import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceInUse;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.Findings;
+import io.fencepost.targets.RowSource;
 import io.fencepost.targets.StampedTarget;
 import io.fencepost.targets.Usage;
 import java.sql.Connection;
@@ -33,6 +34,53 @@ import java.util.function.UnaryOperator;
 public final class JdbcTarget implements StampedTarget {
   /** It outlasts a delivery that takes all its time. */
   private static final Duration STAMP_PATIENCE = Duration.ofSeconds(Calls.DEADLINE_SECONDS + 2);
+
+  private final class Reads implements RowSource {
+    private final boolean needsStamp;
+
+    /** Asked only when a table is to be made or altered. */
+    private final BooleanSupplier mayMake;
+
+    Reads(boolean needsStamp, BooleanSupplier mayMake) {
+      this.needsStamp = needsStamp;
+      this.mayMake = mayMake;
+    }
+
+    @Override
+    public CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues) {
+      return run(
+          connection -> {
+            begin(connection);
+            return withValues
+                ? reading.read(connection, entities)
+                : way.read(connection, entities, false);
+          });
+    }
+
+    @Override
+    public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
+      return run(
+          connection -> {
+            alterations.make(connection, mayMake);
+            begin(connection);
+            way.requireOneOrder(connection);
+            return withValues
+                ? reading.page(connection, after, mostRows)
+                : way.page(connection, after, mostRows, false);
+          });
+    }
+
+    private CompletableFuture<List<HeldRow>> run(Calls.Work<List<HeldRow>> work) {
+      return call(work, OwnTables.NEVER_USED, mayMake);
+    }
+
+    private void begin(Connection connection) throws SQLException {
+      dialect.beginSnapshot(connection);
+      if (needsStamp) {
+        stamps.requireOwn(connection);
+      }
+    }
+  }
 
   private final Dialect dialect;
   private final Way way;
@@ -82,7 +130,7 @@ public final class JdbcTarget implements StampedTarget {
   @Override
   public CompletableFuture<List<Answer>> apply(List<Write> writes, BooleanSupplier mayLead) {
     if (writes.isEmpty()) {
-      return call(this::touch, EnumSet.of(Usage.NEW));
+      return call(this::touch, EnumSet.of(Usage.NEW), () -> true);
     }
     Delivery delivery = new Delivery(deliveries, writes, mayLead);
     return call(connection -> {
@@ -102,25 +150,22 @@ public final class JdbcTarget implements StampedTarget {
 
   @Override
   public CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues) {
-    return inSnapshot(
-        connection ->
-            withValues
-                ? reading.read(connection, entities)
-                : way.read(connection, entities, false));
+    return new Reads(/* needsStamp= */ true, () -> true).read(entities, withValues);
   }
 
   @Override
   public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
-    return call(
-        connection -> {
-          alterations.make(connection);
-          dialect.beginSnapshot(connection);
-          stamps.requireOwn(connection);
-          way.requireOneOrder(connection);
-          return withValues
-              ? reading.page(connection, after, mostRows)
-              : way.page(connection, after, mostRows, false);
-        });
+    return new Reads(/* needsStamp= */ true, () -> true).page(after, mostRows, withValues);
+  }
+
+  @Override
+  public RowSource onlooker() {
+    return new Reads(/* needsStamp= */ true, tables.owner()::isResumed);
+  }
+
+  @Override
+  public RowSource onlookerOfAnyFence() {
+    return new Reads(/* needsStamp= */ false, tables.owner()::isResumed);
   }
 
   @Override
@@ -228,14 +273,6 @@ public final class JdbcTarget implements StampedTarget {
     return List.of();
   }
 
-  private <T> CompletableFuture<T> inSnapshot(Calls.Work<T> work) {
-    return inAnyonesSnapshot(
-        connection -> {
-          stamps.requireOwn(connection);
-          return work.run(connection);
-        });
-  }
-
   private <T> CompletableFuture<T> inAnyonesSnapshot(Calls.Work<T> work) {
     return call(
         connection -> {
@@ -245,10 +282,11 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   private <T> CompletableFuture<T> call(Calls.Work<T> work) {
-    return call(work, OwnTables.NEVER_USED);
+    return call(work, OwnTables.NEVER_USED, () -> true);
   }
 
-  private <T> CompletableFuture<T> call(Calls.Work<T> work, Set<Usage> makesFence) {
+  private <T> CompletableFuture<T> call(
+      Calls.Work<T> work, Set<Usage> makesFence, BooleanSupplier mayMake) {
     return calls.submit(
         connection -> {
           try {
@@ -258,6 +296,9 @@ public final class JdbcTarget implements StampedTarget {
               throw failure;
             }
             connection.rollback();
+            if (!mayMake.getAsBoolean()) {
+              throw tables.refuseMissed(connection, calls.describe(failure));
+            }
             tables.createMissed(connection, makesFence);
             return work.run(connection);
           }

@@ -58,6 +58,15 @@ final class JsonText {
     }
   }
 
+  /** The same for a value from before there were escapes. */
+  static boolean spells(String text, JsonNode value) {
+    try {
+      return value.equals(JsonText::compare, Fields.parse(text));
+    } catch (Unfit unreadable) {
+      return false;
+    }
+  }
+
   private static JsonNode escape(String text) {
     return JsonNodeFactory.instance.objectNode().put(ESCAPE, text);
   }

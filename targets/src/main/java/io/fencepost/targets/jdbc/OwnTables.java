@@ -42,6 +42,18 @@ record OwnTables(Dialect dialect, Way way, StampTable stamps, FenceOwner owner) 
     }
   }
 
+  /** The same for an onlooker of a paused database, which may be half restored. */
+  SQLException refuseMissed(Connection connection, String failure) throws SQLException {
+    Usage usage = usageIfMissing(connection).orElse(null);
+    if (usage == Usage.USED) {
+      owner.fenceIsMissing();
+      return new SQLException(refusal(usage));
+    }
+    return new SQLException(
+        "It is paused, so no missing table is made. Once its restore has ended, see `fencepost database create-tables --help`. "
+            + failure);
+  }
+
   /**
    * Empty if the fence table is there. It is made before the cluster says that it was, so only a
    * look that comes after that answer can show it to be lost.

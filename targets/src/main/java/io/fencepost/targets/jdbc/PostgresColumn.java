@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param declared the type as the table has it, with its length
  */
-record PostgresColumn(String name, String declared, PostgresTypes.Type type) implements Column {
+record PostgresColumn(String name, String declared, PostgresTypes.Type type, Form form)
+    implements Column {
   /** A longer one is not fetched. jsonb's spaces make a value longer than it is in a part. */
   private static final int MAX_CHARS = 2 * Limits.MAX_PART_BYTES;
 
@@ -38,11 +39,6 @@ record PostgresColumn(String name, String declared, PostgresTypes.Type type) imp
     /** A JSON array, or the server's text if its bounds do not begin at 1. */
     ARRAY,
     COMPOSITE
-  }
-
-  @Override
-  public Form form() {
-    return type.encoding() == Encoding.MONEY ? new Form.Money() : type.form();
   }
 
   @Override

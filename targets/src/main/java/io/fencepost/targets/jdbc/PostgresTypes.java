@@ -93,7 +93,19 @@ final class PostgresTypes {
     if (type == null) {
       throw Column.unknownType(name, column.declared());
     }
-    return new PostgresColumn(name, column.declared(), type);
+    Form form = type.encoding() == Encoding.MONEY ? money() : type.form();
+    return new PostgresColumn(name, column.declared(), type, form);
+  }
+
+  /** The sample has as many digits as any amount, whatever the locale's decimals are. */
+  private Form money() throws SQLException {
+    String sql =
+        """
+        SELECT n::money::text, (-n)::money::text
+        FROM (SELECT 10::numeric ^ (18 - scale(0::money::numeric))) AS sample(n)""";
+    return Sql.query(
+            connection, sql, List.of(), row -> new Form.Money(row.getString(1), row.getString(2)))
+        .get(0);
   }
 
   /** Null if it is not allowed. */
@@ -133,14 +145,19 @@ final class PostgresTypes {
         SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
         WHERE classid = 'pg_type'::regclass AND objid = ?::oid AND deptype = 'e'""";
     // hstore turns itself into a JSON object, which it cannot read back.
-    Encoding encoding = type.name().equals("hstore") ? Encoding.TEXT : Encoding.SCALAR;
+    boolean isHstore = type.name().equals("hstore");
+    Encoding encoding = isHstore ? Encoding.TEXT : Encoding.SCALAR;
     return OF_EXTENSIONS.contains(Sql.text(connection, sql, type.oid()) + "." + type.name())
-        ? new Type(type.name(), type.bare(), Scalar.TEXT, encoding)
+        ? new Type(
+            type.name(), type.bare(), isHstore ? PostgresTexts.HSTORE : Scalar.TEXT, encoding)
         : null;
   }
 
   private @Nullable Type array(Entry type) throws SQLException {
     Type element = innerType(entry(type.inner(), -1));
+    if (element != null && element.encoding() == Encoding.JSON) {
+      return new Type("", type.bare(), PostgresTexts.JSON_ARRAY, Encoding.TEXT);
+    }
     return element == null
         ? null
         : container(type, new Form.ArrayOf(element.form()), Encoding.ARRAY, nests(element));

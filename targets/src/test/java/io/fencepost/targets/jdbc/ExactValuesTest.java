@@ -5,6 +5,8 @@ import static io.fencepost.protocol.Answer.Verdict.REJECTED;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Splitter;
 import io.fencepost.core.Json;
 import io.fencepost.protocol.Answer.Verdict;
@@ -13,6 +15,7 @@ import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -71,6 +74,23 @@ class ExactValuesTest extends OnEachServer {
       blob | "é"; ""; {"a":[1]}; 5; 1.50; true | "\\\\xf"; "\\ufffdPNG"; "\\ud800"
       char(1) | true; false | "true"
       text CHARACTER SET latin1 | "é" | "😀"; {"$bytes":"\\\\x41"}
+      """;
+
+  /** A type, what a row holds, the earlier spellings that mean it, and some that may not. */
+  private static final String ADOPTED_AS_JSON =
+      """
+      jsonb[] | ARRAY['{"a":[1.50,null],"b":"},\\"x"}'::jsonb, NULL] | [{"b":"},\\"x","a":[1.5,null]},null] | [{"b":"},\\"x","a":[1.6,null]},null]; [{"b":"},\\"x","a":[1.5,null]}]
+      jsonb[] | ARRAY['1'::jsonb, '"2"', 'true', '"NULL"'] | [1,"2",true,"NULL"] | ["1","2",true,"NULL"]; [1,2,true,"NULL"]; [1,"2",true,null]; [1,"2",true,"NULL",null]
+      jsonb[] | ARRAY[ARRAY['1'::jsonb], ARRAY['2'::jsonb]] | [[1],[2]] | [1,2]; [[1,2]]; [[1]]
+      jsonb[] | '{}' | [] | [[]]; [null]
+      jsonb[] | ARRAY['null'::jsonb] |  | [null]; ["null"]; [{"$json":"null"}]
+      jsonb[] | ARRAY['[1]'::jsonb] |  | [[1]]; [1]
+      jsonb[] | '[0:0]={1}' |  | [1]; ["[0:0]=",[1]]
+      json[] | ARRAY['{ "a" : 1 }'::json] | [{"a":1}] | [{"a":2}]; {"a":1}
+      json[] | ARRAY['{"a":1,"a":2}'::json] |  | [{"a":2}]
+      hstore | 'a=>1, b=>NULL, c=>"NULL"' | {"c":"NULL","b":null,"a":"1"} | {"a":1,"b":null,"c":"NULL"}; {"a":"1","c":"NULL"}; {"a":"1","b":null,"c":null}
+      hstore | hstore('"=>', '", \\ $1') | {"\\"=>":"\\", \\\\ $1"} | {}
+      hstore | '' | {} | {"a":null}; []
       """;
 
   ExactValuesTest(Server server) {
@@ -137,6 +157,58 @@ class ExactValuesTest extends OnEachServer {
           .as("The flags")
           .containsExactly("1", "true", "1");
     }
+  }
+
+  @Test
+  void aFieldThatAnEarlierVersionAdoptedAsJsonPassesOnlyIfItCanMeanNothingElse()
+      throws SQLException {
+    if (server == Server.POSTGRES) {
+      Target target = connect(TypeSamples.prepare(server), MAPPING);
+      SoftAssertions softly = new SoftAssertions();
+      int key = 0;
+      for (String line : ADOPTED_AS_JSON.lines().toList()) {
+        List<String> words = Splitter.on(" | ").splitToList(line);
+        createTable("v " + words.get(0));
+        for (int list = 2; list <= 3; list++) {
+          for (String value : Splitter.on("; ").omitEmptyStrings().split(words.get(list))) {
+            server.execute("INSERT INTO t VALUES (%d, %s)".formatted(++key, words.get(1)));
+            HeldRow before = read(target, key);
+            Write write = write(Integer.toString(key), 1, 0, "{\"v\":" + value + "}");
+            softly
+                .assertThat(verdicts(target, write))
+                .as("The earlier spelling %s for %s", value, words.get(1))
+                .containsExactly(list == 2 ? APPLIED : REJECTED);
+            softly.assertThat(read(target, key).getValue()).isEqualTo(before.getValue());
+            softly
+                .assertThat(target.matches(write.getValue(), before.getValue()))
+                .as("%s is in step with %s", value, words.get(1))
+                .isEqualTo(list == 2);
+          }
+        }
+      }
+      softly.assertAll();
+    }
+  }
+
+  @Test
+  void moneyOfAnotherLocalePassesOnlyAsThatLocalePrintsIt() throws Unfit {
+    Form euros = new Form.Money("10.000.000.000.000.000,00 €", "-10.000.000.000.000.000,00 €");
+    Map<String, String> printed =
+        Map.of(
+            "0.00", "0,00 €",
+            "-0.05", "-0,05 €",
+            "123.40", "123,40 €",
+            "1234.00", "1.234,00 €",
+            "12.34", "12,34 €",
+            "-12.34", "-12,34 €",
+            "92233720368547758.07", "92.233.720.368.547.758,07 €");
+    for (String amount : printed.keySet()) {
+      JsonNode held = Fields.parse(amount);
+      assertThat(printed.values().stream().filter(it -> euros.same(TextNode.valueOf(it), held)))
+          .as("The earlier spellings of %s", amount)
+          .containsExactly(printed.get(amount));
+    }
+    assertThat(euros.same(TextNode.valueOf("12,34 £"), Fields.parse("12.34"))).isFalse();
   }
 
   @Test

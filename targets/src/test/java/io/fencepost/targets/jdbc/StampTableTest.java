@@ -12,6 +12,7 @@ import io.fencepost.protocol.Write;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.Owner;
 import io.fencepost.targets.Ownership;
+import io.fencepost.targets.RowSource;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
 import io.fencepost.targets.Usage;
@@ -87,6 +88,62 @@ class StampTableTest extends OnEachServer implements Ownership {
         assertThat(clerk.isValid(0)).as("Whether the clerk is still connected").isTrue();
       }
     }
+  }
+
+  @Test
+  void anOnlookerMakesTheTablesOfAPausedDatabaseOnlyOnceItIsResumed() {
+    owner.usage = Usage.PAUSED;
+    owner.paused = true;
+    RowSource onlooker = connectAs(owner).onlooker();
+
+    assertThatThrownBy(() -> onlooker.read(List.of("a"), true).join(), "A look without tables")
+        .hasMessageContaining("paused");
+    assertThatThrownBy(() -> onlooker.page("", 1, false).join()).hasMessageContaining("paused");
+    assertThat(ownColumns()).isEmpty();
+
+    owner.usage = Usage.NEW;
+    owner.paused = false;
+    assertThat(onlooker.page("", 1, false).join()).isEmpty();
+  }
+
+  @Test
+  void anOnlookerReadsAPausedFenceWithoutStampingIt() {
+    offer(connect("{}"), write("a", 1, 0));
+    List<String> before = ownColumns();
+    owner.usage = Usage.USED;
+    owner.paused = true;
+    Target target = connectAs(owner);
+
+    assertThat(target.onlooker().read(List.of("a"), true).join().get(0).getToken()).isEqualTo(1);
+    assertThat(target.onlooker().page("", 2, false).join()).hasSize(1);
+
+    assertThat(ownColumns()).as("Its own columns after a look").isEqualTo(before);
+    Owner other = new Owner(8, 1);
+    other.usage = Usage.USED;
+    assertApplies(connectAs(other), write("a", 2, 1));
+    assertThatThrownBy(() -> target.onlooker().page("", 2, false).join())
+        .hasMessageContaining("another");
+  }
+
+  @Test
+  void anOnlookerNeitherAltersNorMakesTheDeletedKeysOfAPausedDatabase() {
+    server.execute("CREATE TABLE t (id int PRIMARY KEY, v int)");
+    String mapping = "{columns: {table: t, key_column: id, fields: {v: v}}}";
+    Target target =
+        closeLater(Targets.connect(Server.database(server.process().url(), mapping), owner));
+    assertApplies(target, write("1", 1, 0, "{}"));
+    owner.usage = Usage.USED;
+    owner.paused = true;
+
+    server.execute("ALTER TABLE fencepost_fence_deleted RENAME COLUMN id TO earlier");
+    List<String> before = ownColumns();
+    assertThat(target.onlooker().page("", 2, false).join()).hasSize(1);
+    assertThat(ownColumns()).as("Its own columns after a look").isEqualTo(before);
+
+    server.execute("DROP TABLE fencepost_fence_deleted");
+    assertThatThrownBy(() -> target.onlooker().page("", 2, false).join())
+        .hasMessageContaining("paused");
+    assertThat(target.page("", 2, false).join()).hasSize(1);
   }
 
   @Test
@@ -263,6 +320,12 @@ class StampTableTest extends OnEachServer implements Ownership {
 
     assertThat(returnedEarly).as("Returned before the transaction ended").isFalse();
     assertThat(server.query("SELECT entity FROM fencepost_parts")).contains("b");
+  }
+
+  private List<String> ownColumns() {
+    return server.query(
+        "SELECT CONCAT(table_name, '.', column_name) FROM information_schema.columns WHERE table_name LIKE 'fencepost%%' AND table_schema = %s ORDER BY 1"
+            .formatted(server.either("current_schema()", "DATABASE()")));
   }
 
   private void awaitSession(String condition, CompletableFuture<?> unlessDone)
