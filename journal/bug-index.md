@@ -241,6 +241,9 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N891. After a fail-over, a few failing entities stopped all others](bug-N891-failing-entities-behind-a-silent-host.md)
 - [N892. A read-only first host was never passed over](bug-N892-read-only-first-host.md)
 - [N900. `database add` again took a MariaDB that refuses every write](bug-N900-add-misses-a-log-of-statements-again.md)
+- [N910. `reconcile` passed over updates that were acknowledged after its decision](bug-N910-reconcile-passes-later-updates.md)
+- [N911. A refused `reconcile` had committed all the same](bug-N911-refused-reconcile-has-committed.md)
+- [N912. An import passed over the row that it had listed for repair](bug-N912-import-passes-a-repaired-row.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)

@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
 
 /**
  * The decision is an ordinary update, and reaches the database as a resync's write does. The parked
- * updates before it then find a later token of their own chain there, and count as delivered.
+ * updates before it then find a later token of their own chain there, and count as delivered. Those
+ * after it are delivered as usual.
  */
 @Command(
     name = "reconcile",
@@ -112,9 +113,17 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
         bridge(fencepost, calls);
         System.err.printf("The parked updates of %s follow what is printed above.%n", entity);
       } else if (decision != null) {
+        requireDeliverable(calls);
         outbid(fencepost, calls, found.getDatabaseToken());
-        commit(fencepost, decision, found);
-        deliver(calls);
+        long token = commit(fencepost, decision, found);
+        try {
+          deliver(calls, token);
+        } catch (IllegalArgumentException | IllegalStateException failed) {
+          throw new IllegalStateException(
+              "The decision is saved, and queued as the update %d. %s"
+                  .formatted(token, failed.getMessage()),
+              failed);
+        }
         System.err.printf("%s is reconciled. What it replaced is printed above.%n", entity);
       }
     }
@@ -154,6 +163,18 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     retry();
   }
 
+  /** A decision that is committed stays in the queue, where it would pass for one more update. */
+  private void requireDeliverable(ComparisonCalls calls) throws InterruptedException {
+    try {
+      if (!page(calls, request().setDecision(0)).getKnowsDecisions()) {
+        throw new IllegalArgumentException(
+            "The entity's leader runs an earlier version, which could pass over later updates. Upgrade all the nodes first.");
+      }
+    } catch (IllegalArgumentException refused) {
+      throw new IllegalArgumentException("Nothing was changed. " + refused.getMessage(), refused);
+    }
+  }
+
   /** A database takes no token below its own. If this fails, the commit says so. */
   private void outbid(Fencepost fencepost, ComparisonCalls calls, long token)
       throws InterruptedException {
@@ -170,7 +191,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     }
   }
 
-  private void commit(Fencepost fencepost, Decision decided, ComparedEntity found) {
+  private long commit(Fencepost fencepost, Decision decided, ComparedEntity found) {
     try (Grant grant = fencepost.lock(entity, client.options())) {
       EntityRecord record = grant.record();
       requireVersion(record);
@@ -181,6 +202,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
       }
       String value = decided.side == Side.row ? rowOf(found) : partOf(record);
       grant.commit(Change.put(name, decided.value == null ? keepable(value) : decided.value));
+      return grant.token();
     }
   }
 
@@ -193,19 +215,28 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     return side;
   }
 
-  private void deliver(ComparisonCalls calls) throws InterruptedException {
+  private void deliver(ComparisonCalls calls, long token) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    ComparedEntity now = compare(calls, request().setRestore(true));
-    while (!Set.of(Standing.RESTORED, Standing.IN_STEP).contains(now.getStanding())) {
+    ComparedEntity now = compare(calls, request().setDecision(token));
+    while (!hasReached(now, token)) {
       if (now.getStanding() == Standing.REJECTED || System.nanoTime() - deadlineNanos > 0) {
         throw new IllegalStateException(
-            "The decision is saved, but the row is still %s. Look again, and decide again. %s"
+            "But the row is still %s. Look again, and decide again. %s"
                 .formatted(nameOf(now), now.getMessage()));
       }
       Thread.sleep(PAUSE_MILLIS);
-      now = compare(calls, request().setRestore(true));
+      now = compare(calls, request().setDecision(token));
     }
     retry();
+  }
+
+  /** If the answer to the write was lost, later updates may already be waiting behind it. */
+  private static boolean hasReached(ComparedEntity now, long token) {
+    return switch (now.getStanding()) {
+      case RESTORED, IN_STEP -> true;
+      case LAGGING, PARKED -> now.getDatabaseToken() >= token;
+      default -> false;
+    };
   }
 
   private void retry() throws InterruptedException {
@@ -224,11 +255,16 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
         .setReconcile(entity);
   }
 
-  private ComparedEntity compare(ComparisonCalls calls, CompareRequest.Builder wish)
+  private ComparedPage page(ComparisonCalls calls, CompareRequest.Builder wish)
       throws InterruptedException {
     long hash = KeyHash.of(entity);
     CompareRequest request = wish.build();
-    ComparedPage page = calls.persist(() -> calls.leaderOf(hash).compare(request), why -> {});
+    return calls.persist(() -> calls.leaderOf(hash).compare(request), why -> {});
+  }
+
+  private ComparedEntity compare(ComparisonCalls calls, CompareRequest.Builder wish)
+      throws InterruptedException {
+    ComparedPage page = page(calls, wish);
     Standing otherwise = page.getInStep() > 0 ? Standing.IN_STEP : Standing.UNKNOWN;
     return page.getOthersList().stream()
         .filter(it -> it.getEntity().equals(entity))

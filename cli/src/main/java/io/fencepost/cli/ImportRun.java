@@ -67,12 +67,17 @@ final class ImportRun {
     inFlight.add(new Page(keys, senders.submit(() -> calls.adopt(keys, reached))));
   }
 
-  /**
-   * Pages end in order here, and the bookmark never passes an unfit row: it has to be met again.
-   */
+  /** Pages end in order here. An unfit row voids the bookmark before anyone is told of it. */
   private void finishOldest() throws InterruptedException, ExecutionException {
     Page page = inFlight.removeFirst();
-    progress.add(page.keys().size(), page.outcome().get());
+    AdoptResponse outcome = page.outcome().get();
+    try {
+      if (outcome.getUnfitCount() > 0 && progress.unfit() == 0) {
+        voidBookmark();
+      }
+    } finally {
+      progress.add(page.keys().size(), outcome);
+    }
     if (progress.unfit() == 0) {
       bookmark =
           bookmark.toBuilder()
@@ -80,5 +85,19 @@ final class ImportRun {
               .setRows(bookmark.getRows() + page.keys().size())
               .build();
     }
+  }
+
+  /**
+   * A repair may give the row a key that has been passed, so the next run must begin at the start.
+   * Shards of every version take a bookmark with more rows than theirs, and make nothing of one
+   * that fits no description of the database.
+   */
+  private void voidBookmark() throws InterruptedException, ExecutionException {
+    for (Page page : inFlight) {
+      // Each carries a bookmark, which must not arrive later.
+      page.outcome().get();
+    }
+    bookmark = bookmark.toBuilder().setChangedIn(-1).clearAfter().setRows(Long.MAX_VALUE).build();
+    calls.forgetPlace(bookmark);
   }
 }

@@ -181,6 +181,37 @@ final class ImportCommandTest {
     }
   }
 
+  @Test
+  void aRowThatIsRepairedWithAnEarlierKeyIsAdopted() throws Exception {
+    try (DatabaseServer server =
+        DatabaseServer.start(DatabaseServer.Kind.POSTGRES, folder.resolve("server"))) {
+      server.execute(
+          "CREATE TABLE notes (id text PRIMARY KEY, n int)",
+          "INSERT INTO notes SELECT 'b' || i, 1 FROM generate_series(1, 1000) i",
+          "INSERT INTO notes VALUES (repeat('z', 600), 7)");
+      Path mapping =
+          Files.writeString(
+              folder.resolve("desk.json"),
+              """
+          {"columns": {"table": "notes", "key_column": "id", "key_prefix": "note/", "fields": {"n": "n"}}}
+          """);
+      run("database", "add", "desk", server.url(), "--options", mapping, "--import")
+          .assertSucceeded();
+      try {
+        // The rate makes the pages small, so that the bookmark moves.
+        assertThat(run("import", "desk", "--rate", 1000).exitCode()).isOne();
+        server.execute("UPDATE notes SET id = 'a' WHERE n = 7");
+
+        assertThat(run("import", "desk").assertSucceeded().err()).contains("has ended");
+        assertThat(cluster.connect().get("note/a").part("desk"))
+            .as("The repaired row")
+            .contains("{\"n\":7}");
+      } finally {
+        run("database", "remove", "desk", "--discard-backlog", "--yes").assertSucceeded();
+      }
+    }
+  }
+
   /** Slowly, so that the import cannot end before its command does. */
   private void importAndKillEverything(DatabaseServer server) throws Exception {
     Path progress = folder.resolve("progress");

@@ -123,8 +123,13 @@ public final class Expectations {
     return answer;
   }
 
-  /** That very update, as its courier would offer it, if the queue still holds it. */
-  public CompletableFuture<Optional<Write>> queued(String database, String entity, long token) {
+  /**
+   * That very update, as its courier would offer it, if the queue still holds it.
+   *
+   * @param after of the backlog, only the entity's oldest update above this token is looked at
+   */
+  public CompletableFuture<Optional<Write>> queued(
+      String database, String entity, long after, long token) {
     ApplyQueue queue = queue(database);
     List<QueueEntry> entries = new ArrayList<>(queue.line().between(0, queue.line().end()));
     CompletableFuture<Optional<Write>> answer = promise();
@@ -136,7 +141,7 @@ public final class Expectations {
                   .backlog()
                   .readChain(
                       entity,
-                      0,
+                      after,
                       oldest -> {
                         entries.add(oldest);
                         return false;

@@ -213,7 +213,7 @@ public final class Comparer {
 
   private CompletableFuture<ComparedPage> compare(Page page, CompareRequest request) {
     boolean restore = request.getRestore();
-    if (restore) {
+    if (restore || request.hasDecision()) {
       requireRestorable(page.database());
     }
     Target target = leader.target(page.database());
@@ -242,7 +242,11 @@ public final class Comparer {
               .thenCompose(
                   done -> getPastForeignToken(pairs, request, target).thenApply(past -> done))
               .thenApply(
-                  done -> summarize(page, pairs, done, request).setTokensOnly(tokensOnly).build());
+                  done ->
+                      summarize(page, pairs, done, request)
+                          .setTokensOnly(tokensOnly)
+                          .setKnowsDecisions(request.hasDecision())
+                          .build());
         },
         worker);
   }
@@ -344,7 +348,31 @@ public final class Comparer {
     if (request.hasReconcile() && ahead != null && request.getBridge()) {
       return bridge(ahead, request.getDatabase(), target);
     }
+    if (request.hasReconcile() && request.hasDecision() && !pairs.isEmpty()) {
+      return restoreDecision(pairs.get(0), request, target);
+    }
     return CompletableFuture.allOf();
+  }
+
+  /** The part may be later than the decision, and a restore of it would pass over updates. */
+  private CompletableFuture<Void> restoreDecision(
+      Pair pair, CompareRequest request, Target target) {
+    long token = request.getDecision();
+    if (token <= pair.row.getToken() || !pair.isToBeRestored(request)) {
+      return CompletableFuture.allOf();
+    }
+    Write.Builder restore = pair.toRestore(request).toBuilder().setToken(token);
+    return leader
+        .ask(it -> it.queued(request.getDatabase(), pair.expected.entity(), token - 1, token))
+        .thenComposeAsync(
+            update ->
+                target.apply(
+                    update.stream()
+                        .filter(it -> it.getKind() == Write.Kind.UPDATE)
+                        .map(it -> restore.setValue(it.getValue()).build())
+                        .toList()),
+            worker)
+        .thenAccept(answers -> answers.forEach(answer -> note(answer, pair.result)));
   }
 
   /** The database takes it only if it still holds the token that was read, so at most once. */
@@ -355,7 +383,7 @@ public final class Comparer {
       return CompletableFuture.allOf();
     }
     return leader
-        .ask(it -> it.queued(database, pair.expected.entity(), parked))
+        .ask(it -> it.queued(database, pair.expected.entity(), 0, parked))
         .thenComposeAsync(
             update ->
                 target.apply(
@@ -407,7 +435,7 @@ public final class Comparer {
 
   private static void requireRestorable(Database database) {
     JdbcOptions options = database.getJdbc();
-    if (options.hasStatements() && options.getStatements().getRestore().isEmpty()) {
+    if (options.hasStatements() && options.getStatements().getRestore().isBlank()) {
       throw new CannotRestore(database.getName());
     }
   }
