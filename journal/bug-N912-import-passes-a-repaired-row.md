@@ -6,6 +6,6 @@
 
 **Cause.** The bookmark stopped before an unfit row, which assumed that a repair keeps the key.
 
-**Fix.** Before it lists the first unfit row, the command voids the bookmark and waits until the shards show that. The next run goes through all the keys. Nodes of earlier versions need no change for this. A bookmark that the command of an earlier version has left is still trusted, so run `import` once more if you changed a key under that version.
+**Fix.** Every import now [lists all the keys once more](bug-N885-import-goes-on-in-another-order.md) before it ends. A first fix voided the bookmark at an unfit row, and gave way to that one, which covers more.
 
-**Test.** `ImportCommandTest.aRowThatIsRepairedWithAnEarlierKeyIsAdopted`, the mutant `bookmark-outlasts-an-unfit-row`, and the case N912.
+**Test.** `ImportCommandTest.aRowThatIsRepairedWithAnEarlierKeyIsAdopted`, the mutant `repaired-row-is-passed-over`, and the case N912.

@@ -26,7 +26,6 @@ import java.util.concurrent.Future;
 /** An import's calls, repeated through elections, splits and outages. Any thread may make them. */
 final class ImportCalls implements AutoCloseable {
   private static final long PAUSE_MILLIS = 200;
-  private static final Duration FORGETTING_PATIENCE = Duration.ofSeconds(60);
 
   private record Leader(int shard, ClusterStatus.Range range, String address) {
     boolean owns(String entity) {
@@ -120,19 +119,6 @@ final class ImportCalls implements AutoCloseable {
   void confirm(ImportBookmark bookmark) throws InterruptedException {
     leaders = List.of();
     adopt(List.of(), bookmark);
-  }
-
-  /** Returns once a new run would begin at the start. No shard's answer waits for its log. */
-  void forgetPlace(ImportBookmark voided) throws InterruptedException {
-    long sinceNanos = System.nanoTime();
-    while (adopt(List.of(), voided).getBookmark().getRows() > 0) {
-      if (System.nanoTime() - sinceNanos > FORGETTING_PATIENCE.toNanos()) {
-        throw new IllegalStateException(
-            "The import of %s has not ended, and the shards still keep its place. Run this again before you repair any row."
-                .formatted(database.getName()));
-      }
-      Thread.sleep(PAUSE_MILLIS);
-    }
   }
 
   private static ImportBookmark.Builder earliestOf(List<ImportBookmark> bookmarks) {

@@ -12,12 +12,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Goes through a database's keys once, from the bookmark on, with a few pages under way. */
+/** Goes through a database's keys from the bookmark on, with a few pages under way. */
 final class ImportRun {
   private static final int PAGES_IN_FLIGHT = 4;
 
   /** A capped rate is spread over the second, so that updates meet no bursts. */
   private static final int PAGES_PER_SECOND_AT_LEAST = 20;
+
+  private static final int KEYS_CHECKED_AT_ONCE = 1_000;
 
   private record Page(List<String> keys, Future<AdoptResponse> outcome) {}
 
@@ -50,9 +52,28 @@ final class ImportRun {
       while (!inFlight.isEmpty()) {
         finishOldest();
       }
+      adoptWhatWasPassedOver();
       calls.confirm(bookmark);
     } finally {
       senders.shutdownNow();
+    }
+  }
+
+  /**
+   * A repair may have given a row an earlier key, or a new collation all keys another order. So
+   * they are listed once more. No row is read for an entity that has its part.
+   */
+  private void adoptWhatWasPassedOver() throws InterruptedException {
+    List<String> keys = progress.unfit() == 0 ? calls.keysAfter("") : List.of();
+    for (; !keys.isEmpty(); keys = calls.keysAfter(keys.get(keys.size() - 1))) {
+      for (List<String> page : Lists.partition(keys, KEYS_CHECKED_AT_ONCE)) {
+        AdoptResponse outcome = calls.adopt(page, bookmark);
+        int found = outcome.getAdopted() + outcome.getUnfitCount();
+        progress.add(found, outcome);
+        if (found > 0) {
+          rate.acquire(found);
+        }
+      }
     }
   }
 
@@ -67,17 +88,12 @@ final class ImportRun {
     inFlight.add(new Page(keys, senders.submit(() -> calls.adopt(keys, reached))));
   }
 
-  /** Pages end in order here. An unfit row voids the bookmark before anyone is told of it. */
+  /**
+   * Pages end in order here, and the bookmark never passes an unfit row: it has to be met again.
+   */
   private void finishOldest() throws InterruptedException, ExecutionException {
     Page page = inFlight.removeFirst();
-    AdoptResponse outcome = page.outcome().get();
-    try {
-      if (outcome.getUnfitCount() > 0 && progress.unfit() == 0) {
-        voidBookmark();
-      }
-    } finally {
-      progress.add(page.keys().size(), outcome);
-    }
+    progress.add(page.keys().size(), page.outcome().get());
     if (progress.unfit() == 0) {
       bookmark =
           bookmark.toBuilder()
@@ -85,19 +101,5 @@ final class ImportRun {
               .setRows(bookmark.getRows() + page.keys().size())
               .build();
     }
-  }
-
-  /**
-   * A repair may give the row a key that has been passed, so the next run must begin at the start.
-   * Shards of every version take a bookmark with more rows than theirs, and make nothing of one
-   * that fits no description of the database.
-   */
-  private void voidBookmark() throws InterruptedException, ExecutionException {
-    for (Page page : inFlight) {
-      // Each carries a bookmark, which must not arrive later.
-      page.outcome().get();
-    }
-    bookmark = bookmark.toBuilder().setChangedIn(-1).clearAfter().setRows(Long.MAX_VALUE).build();
-    calls.forgetPlace(bookmark);
   }
 }

@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class ImportCommandTest {
   private static final int ROWS = 20_000;
   private static final int FIRST_VISITS = 1_000;
-  private static final Pattern ROWS_DONE = Pattern.compile("clinic: ([0-9,]+) rows");
+  private static final Pattern ROWS_DONE = Pattern.compile("(?:clinic|ward): ([0-9,]+) rows");
   private static final Pattern VISITS = Pattern.compile("(?<=\"visits\":)[0-9]+");
   private static final String MAPPING =
       """
@@ -208,6 +208,45 @@ final class ImportCommandTest {
             .contains("{\"n\":7}");
       } finally {
         run("database", "remove", "desk", "--discard-backlog", "--yes").assertSucceeded();
+      }
+    }
+  }
+
+  @Test
+  void noRowIsPassedOverThoughTheKeysGetAnotherOrder() throws Exception {
+    try (DatabaseServer server =
+        DatabaseServer.start(DatabaseServer.Kind.POSTGRES, folder.resolve("server"))) {
+      server.execute(
+          "CREATE TABLE beds (id text PRIMARY KEY, n int)",
+          "INSERT INTO beds SELECT i, i FROM generate_series(1, 9000) i");
+      Path mapping =
+          Files.writeString(
+              folder.resolve("ward.json"),
+              """
+          {"columns": {"table": "beds", "key_column": "id", "key_prefix": "bed/", "fields": {"n": "n"}}}
+          """);
+      run("database", "add", "ward", server.url(), "--options", mapping, "--import")
+          .assertSucceeded();
+      Path progress = folder.resolve("progress");
+      Process command =
+          CommandRun.builder(
+                  "import", "ward", "--rate", 100, "--dir", cluster.processes().directory())
+              .redirectErrorStream(true)
+              .redirectOutput(progress.toFile())
+              .start();
+      try {
+        awaitMoreRows(progress);
+        awaitMoreRows(progress);
+        command.destroyForcibly().waitFor();
+        server.execute("ALTER TABLE beds ALTER id TYPE int USING id::int");
+
+        assertThat(run("import", "ward").assertSucceeded().err()).contains("has ended");
+        assertThat(cluster.connect().get("bed/9").part("ward"))
+            .as("A row that now comes earlier")
+            .contains("{\"n\":9}");
+      } finally {
+        command.destroyForcibly().waitFor();
+        run("database", "remove", "ward", "--discard-backlog", "--yes").assertSucceeded();
       }
     }
   }
