@@ -51,14 +51,29 @@ final class Exchange implements Caller {
     }
   }
 
+  /** A request that still waits in a shard keeps its stream, but must not keep what carried it. */
+  private static final class Aborted implements Carrier {
+    @Override
+    public void write(byte[] frames, Runnable whenWritten) {}
+
+    @Override
+    public void resume() {}
+
+    @Override
+    public void drained() {}
+
+    @Override
+    public void abort() {}
+  }
+
   private final Exchanges exchanges;
   private final String name;
   private final ScheduledExecutorService loop;
-  private final Carrier carrier;
   private final Outbox outbox;
   private final Runnable writer = this::write;
   private final AtomicBoolean watchedForStall = new AtomicBoolean();
   private volatile boolean gone;
+  private volatile Carrier carrier;
 
   // Only the event loop touches the rest.
   private final Unanswered unanswered;
@@ -128,12 +143,13 @@ final class Exchange implements Caller {
     loop.execute(
         () -> {
           dropped = true;
-          // It would keep the carrier and its unfinished frame, which are no longer counted.
           if (stallCheck != null) {
             stallCheck.cancel(false);
           }
           unanswered.clear();
           carrier.abort();
+          // Its unfinished frame is no longer counted.
+          carrier = new Aborted();
         });
   }
 

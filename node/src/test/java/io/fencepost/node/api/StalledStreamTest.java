@@ -1,10 +1,15 @@
 package io.fencepost.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Response;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +84,25 @@ class StalledStreamTest implements Exchange.Carrier {
     clock.runPendingTasks();
 
     assertThat(clock.runScheduledPendingTasks()).as("the wait for a timer").isNegative();
+  }
+
+  @Test
+  void whoeverKeepsAStreamThatWasDroppedDoesNotKeepItsCarrier() {
+    List<Exchange.Carrier> carriers = new ArrayList<>(List.of(new StalledStreamTest()));
+    WeakReference<Exchange.Carrier> watched = new WeakReference<>(carriers.get(0));
+    Exchange kept = new Exchange(exchanges, "leaver", clock.eventLoop(), carriers.remove(0));
+
+    kept.drop();
+    clock.runPendingTasks();
+
+    await("the carrier's end")
+        .atMost(Exchange.STALL_LIMIT)
+        .until(
+            () -> {
+              System.gc();
+              return watched.get() == null;
+            });
+    Reference.reachabilityFence(kept);
   }
 
   private void pass(long seconds) {

@@ -76,6 +76,14 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
               "The key column has changed, and the table of deleted keys must follow. Fencepost tries that by itself. If deletions or verify fail, have its owner run: "
                   + String.join("; ", alterations)));
     }
+    FenceTable givenUp = way.givenUpTokens().orElse(null);
+    if (givenUp != null && !givenUp.isReadable(connection)) {
+      findings.add(
+          Findings.warning(
+              "rights",
+              "Giving an update up needs %s, which is missing or may not be read. Unless the user may create it, have its owner run this, and grant SELECT, INSERT and UPDATE on it: %s"
+                  .formatted(givenUp.name(), String.join("; ", givenUp.definition()))));
+    }
     findings.add(Findings.good("rights", name + " may be read and written."));
     return findings;
   }

@@ -147,6 +147,17 @@ class StampTableTest extends OnEachServer implements Ownership {
   }
 
   @Test
+  void aCheckOfAnOlderReadyMadeTableSaysWhatGivingUpNeeds() {
+    Target target = connect("{}");
+    offer(target, write("a", 1, 0));
+    server.execute("DROP TABLE fencepost_parts_given_up");
+
+    assertThat(target.check().join())
+        .as("The findings without that table")
+        .anyMatch(it -> it.getLevel() == Level.WARNING && it.toString().contains("_given_up"));
+  }
+
+  @Test
   void aWarmUpStampsNoFenceThatMayBeHalfRestored() {
     offer(connect("{}"), write("a", 1, 0));
     owner.usage = Usage.USED;

@@ -1,0 +1,11 @@
+# N894. `database check` did not look for the table that giving up needs
+
+**How it showed.** A ready-made table was from commit cffc0f2, and its account could create no table. After the upgrade the check was all good, but an update that was given up stayed parked, for want of `fencepost_parts_given_up`. Nothing was lost.
+
+**Who found it.** Found by an independent tester of upgrades.
+
+**Cause.** The check looked at that table only while the fence was missing too, and the steps of an upgrade did not name it.
+
+**Fix.** The check reports it, with the statement that makes it, and the guide says so. It is no problem, since nothing else needs that table. Fencepost cannot make a table without the right, and the entity goes on once it exists.
+
+**Test.** `StampTableTest.aCheckOfAnOlderReadyMadeTableSaysWhatGivingUpNeeds`, and the mutant `check-misses-the-given-up-table`.
