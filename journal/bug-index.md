@@ -237,9 +237,23 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N860. A repeated `nodes replace` did not declare a dead node gone](bug-N860-repeated-replace-leaves-a-dead-node.md)
 - [N861. A leader's freeze used up the receipts of late commits](bug-N861-freeze-uses-up-a-receipt.md)
 - [N870. After an upgrade, imported rows with some composites take no update (open)](bug-N870-upgrade-parks-an-imported-composite.md)
+- [N880. A deletion that was given up still hid a lost row](bug-N880-given-up-deletion-hides-a-lost-row.md)
+- [N881. A node ended a department's own PostgreSQL sessions](bug-N881-departments-sessions-are-ended.md)
+- [N882. `database remove` dropped a part that a given-up update had left unchecked](bug-N882-remove-drops-a-given-up-part.md)
+- [N883. An update that was given up can hide a row that has gone back (open)](bug-N883-given-up-hides-an-old-row.md)
+- [N884. After an upgrade, what cffc0f2 had written to MariaDB was parked or respelled](bug-N884-upgrade-parks-what-was-written-to-mariadb.md)
+- [N885. An import passed over rows when its keys got another order](bug-N885-import-goes-on-in-another-order.md)
+- [N886. Resync runs `delete` for an entity that the backup has deleted already (open)](bug-N886-resync-deletes-what-the-backup-lacks.md)
+- [N887. `database check` misses a sequence behind a function or a domain (open)](bug-N887-check-misses-a-sequence-behind-a-function.md)
+- [N888. An import passes over a row whose key is `NULL` (open)](bug-N888-import-passes-a-null-key.md)
+- [N889. Without a network card, a refused start said more than one line](bug-N889-warning-without-a-network-card.md)
 - [N890. A backlog did not drain through MariaDB's second host](bug-N890-backlog-behind-a-silent-host.md)
 - [N891. After a fail-over, a few failing entities stopped all others](bug-N891-failing-entities-behind-a-silent-host.md)
 - [N892. A read-only first host was never passed over](bug-N892-read-only-first-host.md)
+- [N893. A waiting request kept its dropped stream's unfinished frame](bug-N893-waiting-request-keeps-a-dropped-frame.md)
+- [N894. `database check` did not look for the table that giving up needs](bug-N894-check-misses-the-table-for-giving-up.md)
+- [N895. `database add` of a mapped MariaDB table failed at random](bug-N895-add-fails-while-a-table-is-made.md)
+- [N896. After an upgrade, a value that looks like an escape gets that meaning (open)](bug-N896-upgrade-takes-a-text-for-an-escape.md)
 - [N900. `database add` again took a MariaDB that refuses every write](bug-N900-add-misses-a-log-of-statements-again.md)
 - [N910. `reconcile` passed over updates that were acknowledged after its decision](bug-N910-reconcile-passes-later-updates.md)
 - [N911. A refused `reconcile` had committed all the same](bug-N911-refused-reconcile-has-committed.md)

@@ -89,7 +89,9 @@ final class MariaDbRows implements Rows {
 
   @Override
   public boolean sortsLikeDeleted() throws SQLException {
-    Description copy = describe(connection, layout.deleted()).get(deletedKey());
+    // This query waits for a node that is just making the table, where a description would fail.
+    String deletedKey = deletedKey();
+    Description copy = describe(connection, layout.deleted()).get(deletedKey);
     return copy == null
         || orderOf(copy.declared(), copy.collation())
             .equals(orderOf(keyColumn.declared(), keyColumn.collation()));
@@ -174,6 +176,7 @@ final class MariaDbRows implements Rows {
 
   /** See {@link Dialect#alignDeleted}. */
   static List<String> alignDeleted(Connection connection, Layout layout) throws SQLException {
+    String deletedKey = deletedKey(connection, layout);
     Description wanted = describe(connection, layout.table()).get(layout.key());
     Map<String, Description> copy = describe(connection, layout.deleted());
     if (wanted == null || copy.size() != 1) {
@@ -185,8 +188,7 @@ final class MariaDbRows implements Rows {
     }
     return List.of(
         "ALTER TABLE %s CHANGE %s %s %s NOT NULL"
-            .formatted(
-                layout.deleted(), deletedKey(connection, layout), layout.key(), typeOf(wanted)));
+            .formatted(layout.deleted(), deletedKey, layout.key(), typeOf(wanted)));
   }
 
   /** Text has its collation's. All sizes of whole numbers have the same. */

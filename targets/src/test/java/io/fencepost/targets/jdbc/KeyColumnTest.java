@@ -7,6 +7,7 @@ import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import io.fencepost.protocol.Answer;
@@ -16,8 +17,10 @@ import io.fencepost.targets.Target;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -173,6 +176,30 @@ class KeyColumnTest extends OnEachServer {
     assertThat(verdicts(target, write("p/2", 2, 1, ""))).containsOnly(APPLIED);
     assertThat(target.page("", 9, false).join()).hasSize(2);
     target.createTables().join();
+  }
+
+  @Test
+  void aCheckWaitsForWhoeverIsMakingTheDeletedKeys() {
+    if (server == Server.MARIADB) {
+      createTable("int");
+      Target target = connect(MAPPING);
+      offer(target, write("p/1", 1, 0));
+      server.execute("DROP TABLE fencepost_fence_deleted");
+      CompletableFuture<Void> making =
+          CompletableFuture.runAsync(
+              () ->
+                  server.execute(
+                      "CREATE TABLE IF NOT EXISTS fencepost_fence_deleted (id int PRIMARY KEY) SELECT SLEEP(1) AS id"));
+      String asleep = "SELECT 1 FROM information_schema.processlist WHERE state = 'User sleep'";
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> making.isDone() || !server.query(asleep).isEmpty());
+
+      String outcome = target.check().handle((found, failure) -> found + " " + failure).join();
+
+      making.join();
+      assertThat(outcome).as("What the check said").doesNotContain("concurrent DDL");
+    }
   }
 
   @Test
