@@ -12,4 +12,6 @@ The same happened while a database that was back took long over its first probe.
 Such an update still waits for what is in hand, which is usually 3,000 entries. In the case that was 6 s at most, and 10 s with three shards, 20 ms a row and a backlog of 40,000.
 To bound its memory, a courier notes 2,000 entities, and takes them up while it has under 5,000 in hand. Beyond that, as when fresh updates alone are more than the database can take, the sweep finds the rest.
 
+[N920](bug-N920-fresh-updates-wait-behind-a-burst.md) has since let it overtake what is in hand, too.
+
 **Test.** `SlowCatchUpTest`, the mutant `shelved-updates-wait-for-the-sweep`, and the case N761.

@@ -258,6 +258,7 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N910. `reconcile` passed over updates that were acknowledged after its decision](bug-N910-reconcile-passes-later-updates.md)
 - [N911. A refused `reconcile` had committed all the same](bug-N911-refused-reconcile-has-committed.md)
 - [N912. An import passed over the row that it had listed for repair](bug-N912-import-passes-a-repaired-row.md)
+- [N920. A few fresh updates still waited for their shard's whole backlog](bug-N920-fresh-updates-wait-behind-a-burst.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)

@@ -109,6 +109,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private boolean patchersStalled;
   private int costlyTurns;
   private int ownRounds;
+  private int writesReached = Integer.MAX_VALUE;
   private int newRequestsATick = Integer.MAX_VALUE;
   private List<String> shortOfDisk = List.of();
 
@@ -236,6 +237,11 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   /** From now on, that database takes so long over a batch. */
   void delayAnswers(String database, Duration delay) {
     delays.put(database, delay);
+  }
+
+  /** As a slow database, which reports when its time is up and says nothing of the rest. */
+  void reachOnly(int writesOfABatch) {
+    writesReached = writesOfABatch;
   }
 
   void releaseAnswers() {
@@ -469,9 +475,13 @@ final class LoneShard implements Log, Databases, Workers, Caller {
         (pharmacyUp || database.getName().equals("records"))
             && (answers.isEmpty() || !answers.stream().allMatch(none::equals));
     if (up) {
-      writes.forEach(write -> delivered.add(write.getEntity()));
+      writes.stream().limit(writesReached).forEach(write -> delivered.add(write.getEntity()));
     }
-    Runnable answer = up ? () -> done.accept(answers) : () -> failed.accept("It is down");
+    List<Answer> given = new ArrayList<>(answers);
+    given
+        .subList(Math.min(writesReached, given.size()), given.size())
+        .replaceAll(it -> Answer.getDefaultInstance());
+    Runnable answer = up ? () -> done.accept(given) : () -> failed.accept("It is down");
     Duration delay = delays.get(database.getName());
     if (delay == null) {
       (answersHeld ? heldAnswers : tasks).add(answer);

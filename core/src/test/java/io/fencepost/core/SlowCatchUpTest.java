@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch takes longer than an update stays in the line, and the backlog fills every place. */
 class SlowCatchUpTest {
@@ -48,6 +51,57 @@ class SlowCatchUpTest {
 
     // The outage began with a burst, so 20,000 entities are in hand, and go first.
     assertThatFreshUpdatesOvertakeWithin(ofSeconds(40));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void soDoThoseThatABatchDidNotReach(int seed) {
+    shard.takePharmacyDown();
+    // Enough to probe with, so that the burst is not taken in hand.
+    for (int n = 0; n < 300; n++) {
+      write("early/" + n);
+    }
+    shard.pass(ofSeconds(5));
+    pileUp();
+
+    assertThatFreshUpdatesOvertakeInPartlyAnsweredBatches(seed);
+    assertThat(shard.delivered()).doesNotHaveDuplicates().hasSize(301 + BACKLOG + 150);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void soDoThoseThatFindABurstInHand(int seed) {
+    shard.takePharmacyDown();
+    write("old/first");
+    shard.pass(ofSeconds(1));
+    pileUp();
+
+    assertThatFreshUpdatesOvertakeInPartlyAnsweredBatches(seed);
+    assertThat(shard.delivered()).doesNotHaveDuplicates().hasSize(2 + BACKLOG + 150);
+  }
+
+  private void assertThatFreshUpdatesOvertakeInPartlyAnsweredBatches(int seed) {
+    shard.bringPharmacyBack();
+    Random random = new Random(seed);
+    List<String> fresh = new ArrayList<>();
+    for (int step = 0; step < 250; step++) {
+      // Batches end at different times, and some get hardly anywhere.
+      shard.delayAnswers("pharmacy", ofMillis(5_000 + random.nextInt(1_000)));
+      shard.reachOnly(random.nextInt(4) == 0 ? 5 : 200);
+      shard.pass(ofMillis(200));
+      if (step < 150) {
+        fresh.add("the sweep's last/" + step);
+        write(fresh.get(step));
+      }
+    }
+
+    assertThat(shard.pharmacyQueue().getPending()).isGreaterThan(BACKLOG / 2);
+    assertThat(shard.delivered().stream().filter(fresh::contains))
+        .as("fresh updates that were taken 20 s after the last")
+        .hasSameSizeAs(fresh);
+    shard.reachOnly(200);
+    // Two repeats of 200 in 6 s need 450 s for all.
+    shard.pass(ofSeconds(500));
   }
 
   private void pileUp() {

@@ -44,6 +44,12 @@ final class Chain {
   /** Whether its last offer got no verdict. */
   boolean unanswered;
 
+  /** If so, whether that is only because the database ran out of time over other updates. */
+  boolean unreached;
+
+  /** The last stretch of delivery in which it had a fresh update, though it be shelved by now. */
+  long freshInStretch;
+
   /** The most entries that its next read may bring. */
   int fetchEntries = FIRST_FETCH_ENTRIES;
 

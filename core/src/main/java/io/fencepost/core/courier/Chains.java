@@ -52,6 +52,12 @@ final class Chains {
   /** Entities that were shelved unseen, because batches or a probe took long. */
   private final Set<String> missed = new LinkedHashSet<>();
 
+  /** A stretch of delivery ends when the database is down or paused. */
+  private long stretch = 1;
+
+  /** Places that finished chains have left. Missed ones may take them, however many are in hand. */
+  private int vacated;
+
   private long nextPosition;
   private int held;
   private boolean fetching;
@@ -94,11 +100,13 @@ final class Chains {
   /** As far as there is room. They then go before the sweep. */
   void takeUpMissed() {
     Iterator<String> entities = missed.iterator();
-    while (entities.hasNext() && byEntity.size() - held < MAX_CHAINS_WITH_MISSED) {
+    while (entities.hasNext() && (vacated > 0 || byEntity.size() - held < MAX_CHAINS_WITH_MISSED)) {
       String entity = entities.next();
       entities.remove();
       Chain chain = queue.isParked(entity) ? null : adopt(entity);
       if (chain != null) {
+        vacated = Math.max(0, vacated - 1);
+        chain.freshInStretch = stretch;
         file(chain);
       }
     }
@@ -107,6 +115,8 @@ final class Chains {
   /** The database has not been there for them, so they are backlog like the rest. */
   void forgetMissed() {
     missed.clear();
+    vacated = 0;
+    stretch++;
   }
 
   /** Its chains are in no other batch until they are filed again. It may be empty. */
@@ -169,10 +179,17 @@ final class Chains {
   /** Its offer got no verdict. It may go on so, and keeps just enough to be offered again. */
   void leftOpen(Chain chain) {
     chain.unanswered = true;
+    chain.unreached = false;
     chain.fetchEntries = FETCH_GROWTH;
     while (chain.fetched.size() > 1) {
       dropLastFetched(chain);
     }
+  }
+
+  /** Likewise, in a batch that gave verdicts on others, and had no trouble with this one. */
+  void leftUnreached(Chain chain) {
+    leftOpen(chain);
+    chain.unreached = true;
   }
 
   /**
@@ -275,6 +292,7 @@ final class Chains {
       chain.parked = queue.isParked(chain.entity);
     }
     chain.fresh.add(entry);
+    chain.freshInStretch = stretch;
     file(chain);
   }
 
@@ -300,9 +318,19 @@ final class Chains {
     }
   }
 
-  private static void list(Chain chain, ArrayDeque<Chain> list) {
+  /**
+   * A fresh update stays ahead of the backlog though it is shelved, or a slow batch does not reach
+   * it. One that has had trouble goes last, or stuck entities could keep the front for ever.
+   */
+  private void list(Chain chain, ArrayDeque<Chain> list) {
     chain.listed = true;
-    list.add(chain);
+    boolean mayOvertake =
+        list == behindOld || list == readyOld || list == readyAgain && chain.unreached;
+    if (mayOvertake && chain.freshInStretch == stretch) {
+      list.addFirst(chain);
+    } else {
+      list.addLast(chain);
+    }
   }
 
   /**
@@ -317,6 +345,9 @@ final class Chains {
       byEntity.remove(chain.entity);
       if (chain.offered > chain.confirmed) {
         offers.allowThrough(chain.offered);
+      }
+      if (!chain.countedAsHeld && vacated < Batch.MAX_ENTRIES) {
+        vacated++;
       }
       countAsHeld(chain, false);
     }

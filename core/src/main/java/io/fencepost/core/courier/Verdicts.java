@@ -83,7 +83,13 @@ final class Verdicts {
       case REJECTED -> ledger.park(chain, entry, Reason.REJECTED, answer);
       case UNADOPTED -> ledger.park(chain, entry, Reason.UNADOPTED_ROW, answer);
       case FAILED -> retries.take(chain, entry, answer);
-      default -> chains.leftOpen(chain);
+      default -> {
+        if (answer.getMessage().isEmpty()) {
+          chains.leftUnreached(chain);
+        } else {
+          chains.leftOpen(chain);
+        }
+      }
     }
     return false;
   }
