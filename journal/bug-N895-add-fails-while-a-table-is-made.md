@@ -8,4 +8,4 @@
 
 **Fix.** A query of that table comes first. It waits, and keeps the table as it is until the transaction ends. The comparison of the two key columns does the same, for one more query.
 
-**Test.** `KeyColumnTest.aCheckWaitsForWhoeverIsMakingTheDeletedKeys`, the mutant `table-is-described-while-it-is-made`, and the case N895.
+**Test.** `KeyColumnTest.aListingWaitsForWhoeverIsMakingTheDeletedKeys`, the mutant `table-is-described-while-it-is-made`, and the case N895.

@@ -178,27 +178,30 @@ class KeyColumnTest extends OnEachServer {
     target.createTables().join();
   }
 
+  /** The making outlasts the listing's first look at that table, and so meets its second. */
   @Test
-  void aCheckWaitsForWhoeverIsMakingTheDeletedKeys() {
+  void aListingWaitsForWhoeverIsMakingTheDeletedKeys() throws SQLException {
     if (server == Server.MARIADB) {
       createTable("int");
       Target target = connect(MAPPING);
       offer(target, write("p/1", 1, 0));
       server.execute("DROP TABLE fencepost_fence_deleted");
-      CompletableFuture<Void> making =
-          CompletableFuture.runAsync(
-              () ->
-                  server.execute(
-                      "CREATE TABLE IF NOT EXISTS fencepost_fence_deleted (id int PRIMARY KEY) SELECT SLEEP(1) AS id"));
-      String asleep = "SELECT 1 FROM information_schema.processlist WHERE state = 'User sleep'";
-      await()
-          .atMost(Duration.ofMinutes(2))
-          .until(() -> making.isDone() || !server.query(asleep).isEmpty());
+      String make =
+          "CREATE TABLE fencepost_fence_deleted (id int PRIMARY KEY) SELECT GET_LOCK('slow', 600) AS id";
+      String held = "SELECT 1 FROM information_schema.processlist WHERE state = 'User lock'";
+      CompletableFuture<Void> making;
+      String outcome;
+      try (Connection brake = server.process().connect()) {
+        Sql.run(brake, "DO GET_LOCK('slow', 0)");
+        making = CompletableFuture.runAsync(() -> server.execute(make));
+        await().atMost(Duration.ofMinutes(2)).until(() -> !server.query(held).isEmpty());
 
-      String outcome = target.check().handle((found, failure) -> found + " " + failure).join();
+        outcome = target.page("", 9, false).handle((rows, failure) -> "" + failure).join();
+      }
 
       making.join();
-      assertThat(outcome).as("What the check said").doesNotContain("concurrent DDL");
+      assertThat(outcome).as("The listing's failure").doesNotContain("concurrent DDL");
+      assertThat(target.page("", 9, false).join()).hasSize(1);
     }
   }
 
