@@ -8,6 +8,6 @@ Before the fix of [N773](bug-N773-reset-loses-a-transaction-silently.md), the up
 **Cause.** The driver's balancing used to reach B sooner or later. Without a mode it always takes the first host that answers.
 
 **Fix.** Among several hosts, each new session is asked for `read_only`, and the next host is tried if that is set. If no host can be written to, a read-only one is taken, so that the error still says why.
-That holds for every URL with several hosts, except under `replication`. So a replica that is listed and left writable now also gets the updates while the primary is read-only, as it always did while the primary was down.
+At first that held for every URL with several hosts. Since [N897](bug-N897-maintenance-diverts-updates.md) it holds only under `loadbalance`.
 
 **Test.** `SeveralHostsTest.aReadOnlyHostIsTheLastResort`, the mutant `read-only-host-chosen`, and the case N892.

@@ -28,7 +28,7 @@ final class Connections implements AutoCloseable {
     this.dialect = dialect;
     this.options = options;
     this.size = size;
-    choice = new Hosts(dialect.urlsToChooseFrom(), Ticker.systemTicker());
+    choice = new Hosts(dialect, Ticker.systemTicker());
   }
 
   /** Closing it rolls back what was not committed. */

@@ -27,6 +27,11 @@ interface Dialect {
     return List.of(url());
   }
 
+  /** Whether the URL asks for writes to any of its hosts, even while all of them answer. */
+  default boolean hostsAreEqual() {
+    return false;
+  }
+
   Properties driverProperties();
 
   /** Run on each new connection. */

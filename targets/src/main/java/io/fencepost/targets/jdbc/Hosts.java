@@ -27,11 +27,12 @@ final class Hosts {
   static final Duration TRIED_LAST = Duration.ofMinutes(1);
 
   private final List<String> urls;
+  private final boolean areEqual;
   private final Cache<String, Boolean> failed;
 
-  /** Takes a URL for each host. */
-  Hosts(List<String> urls, Ticker clock) {
-    this.urls = urls;
+  Hosts(Dialect dialect, Ticker clock) {
+    urls = dialect.urlsToChooseFrom();
+    areEqual = dialect.hostsAreEqual();
     failed = CacheBuilder.newBuilder().ticker(clock).expireAfterWrite(TRIED_LAST).build();
   }
 
@@ -39,12 +40,18 @@ final class Hosts {
     return urls.size() > 1;
   }
 
-  /** A read-only host is the last resort, so that its own refusal says what is wrong. */
+  /**
+   * A read-only host is the last resort, so that the refusal says what is wrong. It may be a
+   * primary under maintenance, so it gives way to a later one only if all are equal.
+   */
   Connection connect(Properties properties) throws SQLException {
     Set<String> last = Set.copyOf(failed.asMap().keySet());
     SQLException failure = null;
     String readOnly = null;
     for (String url : urls.stream().sorted(Comparator.comparing(last::contains)).toList()) {
+      if (!areEqual && readOnly != null && urls.indexOf(url) > urls.indexOf(readOnly)) {
+        continue;
+      }
       try {
         Connection connection = unlessReadOnly(DriverManager.getConnection(url, properties));
         failed.invalidate(url);

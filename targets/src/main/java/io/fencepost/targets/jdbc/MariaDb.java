@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** MariaDB and MySQL, both through MariaDB's driver. */
-record MariaDb(String url) implements Dialect {
+record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   private static final int AMBIGUOUS_COLUMN = 1052;
   private static final int DUPLICATE_ENTRY = 1062;
   private static final int SYNTAX = 1064;
@@ -93,7 +93,8 @@ record MariaDb(String url) implements Dialect {
             .replaceFirst("^jdbc:\\w+(:[a-z-]+)?://", "jdbc:mariadb://");
     boolean hasSeveralHosts = plain.matches("jdbc:mariadb://[^/]*,.*");
     return new MariaDb(
-        hasSeveralHosts ? plain.replaceAll("(?i)(?<=[?&])connectTimeout=[^&]*&?", "") : plain);
+        hasSeveralHosts ? plain.replaceAll("(?i)(?<=[?&])connectTimeout=[^&]*&?", "") : plain,
+        url.matches("(?is)jdbc:\\w+:(load-?balance|failover):.*"));
   }
 
   @Override
@@ -318,9 +319,7 @@ record MariaDb(String url) implements Dialect {
 
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
-    if (isReadOnly(connection)) {
-      throw new SQLException("The server is read-only, and may be a replica. Name the primary.");
-    }
+    requireWritable(connection);
     Sql.run(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
   }
 
@@ -359,6 +358,13 @@ record MariaDb(String url) implements Dialect {
           + IntStream.of(Sql.updateEach(connection, sql, runs.subList(1, runs.size()))).sum();
     } finally {
       Sql.run(connection, "SET innodb_lock_wait_timeout = @fencepost_wait");
+    }
+  }
+
+  /** The server itself would let an account with every right write to a replica. */
+  static void requireWritable(Connection connection) throws SQLException {
+    if (isReadOnly(connection)) {
+      throw new SQLException("The server is read-only, and may be a replica. Name the primary.");
     }
   }
 

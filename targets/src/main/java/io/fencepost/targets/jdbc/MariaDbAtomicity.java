@@ -46,6 +46,7 @@ final class MariaDbAtomicity implements Atomicity {
 
   @Override
   public void requireBeforeWriting(Connection connection) throws SQLException {
+    MariaDb.requireWritable(connection);
     Optional<String> fault = bill.fault(connection, this::search);
     if (fault.isPresent()) {
       throw new SQLException(fault.get());

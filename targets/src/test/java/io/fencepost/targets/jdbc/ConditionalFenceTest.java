@@ -24,7 +24,10 @@ class ConditionalFenceTest extends OnEachServer {
   void aTransactionThatIsReplayedAfterItsSuccessorCannotTurnTheFenceBack() throws SQLException {
     offer(connect("{}"), write("a", 1, 0), write("a", 2, 1), write("a", 3, 2));
     String url = server.process().url();
-    Dialect dialect = url.startsWith("jdbc:postgresql:") ? new Postgres(url) : new MariaDb(url);
+    Dialect dialect =
+        url.startsWith("jdbc:postgresql:")
+            ? new Postgres(url)
+            : new MariaDb(url, /* hostsAreEqual= */ false);
     FenceTable fence = dialect.fenceTable("fencepost_parts", true);
 
     try (Connections pool = new Connections(dialect, JdbcOptions.getDefaultInstance(), 1);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.Target;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -97,7 +98,7 @@ class SeveralHostsTest extends OnEachServer {
           }
         };
     try (BrokenHost broken = new BrokenHost()) {
-      Hosts hosts = new Hosts(behind(broken.port()).urlsToChooseFrom(), clock);
+      Hosts hosts = new Hosts(behind(broken.port()), clock);
       hosts.connect(new Properties()).close();
       nanos.addAndGet(Hosts.TRIED_LAST.toNanos());
       hosts.connect(new Properties()).close();
@@ -110,7 +111,10 @@ class SeveralHostsTest extends OnEachServer {
     try (DatabaseServer first = DatabaseServer.start(DatabaseServer.Kind.MARIADB, folder);
         Connection admin = first.connectAsAdmin()) {
       Sql.run(admin, "SET GLOBAL read_only = 1");
-      Hosts hosts = new Hosts(behind(first.port()).urlsToChooseFrom(), Ticker.systemTicker());
+      assertThat(portChosenBy(new Hosts(behind(first.port()), Ticker.systemTicker())))
+          .as("the host of a primary under maintenance")
+          .isEqualTo(first.port());
+      Hosts hosts = new Hosts(behind(first.port(), "loadbalance"), Ticker.systemTicker());
       assertThat(portChosenBy(hosts)).as("the chosen host").isEqualTo(server.process().port());
       server.process().kill();
       assertThat(portChosenBy(hosts)).as("the only host that answers").isEqualTo(first.port());
@@ -125,9 +129,28 @@ class SeveralHostsTest extends OnEachServer {
         .isEqualTo("jdbc:mariadb://primary:1/lab?user=a,b");
   }
 
+  @Test
+  void norIsOneByAnAccountThatMayWriteToAReadOnlyServer() throws SQLException {
+    String url = server.process().url().replace("user=fencepost", "user=admin");
+    assertThat(url).contains("user=admin");
+    Target target = connect(url, "{}");
+    offer(target, write("a", 1, 0));
+    server.executeAsAdmin("SET GLOBAL read_only = 1");
+    try {
+      assertThatThrownBy(() -> offer(target, write("a", 2, 1)), "A write to a replica")
+          .hasMessageContaining("read-only");
+    } finally {
+      server.executeAsAdmin("SET GLOBAL read_only = 0");
+    }
+  }
+
   private MariaDb behind(int firstPort) {
+    return behind(firstPort, "sequential");
+  }
+
+  private MariaDb behind(int firstPort, String mode) {
     return MariaDb.at(
-        server.process().url().replace("://", ":sequential://127.0.0.1:" + firstPort + ","));
+        server.process().url().replace("://", ":" + mode + "://127.0.0.1:" + firstPort + ","));
   }
 
   private static int portChosenBy(Hosts hosts) throws SQLException {
