@@ -6,6 +6,6 @@
 
 **Cause.** A listing asked for a description of the deleted keys' table while it had the mapped table open. If another node is making that table just then, MariaDB refuses such a question, and does not wait.
 
-**Fix.** A query of that table comes first. It waits, and keeps the table as it is until the transaction ends. The comparison of the two key columns does the same, for one more query.
+**Fix.** A query of that table comes first. It waits, and keeps the table as it is until the transaction ends. A first version did the same in the comparison of the two key columns, which caused [N899](bug-N899-altered-key-is-missed.md).
 
 **Test.** `KeyColumnTest.aListingWaitsForWhoeverIsMakingTheDeletedKeys`, the mutant `table-is-described-while-it-is-made`, and the case N895.

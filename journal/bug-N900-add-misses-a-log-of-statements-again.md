@@ -8,5 +8,6 @@
 
 **Fix.** Under that format, a temporary table stands in for a fence that has yet to be made. An account that may not make one is refused, and told to change the format or to grant that right.
 If the binary log takes this database, it gets the two statements that make and drop the temporary table.
+An independent tester then found that `innodb_force_primary_key` refused the trial table. It now has a key, and the test's server has that setting.
 
 **Test.** `StatementLogTest`, the mutant `new-table-is-not-tried`, and the case N777, which is as it was first written. Its variant with a mapped table is N777b.

@@ -254,6 +254,9 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N894. `database check` did not look for the table that giving up needs](bug-N894-check-misses-the-table-for-giving-up.md)
 - [N895. `database add` of a mapped MariaDB table failed at random](bug-N895-add-fails-while-a-table-is-made.md)
 - [N896. After an upgrade, a value that looks like an escape gets that meaning (open)](bug-N896-upgrade-takes-a-text-for-an-escape.md)
+- [N897. A primary's short spell of `read_only` diverted updates to its replica](bug-N897-maintenance-diverts-updates.md)
+- [N898. Updates were written into a read-only replica](bug-N898-replica-takes-updates.md)
+- [N899. A key column that was widened under traffic parked later deletions](bug-N899-altered-key-is-missed.md)
 - [N900. `database add` again took a MariaDB that refuses every write](bug-N900-add-misses-a-log-of-statements-again.md)
 - [N910. `reconcile` passed over updates that were acknowledged after its decision](bug-N910-reconcile-passes-later-updates.md)
 - [N911. A refused `reconcile` had committed all the same](bug-N911-refused-reconcile-has-committed.md)

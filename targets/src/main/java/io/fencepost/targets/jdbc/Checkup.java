@@ -82,7 +82,8 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
           Findings.warning(
               "rights",
               "Giving an update up needs %s, which is missing or may not be read. Unless the user may create it, have its owner run this, and grant SELECT, INSERT and UPDATE on it: %s"
-                  .formatted(givenUp.name(), String.join("; ", givenUp.definition()))));
+                  .formatted(
+                      givenUp.name(), String.join("; ", givenUp.definition()).replace('\n', ' '))));
     }
     findings.add(Findings.good("rights", name + " may be read and written."));
     return findings;

@@ -127,7 +127,9 @@ final class MariaDbInspector implements Inspector {
       return List.of();
     }
     try {
-      Sql.run(connection, "CREATE TEMPORARY TABLE " + TRIAL_TABLE + " (n int) ENGINE = InnoDB");
+      Sql.run(
+          connection,
+          "CREATE TEMPORARY TABLE " + TRIAL_TABLE + " (n int PRIMARY KEY) ENGINE = InnoDB");
     } catch (SQLException refused) {
       if (refused.getErrorCode() != DATABASE_DENIED) {
         throw refused;

@@ -176,7 +176,7 @@ final class MariaDbRows implements Rows {
 
   /** See {@link Dialect#alignDeleted}. */
   static List<String> alignDeleted(Connection connection, Layout layout) throws SQLException {
-    String deletedKey = deletedKey(connection, layout);
+    // Both are described before any query takes a lock, so that a description waits for an ALTER.
     Description wanted = describe(connection, layout.table()).get(layout.key());
     Map<String, Description> copy = describe(connection, layout.deleted());
     if (wanted == null || copy.size() != 1) {
@@ -188,7 +188,8 @@ final class MariaDbRows implements Rows {
     }
     return List.of(
         "ALTER TABLE %s CHANGE %s %s %s NOT NULL"
-            .formatted(layout.deleted(), deletedKey, layout.key(), typeOf(wanted)));
+            .formatted(
+                layout.deleted(), deletedKey(connection, layout), layout.key(), typeOf(wanted)));
   }
 
   /** Text has its collation's. All sizes of whole numbers have the same. */

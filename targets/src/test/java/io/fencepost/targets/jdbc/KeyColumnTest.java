@@ -206,6 +206,29 @@ class KeyColumnTest extends OnEachServer {
   }
 
   @Test
+  void soDoesAComparisonOfTheKeyColumnsForWhoeverIsChangingTheMappedTable() throws Exception {
+    if (server == Server.MARIADB) {
+      server.execute("CREATE TABLE gone (id int PRIMARY KEY)");
+      String make = "CREATE TABLE t (id bigint PRIMARY KEY) SELECT GET_LOCK('slow', 600) AS id";
+      String held = "SELECT 1 FROM information_schema.processlist WHERE state = 'User lock'";
+      CompletableFuture<Void> making;
+      try (Connection brake = server.process().connect();
+          Connection node = server.process().connect()) {
+        Sql.run(brake, "DO GET_LOCK('slow', 0)");
+        making = CompletableFuture.runAsync(() -> server.execute(make));
+        await().atMost(Duration.ofMinutes(2)).until(() -> !server.query(held).isEmpty());
+        Sql.run(node, "SET lock_wait_timeout = 1");
+        node.setAutoCommit(false);
+
+        assertThatThrownBy(
+                () -> MariaDbRows.alignDeleted(node, new Layout("t", "`id`", List.of(), "gone")))
+            .hasMessageContaining("Lock wait timeout");
+      }
+      making.join();
+    }
+  }
+
+  @Test
   void aTriggerThatChangesTheKeyOrAFieldMakesARejection() {
     createTable("int");
     String change =

@@ -244,6 +244,8 @@ class OutageTest extends OnEachServer {
         "GRANT SELECT, INSERT, UPDATE ON fencepost_parts%s TO %s"
             .formatted(server.either("", "_sync"), user));
     assertThat(verdicts(target, write("a", 1, 0))).containsExactly(APPLIED);
+    assertThat(problemsOf(target)).isEmpty();
+    server.executeAsAdmin("GRANT SELECT, INSERT, UPDATE ON fencepost_parts_given_up TO " + user);
     assertThat(target.check().join()).allMatch(found -> found.getLevel() == Level.GOOD);
   }
 

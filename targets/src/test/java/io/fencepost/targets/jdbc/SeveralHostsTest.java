@@ -131,9 +131,8 @@ class SeveralHostsTest extends OnEachServer {
 
   @Test
   void norIsOneByAnAccountThatMayWriteToAReadOnlyServer() throws SQLException {
-    String url = server.process().url().replace("user=fencepost", "user=admin");
-    assertThat(url).contains("user=admin");
-    Target target = connect(url, "{}");
+    server.executeAsAdmin("CREATE OR REPLACE USER mighty", "GRANT ALL ON *.* TO mighty");
+    Target target = connect(server.process().url("mighty"), "{}");
     offer(target, write("a", 1, 0));
     server.executeAsAdmin("SET GLOBAL read_only = 1");
     try {

@@ -154,7 +154,8 @@ class StampTableTest extends OnEachServer implements Ownership {
 
     assertThat(target.check().join())
         .as("The findings without that table")
-        .anyMatch(it -> it.getLevel() == Level.WARNING && it.toString().contains("_given_up"));
+        .anyMatch(it -> it.getLevel() == Level.WARNING && it.toString().contains("_given_up"))
+        .noneMatch(it -> it.getDetail().contains("\n"));
   }
 
   @Test

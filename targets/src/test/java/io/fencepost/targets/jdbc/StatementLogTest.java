@@ -25,7 +25,11 @@ class StatementLogTest {
   static void start() {
     server = DatabaseServer.start(DatabaseServer.Kind.MARIADB, folder);
     server.restartWith(
-        "--log-bin=log", "--sync-binlog=1", "--binlog-format=STATEMENT", "--binlog-do-db=hospital");
+        "--innodb-force-primary-key",
+        "--log-bin=log",
+        "--sync-binlog=1",
+        "--binlog-format=STATEMENT",
+        "--binlog-do-db=hospital");
   }
 
   @AfterAll
