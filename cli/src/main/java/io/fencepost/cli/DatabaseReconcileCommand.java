@@ -56,6 +56,7 @@ import picocli.CommandLine.Parameters;
 final class DatabaseReconcileCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final long PAUSE_MILLIS = 200;
+  private static final long PARKING_MILLIS = 1_000;
 
   private enum Side {
     row,
@@ -227,6 +228,9 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
       Thread.sleep(PAUSE_MILLIS);
       now = compare(calls, request().setDecision(token));
     }
+    retry();
+    // The courier may have offered the decision just before, and not yet have logged its parking.
+    Thread.sleep(PARKING_MILLIS);
     retry();
   }
 

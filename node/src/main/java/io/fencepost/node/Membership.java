@@ -208,7 +208,7 @@ final class Membership {
     }
     if (reminders.tryAcquire()) {
       LOG.warn(
-          "This node's disk says that it votes alone, which an old disk would too. It waits to hear from {}. Start those. If the cluster never grew, take them out of \"peers\".",
+          "This node's disk says that it votes alone, which an old disk would too. It waits to hear from {}. Start those. If the cluster never grew, or they were removed, take them out of \"peers\".",
           unheard);
     }
     return false;
