@@ -6,7 +6,7 @@
 
 **Cause.** The removal took `given_up` for agreement, though [nothing can check such a row](bug-N883-given-up-hides-an-old-row.md).
 
-**Fix.** It refuses while any entity's latest update stands given up, and says what to do. That also keeps the parts of [N789](bug-N789-earlier-give-up-hides-a-lost-row.md).
+**Fix.** It refuses while `verify` lists any entity as `given_up`, and says what to do. A department's own statements give only tokens, so there it sees none. That also keeps the parts of [N789](bug-N789-earlier-give-up-hides-a-lost-row.md).
 The cost is that each such entity needs a part that the database accepts, or else the operator must give `--discard-backlog`.
 
 **Test.** `ResyncTest.aDeletionThatWasGivenUpLeavesARowThatMustNotBeLostEither`, the mutant `removal-ignores-given-up-parts`, and the case N882.
