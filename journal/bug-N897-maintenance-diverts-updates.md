@@ -6,6 +6,6 @@
 
 **Cause.** A read-only host was taken for one that had stepped down.
 
-**Fix.** It gives way to a later host only under `loadbalance`, where the URL itself asks for writes to all of them. Otherwise the database is down meanwhile, as it was before N892.
+**Fix.** It gives way to a later host only under `loadbalance`, where the URL itself asks for writes to all of them. Otherwise the database is down meanwhile, as it was before N892. A first version counted `failover` too, and another tester showed the same fault there.
 
 **Test.** `SeveralHostsTest.aReadOnlyHostIsTheLastResort`, the mutant `maintenance-diverts-updates`, and the case N897. That test's earlier expectations stand, for `loadbalance`.

@@ -7,5 +7,7 @@
 **Cause.** Reads asked for `read_only`, but writes relied on the server's refusal, from which such an account is exempt.
 
 **Fix.** Each delivery's transaction asks too, which costs one query. So a session that is open during a switch-over stops as well.
+Another tester then saw `database pause` put its mark on such a replica, which stopped its replication. So a mark, a stamp and the making of tables ask too.
+With such an account, a transaction that had begun can still commit just after `read_only` is set. No loss was seen from that, and an account without that right is stopped by the server.
 
-**Test.** `SeveralHostsTest.norIsOneByAnAccountThatMayWriteToAReadOnlyServer`, the mutant `replica-takes-updates`, and the case N898.
+**Test.** `SeveralHostsTest.norIsOneByAnAccountThatMayWriteToAReadOnlyServer`, the mutants `replica-takes-updates` and `replica-takes-a-mark`, and the case N898.

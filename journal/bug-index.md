@@ -264,6 +264,7 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N920. A few fresh updates still waited for their shard's whole backlog](bug-N920-fresh-updates-wait-behind-a-burst.md)
 - [N930. `reconcile` could succeed and leave its entity parked](bug-N930-reconcile-leaves-its-entity-parked.md)
 - [N931. The guide to replacing a machine left out the step for `peers`](bug-N931-replaced-sole-node-stays-a-peer.md)
+- [N932. Single updates waited for minutes behind a bulk job](bug-N932-bulk-job-keeps-the-front.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)

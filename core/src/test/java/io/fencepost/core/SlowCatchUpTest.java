@@ -80,6 +80,33 @@ class SlowCatchUpTest {
     assertThat(shard.delivered()).doesNotHaveDuplicates().hasSize(2 + BACKLOG + 150);
   }
 
+  @Test
+  void theLongChainsOfABulkJobDoNotKeepTheFront() {
+    shard.delayAnswers("pharmacy", ofSeconds(5));
+    shard.reachOnly(500);
+    List<String> single = new ArrayList<>();
+    for (int round = 0; round < 60; round++) {
+      for (int n = 0; n < 1_000; n++) {
+        write("bulk/" + n);
+      }
+      single.add("single/" + round);
+      write(single.get(round));
+      shard.pass(ofMillis(150));
+    }
+    for (int n = 60; n < 160; n++) {
+      single.add("single/" + n);
+      write(single.get(n));
+      shard.pass(ofMillis(200));
+    }
+
+    shard.pass(ofSeconds(20));
+
+    assertThat(shard.pharmacyQueue().getPending()).isGreaterThan(BACKLOG);
+    assertThat(shard.delivered().stream().filter(single::contains))
+        .as("single updates that were taken 20 s after the last")
+        .hasSameSizeAs(single);
+  }
+
   private void assertThatFreshUpdatesOvertakeInPartlyAnsweredBatches(int seed) {
     shard.bringPharmacyBack();
     Random random = new Random(seed);

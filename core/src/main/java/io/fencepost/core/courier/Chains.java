@@ -159,6 +159,10 @@ final class Chains {
       chain.fresh.removeFirst();
       chain.behind = false;
     }
+    if (chain.fresh.isEmpty()) {
+      // It has had its turn. Otherwise a long chain would keep the front until its very end.
+      chain.freshInStretch = 0;
+    }
   }
 
   /**

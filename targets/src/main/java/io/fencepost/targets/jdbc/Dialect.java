@@ -94,6 +94,9 @@ interface Dialect {
   void createTables(Connection connection, List<String> definition, Calls.Work<Boolean> isWanted)
       throws SQLException;
 
+  /** Before a write, where a replica would not always refuse it. */
+  default void requirePrimary(Connection connection) throws SQLException {}
+
   Trouble troubleOf(SQLException failure);
 
   boolean lacksRight(SQLException failure);

@@ -94,7 +94,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     boolean hasSeveralHosts = plain.matches("jdbc:mariadb://[^/]*,.*");
     return new MariaDb(
         hasSeveralHosts ? plain.replaceAll("(?i)(?<=[?&])connectTimeout=[^&]*&?", "") : plain,
-        url.matches("(?is)jdbc:\\w+:(load-?balance|failover):.*"));
+        url.matches("(?is)jdbc:\\w+:load-?balance:.*"));
   }
 
   @Override
@@ -263,6 +263,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   public void createTables(
       Connection connection, List<String> definition, Calls.Work<Boolean> isWanted)
       throws SQLException {
+    requireWritable(connection);
     for (String statement : definition) {
       if (isWanted.run(connection)) {
         Sql.run(connection, statement);
@@ -359,6 +360,11 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     } finally {
       Sql.run(connection, "SET innodb_lock_wait_timeout = @fencepost_wait");
     }
+  }
+
+  @Override
+  public void requirePrimary(Connection connection) throws SQLException {
+    requireWritable(connection);
   }
 
   /** The server itself would let an account with every right write to a replica. */

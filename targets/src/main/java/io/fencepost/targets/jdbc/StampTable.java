@@ -194,6 +194,7 @@ final class StampTable {
   }
 
   private boolean changeAlone(Connection connection, Change change) throws SQLException {
+    dialect.requirePrimary(connection);
     try {
       Sql.run(connection, shape.lockAlone());
       change.make(read(connection));

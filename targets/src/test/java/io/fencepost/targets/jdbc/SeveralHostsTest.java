@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.Owner;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -114,6 +116,7 @@ class SeveralHostsTest extends OnEachServer {
       assertThat(portChosenBy(new Hosts(behind(first.port()), Ticker.systemTicker())))
           .as("the host of a primary under maintenance")
           .isEqualTo(first.port());
+      assertThat(behind(first.port(), "failover").hostsAreEqual()).isFalse();
       Hosts hosts = new Hosts(behind(first.port(), "loadbalance"), Ticker.systemTicker());
       assertThat(portChosenBy(hosts)).as("the chosen host").isEqualTo(server.process().port());
       server.process().kill();
@@ -132,12 +135,18 @@ class SeveralHostsTest extends OnEachServer {
   @Test
   void norIsOneByAnAccountThatMayWriteToAReadOnlyServer() throws SQLException {
     server.executeAsAdmin("CREATE OR REPLACE USER mighty", "GRANT ALL ON *.* TO mighty");
-    Target target = connect(server.process().url("mighty"), "{}");
+    Target target =
+        closeLater(
+            Targets.connect(
+                Server.database(server.process().url("mighty"), "{}"), new Owner(7, 1)));
     offer(target, write("a", 1, 0));
     server.executeAsAdmin("SET GLOBAL read_only = 1");
     try {
       assertThatThrownBy(() -> offer(target, write("a", 2, 1)), "A write to a replica")
           .hasMessageContaining("read-only");
+      assertThatThrownBy(() -> target.markPause().join(), "A pause's mark on a replica")
+          .hasMessageContaining("read-only");
+      assertThatThrownBy(() -> target.createTables().join()).hasMessageContaining("read-only");
     } finally {
       server.executeAsAdmin("SET GLOBAL read_only = 0");
     }
