@@ -929,7 +929,7 @@ Since then, MariaDB's tables are no longer spared, and [both of those rules of t
 ## Two calls timed out under a load of 300 to 400
 
 - **What:** in one run of the suite beside eight clusters, a call of `StoreCommandTest.crashesUnderLoadLoseNothingAnsweredAndLeaveNoFilesBehind` passed its 5 s, and one of `JdbcConformanceTest.aHostileValueIsKeptExactlyOrRejectedAndHarmsNoOther` lost its connection to MariaDB.
-- **Cause:** a want of processors, by inference. The store's client gives a call 5 s, and MariaDB ends a transaction that waits 2 s for its node. A node repeats such a call, and these tests do not.
+- **Cause:** a want of processors, by inference. The store's client gives a call 5 s, and MariaDB ends a transaction that waits 2 s for its node. A node repeats such a call, and these tests do not. The first failed in the same way in a later run, at a load of about 300.
 - **Fix:** none. Their limits are unchanged. Run the suite on a machine that does nothing else.
 
 ## Two more failures in that run, and one of a mutant
