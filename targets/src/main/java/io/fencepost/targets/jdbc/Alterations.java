@@ -43,6 +43,8 @@ final class Alterations {
     if (isResting()) {
       return;
     }
+    // That is an outage, and no reason to rest once it is over.
+    dialect.requirePrimary(connection);
     try {
       List<String> statements = way.alterations(connection);
       if (!statements.isEmpty()) {

@@ -229,6 +229,27 @@ class KeyColumnTest extends OnEachServer {
   }
 
   @Test
+  void theDeletedKeysFollowAsSoonAsAReadOnlyServerIsWritableAgain() throws SQLException {
+    if (server == Server.MARIADB) {
+      createTable("varchar(2)");
+      Target target = connect(MAPPING);
+      offer(target, write("p/1", 1, 0));
+      server.execute("ALTER TABLE t MODIFY id varchar(9)");
+      server.executeAsAdmin("SET GLOBAL read_only = 1");
+      try {
+        assertThatThrownBy(() -> offer(target, write("p/1", 2, 1, "")))
+            .hasMessageContaining("read-only");
+      } finally {
+        server.executeAsAdmin("SET GLOBAL read_only = 0");
+      }
+
+      assertThat(verdicts(target, write("p/longer", 1, 0), write("p/longer", 2, 1, "")))
+          .as("Verdicts after the maintenance")
+          .containsExactly(APPLIED, APPLIED);
+    }
+  }
+
+  @Test
   void aTriggerThatChangesTheKeyOrAFieldMakesARejection() {
     createTable("int");
     String change =
