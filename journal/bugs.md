@@ -952,3 +952,9 @@ Since then, MariaDB's tables are no longer spared, and [both of those rules of t
 - **What:** it once said `BUG` with its fix, at a load of 300 on 32 cores.
 - **Cause:** probably its minute, which must hold all the moves of two replacements. In a traced run at a load of 200, the dead node was declared gone at once, and the moves went on steadily for 64 s.
 - **Fix:** none. Its limit is unchanged. Run it on cores that do nothing else.
+
+## The mutant `any-node-answers-the-guard` fails its test in two ways
+
+- **What:** in two of three runs, its test failed by waiting a minute for the replica to wait for the silent node alone, and not with the words that the mutant names. `./fencepost mutants` then counts it as not caught.
+- **Cause:** not traced. With that defect the replica no longer waits for the silent node, and whether it then goes on or waits for something else seems to be a race. Without it, the test passed twelve times of twelve under load.
+- **Fix:** none. The test and the mutant are unchanged.
