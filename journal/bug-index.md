@@ -267,6 +267,7 @@ The bugs that are still open are [the README's known issues](../README.md#known-
 - [N932. Single updates waited for minutes behind a bulk job](bug-N932-bulk-job-keeps-the-front.md)
 - [N933. A key column that was widened under `read_only` parked a later deletion](bug-N933-read-only-server-delays-an-alteration.md)
 - [N934. During a slow catch-up, an entity's second update can wait behind the backlog (open)](bug-N934-second-update-waits-for-the-backlog.md)
+- [N935. On PostgreSQL, a spell of read-only still parks the deletion of a longer key (open)](bug-N935-read-only-postgres-delays-an-alteration.md)
 - [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)
