@@ -12,15 +12,15 @@
   <modules>
     <module>protocol</module>
     <module>core</module>
-    <module>testbed</module>
+    <module>lab/testbed</module>
     <module>targets</module>
-    <module>client</module>
+    <module>clients/java</module>
     <module>node</module>
-    <module>harness</module>
+    <module>lab/harness</module>
     <module>cli</module>
-    <module>peers</module>
+    <module>lab/peers</module>
     <module>examples</module>
-    <module>shaded</module>
+    <module>clients/java-shaded</module>
     <module>monitoring</module>
   </modules>
 

@@ -941,8 +941,8 @@ Since then, MariaDB's tables are no longer spared, and [both of those rules of t
 
 ## Checks that had become less strict
 
-- **What:** besides [N900](bug-N900-add-misses-a-log-of-statements-again.md), three checks let more pass than at `4063861`. The mutant `every-repeat-reads-deleted-keys` planted two defects, since its test no longer caught the first alone.
-  Since N712, the case N640 let its second scene make up for a deletion that the first had left. And `cases/run` gave every case the twelve minutes that only N590 needs.
+- **What:** besides [N900](bugs/N900-add-misses-a-log-of-statements-again.md), three checks let more pass than at `4063861`. The mutant `every-repeat-reads-deleted-keys` planted two defects, since its test no longer caught the first alone.
+  Since N712, the case N640 let its second scene make up for a deletion that the first had left. And `lab/cases/run` gave every case the twelve minutes that only N590 needs.
 - **Found by:** an independent check of the changes to existing tests.
 - **Fix:** the mutant plants one defect again, and its test takes away the right to read the deleted keys. N640 demands the deletion in its first scene. The other cases have ten minutes again.
   The test of N643 now also demands that a resync without `--only-fence-lost` lists the row and exits 3.

@@ -4,7 +4,7 @@ A test that was changed to suit a fix may have stopped checking something. So an
 had lost by `6745b2c`, beside what replaced it. Test methods that had left their files were compared with their new copies by a script. No test was run for this.
 
     git diff --numstat cffc0f2 6745b2c
-    git diff 782fd4d 6745b2c -- promises/check checker cases
+    git diff 782fd4d 6745b2c -- lab/promises/check checker cases
 
 **No check was found to have been dropped or loosened without a change in what the system must do.** Most lost lines only follow a new signature.
 
@@ -19,13 +19,13 @@ had lost by `6745b2c`, beside what replaced it. Test methods that had left their
 | `RoomTest`, `RecordFilesTest` | Four cases went with the slack that [shrank on a full disk](fixed-slack.md). `ReplacedPartsTest` demands the opposite, and bounds the fixed slack. The case of held files stops the cleaner at the same share of the free disk |
 | `RestartTest`, `LostDisksTest`, `MissedSplitTest` | Yes, for the rule of R1. They demand the wait for an override, and then the same values as before |
 | `CallLimitsTest`, the shaded client's `Application`, `OnceTest`, `IndirectWritesTest` | Yes. The first reads its record from the disk and checks one more figure. The last counts the runs of its procedure with a sequence, which no rollback undoes |
-| `LeapsTest`, `UpgradeTest`, `RestartGuardTest`, `ShutOutTest` | Yes, for the rule of [N360](bug-N360-overrides-in-mid-upgrade.md). `OverridesTest` has the successor of the one case that went |
+| `LeapsTest`, `UpgradeTest`, `RestartGuardTest`, `ShutOutTest` | Yes, for the rule of [N360](bugs/N360-overrides-in-mid-upgrade.md). `OverridesTest` has the successor of the one case that went |
 | The cases N231, N310, N360, N390 and N391 | Yes. The first two give `pause` the word that it now asks for, and the last two also notice files that were thrown away unlogged |
-| `promises/check` | Stricter. An excuse now ends with its cause, and a restore excuses only the writes between the backup and the end of the resync. A patch's answer may lack a part only if a later deletion had been sent |
+| `lab/promises/check` | Stricter. An excuse now ends with its cause, and a restore excuses only the writes between the backup and the end of the resync. A patch's answer may lack a part only if a later deletion had been sent |
 | `checker` | Stricter about resyncs and given-up updates. It accepts unknown parts only for an importing database and a caller that allows them, and an override only after a disk was emptied |
-| `harness/mutants/run` | Yes. Each mutant must still fail its named test for its named reason, and one that no job ran counts as missed. A job whose copy could not be made would have gone on in the real sources, and now stops |
+| `lab/harness/mutants/run` | Yes. Each mutant must still fail its named test for its named reason, and one that no job ran counts as missed. A job whose copy could not be made would have gone on in the real sources, and now stops |
 
-Many tests of real processes now give a leader 10 s more before an election ([F6](bug-F6-an-unplanned-election-fails-tests.md)). That does change their timing, though none of their assertions.
+Many tests of real processes now give a leader 10 s more before an election ([F6](bugs/F6-an-unplanned-election-fails-tests.md)). That does change their timing, though none of their assertions.
 
 ## A folder of cffc0f2
 

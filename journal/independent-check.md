@@ -1,7 +1,7 @@
 # An independent check
 
 The harness was written by people who know the code, and may share its blind spots. So a second
-checker was written from the documents and `--help` alone: [checker/](../checker/README.md), which
+checker was written from the documents and `--help` alone: [checker/](../lab/checker/README.md), which
 lists each promise and how it is checked. It was run on separate machines, with real power loss.
 
 **No update was lost, repeated, reordered or read stale, and no cut-off node granted, saved or read
@@ -163,7 +163,7 @@ The guarantees have since come to allow this, under promise 3. The README's "No 
 ### What the guarantees promise and the checker does not check
 
 [docs/guarantees.md](../docs/guarantees.md) is newer than the checker. Beyond
-[the checker's own list](../checker/README.md#what-it-does-not-check), these runs do not reach:
+[the checker's own list](../lab/checker/README.md#what-it-does-not-check), these runs do not reach:
 
 - A disk that fills up, fails a sync or flips bits; the loss of a second disk during a rebuild, with its
   warning; a guard whose best log is lost; a cluster of one node, or of more than three.
@@ -222,7 +222,7 @@ check's run 2 it had recovered by 126 s. The cause was not found; its log does n
 ## The fourth check: growth
 
 Growth was new, and the storage of records, the client's wire and the restart guard had changed. A fourth checker, who read
-none of the code, listed what [the documents now promise](../checker/README.md#while-the-cluster-grows) and added four plans.
+none of the code, listed what [the documents now promise](../lab/checker/README.md#while-the-cluster-grows) and added four plans.
 The earlier plans are as they were. Callers of the Java client now run beside the HTTP clients, since it is they who are promised that
 no update fails.
 
@@ -303,7 +303,7 @@ and 12 s in the first check, and 10, 12, 16 and 14 s in the second. The machines
 ## The fifth check: real databases
 
 Real databases were new, and elections, confirmations and catch-up had changed. A fifth checker, who read none of the code, listed
-[the new promises](../checker/README.md#with-real-databases), added six plans that are judged by its own audit triggers, and repeated earlier runs.
+[the new promises](../lab/checker/README.md#with-real-databases), added six plans that are judged by its own audit triggers, and repeated earlier runs.
 The last commit checked was `48e471d`. **On it, one run failed (finding 16).** No update was repeated or reordered, and none lost except by a deliberate restore.
 
 ### On separate machines
@@ -362,4 +362,4 @@ connections after a failed call; that cure has not been seen at work. The second
 plain connections, or in 96 under Fencepost. [We later reproduced it](bugs.md#mariadb-could-not-parse-a-sound-trigger) by killing statements.
 
 **Not covered.** Import, resync, parking and changes of the list were not tried under real power loss. A nearly full disk, an override of the guard and moves to
-new nodes were not tried at all. [The checker's list](../checker/README.md#with-real-databases) names what else it leaves out.
+new nodes were not tried at all. [The checker's list](../lab/checker/README.md#with-real-databases) names what else it leaves out.

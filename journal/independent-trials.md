@@ -1,9 +1,9 @@
 # The independent trials
 
 [The independent checker](independent-check.md) had no updates that change nothing or throw, no frozen callers and no sick disks. So it missed the stale answers of
-the Java client. Its [four trials](../checker/README.md#java-callers-sick-disks-stuck-rows-and-unknown-parts) add these, again from the documents and the client's public API alone:
+the Java client. Its [four trials](../lab/checker/README.md#java-callers-sick-disks-stuck-rows-and-unknown-parts) add these, again from the documents and the client's public API alone:
 
-    sudo python3 -m checker all --dir /tmp/check
+    sudo python3 -m lab.checker all --dir /tmp/check
 
 **No run found an update lost, repeated or reordered, a stale answer, or an answer that rested on a preview which was never saved.**
 

@@ -25,7 +25,7 @@ is slightly behind to the disk instead of the page cache, and not every file sys
 
 ## The design
 
-`SegmentLog` appends records to segment files. Each change is one write and one fdatasync. [A note of the log's end](bug-N350-two-tails-damaged-in-a-power-cut.md) has since added a second to each batch.
+`SegmentLog` appends records to segment files. Each change is one write and one fdatasync. [A note of the log's end](bugs/N350-two-tails-damaged-in-a-power-cut.md) has since added a second to each batch.
 
 - **A segment's name holds a random stamp,** and each record repeats it. Recycling a file is one rename: all that it held is void, and
   no entry's bytes can pose as a record. A header block would have needed a write and a sync more.
@@ -63,6 +63,6 @@ written survives. `-Dseeds=N` runs more. `fencepost torture` tears and flips bit
 
 ## Not covered
 
-- In these files alone, damage to the very last batch looks like a torn tail, and so does a file cut short. [A second file](bug-R6-damaged-tail-passes-for-torn.md) now tells them apart.
+- In these files alone, damage to the very last batch looks like a torn tail, and so does a file cut short. [A second file](bugs/R6-damaged-tail-passes-for-torn.md) now tells them apart.
 - A disk that destroys the old bytes of a sector which it was writing when the power failed can harm the entry before the torn batch.
 - A failure to make the next segment stops the node only when that segment is needed.

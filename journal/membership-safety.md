@@ -1,8 +1,8 @@
 # The restart guard and confirmations when members change
 
 Sections 1 to 7 were written and model-checked first. [What was built](#what-was-built) says where each is in the code, and where
-the code had to differ. Each name in `code` at the end of a rule is a line of [`models/rules.pml`](../models/rules.pml), and
-`models/check NAME` tells the story that goes wrong without it.
+the code had to differ. Each name in `code` at the end of a rule is a line of [`models/rules.pml`](../lab/models/rules.pml), and
+`lab/models/check NAME` tells the story that goes wrong without it.
 
 ## The problem
 
@@ -127,7 +127,7 @@ child on replay, as a snapshot at index 1 ([far higher after an override](overri
 | --- | --- |
 | the node has a replica or tombstone of the child | Do nothing to it. `never_found_over_a_replica` |
 | the record's index is **above** the log index of the first floor that the parent took at this start | Found the child, **with no guard**: it has the origin for its floor. `first_founding_needs_no_guard` |
-| otherwise, or if the parent's guard was overridden and the record is [from before that](bug-N646-split-after-an-override.md) | Found it, and run the guard, as on any old disk. It has `REBUILDING` if the parent had at this start. `guard_when_founding_again` |
+| otherwise, or if the parent's guard was overridden and the record is [from before that](bugs/N646-split-after-an-override.md) | Found it, and run the guard, as on any old disk. It has `REBUILDING` if the parent had at this start. `guard_when_founding_again` |
 
 If this node had replayed the record before this start, the record was committed, and so is within the parent's floor. A record above the floor is
 therefore met for the first time, and a split needs no word from a node that is down. Replay that runs before the parent has a floor falls under the last row. A node
@@ -202,7 +202,7 @@ itself between two of the forgetful replica's questions. No answer held that ent
 
 ## Limits
 
-[The model](../models/README.md) is small, and says what it leaves out. These rest on argument and tests alone: abandoning a move, growing from one voter,
+[The model](../lab/models/README.md) is small, and says what it leaves out. These rest on argument and tests alone: abandoning a move, growing from one voter,
 voiding a split, and inheriting `REBUILDING` and the token skip at a split. A lost tombstone is a lost disk that nothing rebuilds. It matters only if another
 disk then goes back to before that move, and the third replica of that time never learned of it either.
 

@@ -12,9 +12,9 @@ Before any replica goes on, the command adds the override to the charter of ever
 | rule | what it says | why |
 | --- | --- | --- |
 | `leap_beyond_listed_overrides` | Replicas leap beyond the last listed term, and the version by a million | A node whose list is only shorter is then simply behind |
-| `conflicting_overrides_part` | Nodes whose lists have each missed an entry exchange no charter, and their replicas make no calls | Nothing tells which is the later ([N140](bug-N140-fast-clock-lets-earlier-override-win.md)) |
-| `silent_stay_out` | No replica calls a silent node, or is called by it, until every shard has served as listed. A group in which the silent are no minority is exempt | It would win some groups and lose others ([N142](bug-N142-silent-node-returns-during-an-override.md)) |
-| `silent_are_not_heard` | Meanwhile its votes and entries are turned away too | One of an older version does not know that it must not call ([N360](bug-N360-overrides-in-mid-upgrade.md)) |
+| `conflicting_overrides_part` | Nodes whose lists have each missed an entry exchange no charter, and their replicas make no calls | Nothing tells which is the later ([N140](bugs/N140-fast-clock-lets-earlier-override-win.md)) |
+| `silent_stay_out` | No replica calls a silent node, or is called by it, until every shard has served as listed. A group in which the silent are no minority is exempt | It would win some groups and lose others ([N142](bugs/N142-silent-node-returns-during-an-override.md)) |
+| `silent_are_not_heard` | Meanwhile its votes and entries are turned away too | One of an older version does not know that it must not call ([N360](bugs/N360-overrides-in-mid-upgrade.md)) |
 
 A node learns another's list from the beats on each wire, and sends nothing before the first. A node that is told of a conflicting charter by a placement group with a leader
 removes its stamp and stops. Its next start sets its shards aside, as for a damaged stamp. If no side has a leader, the operator says which counts, by stopping the other.
@@ -29,9 +29,9 @@ removes its stamp and stops. Its next start sets its shards aside, as for a dama
 
 ## Limits
 
-- An override that an older version made in the middle of an upgrade is not listed. The first listed one leaps past all that it can have reached ([N360](bug-N360-overrides-in-mid-upgrade.md)).
+- An override that an older version made in the middle of an upgrade is not listed. The first listed one leaps past all that it can have reached ([N360](bugs/N360-overrides-in-mid-upgrade.md)).
 - If the command reaches only one node, and that falls silent before it has told another, a second run conflicts with the first. That node is then rebuilt for nothing.
 
-[The model](../models/override.pml) holds with the four rules, and breaks without each.
+[The model](../lab/models/override.pml) holds with the four rules, and breaks without each.
 `./fencepost torture --overrides --seconds 50 --rate 150` was clean with the seeds 1, 2 and 3. The first run of seed 3 stalled with every node up: a survivor had restarted before the override was finished,
 and torture ran the command again too late. That wait is the cost that N142 records. No disk forgets in those runs, so they never make two overrides conflict.

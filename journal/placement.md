@@ -85,7 +85,7 @@ Offering charters took 0.05% on the thread that does it.
 - A step that is stuck, such as a move to a dead node that nobody declares gone, can hold up other balancing. `status` says what it waits for.
 - The fewer nodes a zone has, the more each holds: zones go before balance.
 - After an override, a step that only the silent nodes knew of is forgotten, and two different charters can have one version until the next change.
-- Calling a move off is tested, but is not in [the model](../models/README.md).
+- Calling a move off is tested, but is not in [the model](../lab/models/README.md).
 - A deposed leader's late call can still reach a shard's leader that has missed a charter, and add a learner that no step accounts for.
   The shard's next move or split lets it go. Until then its restarts wait for that node too, and only the replicas' reports show it.
 - The check before a node is declared gone goes by the charter. It does not see that a move has [dropped a silent voter first](membership-safety.md#where-it-differs-from-the-rules-above).

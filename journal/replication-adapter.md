@@ -98,4 +98,4 @@ the snapshot in 20 s and was level 10 s later. Killed again and started 20 s lat
 - If the only holder of the best log dies after it has answered, the others show as catching up and wait for it. To go on without it,
   restart them and override.
 - The port has no authentication and no encryption. JRaft's generated classes predate protobuf 22, which flags them as open to denial
-  of service (the warning is turned off). Keep the port on a private network. Both have since been mended ([X7](bug-X7-no-port-asks-who-is-there.md), [N521](bug-N521-one-message-costs-half-a-minute.md)).
+  of service (the warning is turned off). Keep the port on a private network. Both have since been mended ([X7](bugs/X7-no-port-asks-who-is-there.md), [N521](bugs/N521-one-message-costs-half-a-minute.md)).

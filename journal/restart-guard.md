@@ -95,7 +95,7 @@ That two empty disks "recover with x". They did because the third happened to ha
 With rules 1 to 4 alone, two emptied replicas took the third one's log for their floor, and the shard went on by
 itself. If the third had been down for an hour, that hour was gone, and its tokens were given out again.
 
-The options were weighed by argument, and then in [the model](../models/README.md).
+The options were weighed by argument, and then in [the model](../lab/models/README.md).
 
 | option | result |
 | --- | --- |

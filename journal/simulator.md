@@ -58,7 +58,7 @@ bounds it from above in between.
 
 ## Checks that can fail
 
-`harness/mutants` holds the defects as patches, each naming the test that must catch it and the words
+`lab/harness/mutants` holds the defects as patches, each naming the test that must catch it and the words
 that it must fail with. The first eleven were caught, in 3 min 48 s. Two came later, and are caught too:
 `lease-outlives-its-end`, and `cut-off-node-answers`, which shows that torture's probe of a cut-off node can fail.
 

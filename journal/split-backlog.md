@@ -22,7 +22,7 @@ Only the last was built. The others were turned down by argument.
 Up to 10,000 entries are still divided at once, in a record that old versions can read. Above that, the record says `sheds_later`. Each half
 remembers the range that it keeps, and its courier passes over all other entities. The leader's `Shedder` reads the backlog twice, on a worker: first to count the
 foreign entries, so that status is soon exact again, and then to trim them through the log, 500 at a time. It needs nothing of the database, and
-a new leader goes on from the logged place. Those entries [count against no budget](bug-N1-budget-after-a-split.md) of the half that sheds them.
+a new leader goes on from the logged place. Those entries [count against no budget](bugs/N1-budget-after-a-split.md) of the half that sheds them.
 
 In the middle of an upgrade the backlog is divided at once whatever its length. That is a long pause, but no wait for a database.
 

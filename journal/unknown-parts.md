@@ -29,7 +29,7 @@ One run, on a 32-core machine **with a load average of up to 140** from other wo
 | frozen for 25 s | 12,500 | 0 | 6.8 ms | 2.08 s | 1,003, all from the first 2.01 s | under 0.4 s |
 | killed for 15 s | 7,500 | 0 | 7.0 ms | 2.04 s | 1,002, all from the first 2.00 s | under 0.4 s |
 
-We had expected a killed server to be noticed at once. It takes the same 2 s as a frozen one. Each new reign also has to find out for itself, but a request that was sent on to it [does not begin its wait anew](bug-N740-change-of-leader-doubles-the-wait-for-a-row.md).
+We had expected a killed server to be noticed at once. It takes the same 2 s as a frozen one. Each new reign also has to find out for itself, but a request that was sent on to it [does not begin its wait anew](bugs/N740-change-of-leader-doubles-the-wait-for-a-row.md).
 
 ## Do the tests bite?
 

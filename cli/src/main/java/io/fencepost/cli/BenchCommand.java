@@ -107,7 +107,7 @@ final class BenchCommand implements Callable<Integer> {
 
   // It shows what TLS costs: about a tenth more processor time, and a median of 4.2 ms against 3.1.
   // It is off because the recorded figures are without TLS. Give it to size a cluster that has it.
-  // See journal/bug-X7-no-port-asks-who-is-there.md.
+  // See journal/bugs/X7-no-port-asks-who-is-there.md.
   @Option(names = "--secure", description = "Runs the cluster that it starts with mutual TLS.")
   boolean secure;
 

@@ -6,7 +6,7 @@ import io.fencepost.harness.bench.Subject;
 import io.fencepost.harness.crew.Crew;
 import io.fencepost.harness.crew.Offer;
 import io.fencepost.harness.crew.OwnMachine;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -91,7 +91,7 @@ final class ClusterCommand {
 
     // It keeps other local users out. It is off because every client then needs a certificate, and
     // it costs about a tenth more processor time. Give it on a shared machine, or to try TLS. The
-    // gain has no figure. See journal/bug-X7-no-port-asks-who-is-there.md.
+    // gain has no figure. See journal/bugs/X7-no-port-asks-who-is-there.md.
     @Option(
         names = "--secure",
         description = "Makes a CA and certificates, and demands them on every port.")

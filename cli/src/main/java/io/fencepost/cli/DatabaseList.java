@@ -1,6 +1,6 @@
 package io.fencepost.cli;
 
-import io.fencepost.node.placement.DatabaseWishes;
+import io.fencepost.node.placement.DatabaseChanges;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
@@ -51,7 +51,7 @@ final class DatabaseList implements AutoCloseable {
   /** What placement would make of the wish. It throws the refusal, if that is what it would be. */
   static Charter foresee(Charter charter, PlacementChange.Builder wish) {
     try {
-      return DatabaseWishes.grant(charter, wish.build());
+      return DatabaseChanges.grant(charter, wish.build());
     } catch (StatusRuntimeException refusal) {
       throw new IllegalArgumentException(NodeLinks.explain(refusal), refusal);
     }

@@ -51,7 +51,7 @@ final class DatabasePauseCommand implements Callable<Integer> {
 
   // It lets a pause succeed beside a silent node. It is off because a node that has only frozen may
   // wake and deliver. Give it for one whose process you know to have ended. No gain was measured.
-  // See journal/bug-N420-pause-rested-on-a-clock.md.
+  // See journal/bugs/N420-pause-rested-on-a-clock.md.
   @Option(
       names = "--stopped",
       paramLabel = "NODE",

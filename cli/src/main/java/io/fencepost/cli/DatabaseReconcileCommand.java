@@ -7,7 +7,7 @@ import io.fencepost.client.Change;
 import io.fencepost.client.EntityRecord;
 import io.fencepost.client.Fencepost;
 import io.fencepost.client.Grant;
-import io.fencepost.core.Json;
+import io.fencepost.core.base.Json;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.ComparedEntity.Standing;
@@ -72,7 +72,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
 
     // It delivers each parked update in order. It is off because only an operator can know that the
     // row should get them. Give it once you have looked at the row. No gain was measured. See
-    // journal/bug-G15-bridging-reorders-values.md.
+    // journal/bugs/G15-bridging-reorders-values.md.
     @Option(
         names = "--bridge",
         description =

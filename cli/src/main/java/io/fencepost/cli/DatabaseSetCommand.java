@@ -59,7 +59,7 @@ final class DatabaseSetCommand implements Callable<Integer> {
 
   // It lets a column in use be mapped. It is off because the next update erases that column. Give
   // it if the column was renamed, or its values are in the parts. No gain was measured. See
-  // journal/bug-D2-new-mapped-column-is-erased.md.
+  // journal/bugs/D2-new-mapped-column-is-erased.md.
   @Option(
       names = "--overwrite-columns",
       description =
@@ -68,7 +68,7 @@ final class DatabaseSetCommand implements Callable<Integer> {
 
   // It lets a move go ahead beside a silent server. It is off because only that server can show the
   // tables to be two. Give it if you know so, and cannot wait. No gain was measured. See
-  // journal/bug-N461-set-beside-a-silent-database.md.
+  // journal/bugs/N461-set-beside-a-silent-database.md.
   @Option(
       names = "--separate-table",
       description =

@@ -1,7 +1,7 @@
 package io.fencepost.cli;
 
 import io.fencepost.harness.cluster.LocalCluster;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;

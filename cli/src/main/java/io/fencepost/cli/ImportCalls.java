@@ -1,6 +1,6 @@
 package io.fencepost.cli;
 
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;

@@ -2,7 +2,7 @@ package io.fencepost.cli;
 
 import io.fencepost.core.state.Formats;
 import io.fencepost.harness.Words;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Identity;

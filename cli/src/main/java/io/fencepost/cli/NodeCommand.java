@@ -1,9 +1,9 @@
 package io.fencepost.cli;
 
 import com.google.common.net.HostAndPort;
-import io.fencepost.node.Charters;
 import io.fencepost.node.Node;
 import io.fencepost.node.NodeConfig;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.cores.CoreSet;
 import io.fencepost.node.cores.Pinning;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.fencepost.cli;
 
 import com.google.common.base.Throwables;
 import io.fencepost.core.state.Formats;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.placement.Upgrade;
 import io.fencepost.node.routing.Addressee;
 import io.fencepost.node.status.ClusterStatus;

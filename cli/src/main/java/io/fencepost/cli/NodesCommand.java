@@ -1,7 +1,7 @@
 package io.fencepost.cli;
 
 import io.fencepost.cli.Rearrangement.Wish;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.Replacement;

@@ -1,9 +1,9 @@
 package io.fencepost.cli;
 
 import com.google.common.collect.Maps;
-import io.fencepost.node.Overrides;
 import io.fencepost.node.placement.Placement;
 import io.fencepost.node.placement.Upgrade;
+import io.fencepost.node.replication.Overrides;
 import io.fencepost.node.shard.OverrideSurvey;
 import io.fencepost.protocol.AdminGrpc.AdminBlockingStub;
 import io.fencepost.protocol.Charter;

@@ -76,7 +76,7 @@ final class StoreCommand {
       // give it whenever the nodes have tls. --insecure serves beyond loopback without them. It is
       // off because anybody could then read and write every row, so give it only on a closed
       // network. Neither was measured for a store alone. See
-      // journal/bug-X7-no-port-asks-who-is-there.md.
+      // journal/bugs/X7-no-port-asks-who-is-there.md.
       @Option(names = "--tls", paramLabel = "FOLDER", description = "See docs/security.md.")
           Optional<Path> tls,
       @Option(names = "--insecure", description = "Serves anybody, also beyond loopback.")

@@ -38,7 +38,7 @@ final class TortureCommand implements Callable<Integer> {
   // Each of these switches tries other code, and has no measured gain. They are off so that a seed
   // alone gives the plain faults, and needs no database server. Give each after a change to what it
   // names. See journal/fault-injection.md for --growth, journal/audit-table.md for
-  // --real-databases, journal/bug-X7-no-port-asks-who-is-there.md for --secure, and
+  // --real-databases, journal/bugs/X7-no-port-asks-who-is-there.md for --secure, and
   // journal/override.md for --overrides.
   @Option(
       names = "--growth",

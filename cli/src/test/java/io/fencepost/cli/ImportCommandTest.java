@@ -8,7 +8,7 @@ import io.fencepost.client.Change;
 import io.fencepost.client.EntityRecord;
 import io.fencepost.client.Fencepost;
 import io.fencepost.client.Patch;
-import io.fencepost.core.Json;
+import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;

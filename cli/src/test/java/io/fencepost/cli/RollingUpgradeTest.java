@@ -40,7 +40,7 @@ class RollingUpgradeTest {
 
   @BeforeEach
   void foundWithThePreviousVersion() throws Exception {
-    CommandRun build = CommandRun.of(new ProcessBuilder("../harness/earlier-build", PREVIOUS));
+    CommandRun build = CommandRun.of(new ProcessBuilder("../lab/harness/earlier-build", PREVIOUS));
     assumeFalse(build.exitCode() == LACKS_HISTORY, "No upgrade was tested. " + build.err());
     previousJars = Path.of(build.assertSucceeded().out().strip());
     previous("cluster", "up", "--port=0", "--databases=" + String.join(",", DATABASES))

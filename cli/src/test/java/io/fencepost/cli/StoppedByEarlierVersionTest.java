@@ -45,7 +45,7 @@ class StoppedByEarlierVersionTest {
 
   @BeforeEach
   void foundWithTheEarlierVersion() throws Exception {
-    CommandRun build = CommandRun.of(new ProcessBuilder("../harness/earlier-build", EARLIER));
+    CommandRun build = CommandRun.of(new ProcessBuilder("../lab/harness/earlier-build", EARLIER));
     assumeFalse(build.exitCode() == LACKS_HISTORY, "No earlier folder was tested. " + build.err());
     earlierJars = Path.of(build.assertSucceeded().out().strip());
     CommandRun.of(earlier("cluster", "up", "--port=0", "--shards=1", "--databases=records"))

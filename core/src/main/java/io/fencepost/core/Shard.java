@@ -2,9 +2,12 @@ package io.fencepost.core;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.base.Settings;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.reign.Reign;
+import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ShardState;

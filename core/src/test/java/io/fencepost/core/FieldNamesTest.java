@@ -3,6 +3,7 @@ package io.fencepost.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.core.base.Json;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 

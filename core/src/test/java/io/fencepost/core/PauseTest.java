@@ -4,6 +4,7 @@ import static io.fencepost.core.Requests.increment;
 import static io.fencepost.core.Requests.patch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.core.base.Failures;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.QueueControl;
 import java.time.Duration;

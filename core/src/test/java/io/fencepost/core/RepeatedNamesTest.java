@@ -7,6 +7,7 @@ import static io.fencepost.core.Requests.part;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.core.request.RequestCheck;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;

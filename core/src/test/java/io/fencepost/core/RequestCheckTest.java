@@ -9,6 +9,7 @@ import static io.fencepost.core.Requests.patch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.core.request.RequestCheck;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Limits;

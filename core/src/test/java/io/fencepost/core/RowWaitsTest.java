@@ -4,6 +4,7 @@ import static io.fencepost.core.Requests.PATIENT;
 import static io.fencepost.core.Requests.lock;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.core.request.RequestCheck;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Read;

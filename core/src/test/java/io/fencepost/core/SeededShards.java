@@ -2,12 +2,15 @@ package io.fencepost.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.MemoryTables;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Workers;
+import io.fencepost.core.request.Call;
+import io.fencepost.core.request.Caller;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;

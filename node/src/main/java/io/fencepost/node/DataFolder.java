@@ -80,7 +80,9 @@ final class DataFolder implements AutoCloseable {
   private Optional<Identity> read(String name) {
     try {
       Path stamp = root.resolve(name);
-      return Files.exists(stamp) ? Stamp.decode(Files.readAllBytes(stamp)) : Optional.empty();
+      return Files.exists(stamp)
+          ? IdentityFile.decode(Files.readAllBytes(stamp))
+          : Optional.empty();
     } catch (IOException unreadable) {
       throw new StartException(
           "Cannot read the stamp in %s. Check the disk and the permissions.".formatted(root),
@@ -94,7 +96,7 @@ final class DataFolder implements AutoCloseable {
    */
   void mendStamp(Identity identity) {
     try {
-      byte[] bytes = Stamp.encode(identity);
+      byte[] bytes = IdentityFile.encode(identity);
       if (identity.getFounded() && !(holds(STAMP, bytes) && holds(COPY, bytes))) {
         writeStamp(identity);
       }
@@ -129,7 +131,7 @@ final class DataFolder implements AutoCloseable {
 
   private void replace(String name, Identity identity) throws IOException {
     Path next = root.resolve("stamp.next");
-    Files.write(next, Stamp.encode(identity), CREATE, TRUNCATE_EXISTING, WRITE);
+    Files.write(next, IdentityFile.encode(identity), CREATE, TRUNCATE_EXISTING, WRITE);
     sync(next);
     Files.move(next, root.resolve(name), StandardCopyOption.ATOMIC_MOVE);
   }

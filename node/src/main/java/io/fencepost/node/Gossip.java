@@ -1,6 +1,7 @@
 package io.fencepost.node;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.fencepost.node.replication.Overrides;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;

@@ -2,6 +2,8 @@ package io.fencepost.node;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.fencepost.core.state.Formats;
+import io.fencepost.node.charter.Charters;
+import io.fencepost.node.replication.Overrides;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;

@@ -13,9 +13,9 @@ import io.fencepost.node.routing.Peers;
 import io.fencepost.node.routing.Router;
 import io.fencepost.node.shard.DiskRoom;
 import io.fencepost.node.shard.Shards;
+import io.fencepost.node.status.FenceOwners;
 import io.fencepost.node.status.Reporting;
 import io.fencepost.node.status.StatusGatherer;
-import io.fencepost.node.status.Usages;
 import io.fencepost.node.traffic.Sampler;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
@@ -54,7 +54,7 @@ public final class Node implements Host, AutoCloseable {
   private final Peers peers;
   private final Membership membership;
   private final ApiServer server;
-  private final Usages usages = new Usages(this::router, () -> identity().getCharter());
+  private final FenceOwners usages = new FenceOwners(this::router, () -> identity().getCharter());
   private final Sampler sampler = new Sampler(System::nanoTime);
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 

@@ -8,7 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
-import io.fencepost.core.Settings;
+import io.fencepost.core.base.Settings;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.cores.CoreSet;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.tls.Tls;
@@ -33,12 +34,12 @@ import java.util.Set;
  *     and saves what TLS costs: about a tenth of the processor time, and 1.1 ms of the median wait
  *     at the peak. It is off because anybody could then read every record and remove every node.
  *     Turn it on only where nothing untrusted can reach the ports. See
- *     journal/bug-X7-no-port-asks-who-is-there.md
+ *     journal/bugs/X7-no-port-asks-who-is-there.md
  * @param hostNames those that a request over HTTP or gRPC may be addressed to
  * @param clusterId if present, the only cluster that this node may belong to. The node then refuses
  *     a folder or charter of another id, which gains safety and nothing that was measured. It is
  *     off because only the operator knows the id. Set it on every node that is to last. See
- *     journal/bug-G7-two-foundings-one-id.md
+ *     journal/bugs/G7-two-foundings-one-id.md
  * @param reservedCores those kept for the threads on an update's way, or none. In one pair of runs
  *     at the peak, on one virtual machine of 32 cores, p99 was 7.0 ms with them and 49.5 without,
  *     though the first also had more compiler threads. In turns within a run it was 5.8 to 7.2 ms
@@ -192,7 +193,7 @@ public record NodeConfig(
     // which has no figure: at the peak it costs about a tenth more processor time, and the median
     // wait goes from 3.1 to 4.2 ms. It is off because it needs the operator's certificates. Turn it
     // on for every node that listens beyond loopback. See
-    // journal/bug-X7-no-port-asks-who-is-there.md.
+    // journal/bugs/X7-no-port-asks-who-is-there.md.
     Optional<Path> tls = config.optionalText("tls").map(it -> file.resolveSibling(it).normalize());
     if (tls.isPresent() && config.flag("insecure")) {
       throw new IllegalArgumentException("Give either \"tls\" or \"insecure\", not both.");

@@ -1,5 +1,6 @@
 package io.fencepost.node;
 
+import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.Health;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,7 @@
 package io.fencepost.node;
 
 import com.google.common.net.HostAndPort;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.Member;

@@ -74,12 +74,12 @@ class DataFolderTest {
 
   @Test
   void noticesEveryFlippedBitAndEveryTruncationOfAStamp() {
-    byte[] stamp = Stamp.encode(IDENTITY);
+    byte[] stamp = IdentityFile.encode(IDENTITY);
     for (int bit = 0; bit < stamp.length * 8; bit++) {
       byte[] damaged = stamp.clone();
       damaged[bit / 8] ^= (byte) (1 << (bit % 8));
-      assertThat(Stamp.decode(damaged)).isEmpty();
-      assertThat(Stamp.decode(Arrays.copyOf(stamp, bit / 8))).isEmpty();
+      assertThat(IdentityFile.decode(damaged)).isEmpty();
+      assertThat(IdentityFile.decode(Arrays.copyOf(stamp, bit / 8))).isEmpty();
     }
   }
 

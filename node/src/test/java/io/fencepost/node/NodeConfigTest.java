@@ -3,7 +3,7 @@ package io.fencepost.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fencepost.core.Settings;
+import io.fencepost.core.base.Settings;
 import io.fencepost.targets.ConnectionPolicy;
 import java.io.IOException;
 import java.nio.file.Files;

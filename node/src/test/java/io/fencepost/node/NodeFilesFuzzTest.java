@@ -22,7 +22,7 @@ class NodeFilesFuzzTest {
   static Stream<byte[]> stamps() {
     Charter.Builder charter =
         Charter.newBuilder().setClusterId("halvard").addMembers(Member.newBuilder().setName("a"));
-    return Stream.of(Stamp.encode(Identity.newBuilder().setCharter(charter).build()));
+    return Stream.of(IdentityFile.encode(Identity.newBuilder().setCharter(charter).build()));
   }
 
   static Stream<byte[]> configs() {
@@ -39,19 +39,20 @@ class NodeFilesFuzzTest {
   @FuzzTest
   void aStampIsReadOnlyUnderItsChecksum(byte[] input) {
     if (input.length < Integer.BYTES) {
-      assertThat(Stamp.decode(input)).isEmpty();
+      assertThat(IdentityFile.decode(input)).isEmpty();
       return;
     }
     CRC32C checksum = new CRC32C();
     checksum.update(input, Integer.BYTES, input.length - Integer.BYTES);
     byte[] stamp = ByteBuffer.wrap(input.clone()).putInt((int) checksum.getValue()).array();
     try {
-      Stamp.decode(stamp).ifPresent(it -> assertThat(Stamp.decode(Stamp.encode(it))).contains(it));
+      IdentityFile.decode(stamp)
+          .ifPresent(it -> assertThat(IdentityFile.decode(IdentityFile.encode(it))).contains(it));
     } catch (StartException newer) {
       assertThat(newer).hasMessageContaining("format");
     }
     stamp[stamp.length / 2] ^= 1;
-    assertThat(Stamp.decode(stamp)).isEmpty();
+    assertThat(IdentityFile.decode(stamp)).isEmpty();
   }
 
   @MethodSource("configs")

@@ -29,7 +29,7 @@ class StampCopyTest {
   void aCopyThatAnEarlierVersionLeftBehindLosesAndIsRenewed() throws IOException {
     try (DataFolder folder = DataFolder.lock(root)) {
       folder.writeStamp(founded(1));
-      Files.write(root.resolve("stamp"), Stamp.encode(founded(2)));
+      Files.write(root.resolve("stamp"), IdentityFile.encode(founded(2)));
 
       folder.mendStamp(folder.readStamp().orElseThrow());
 

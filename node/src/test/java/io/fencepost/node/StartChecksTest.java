@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fencepost.core.Settings;
+import io.fencepost.core.base.Settings;
 import io.fencepost.node.cores.CoreSet;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;

@@ -9,8 +9,8 @@ import java.util.List;
 
 /**
  * Brings a backlog into the courier's hands. An entity with a fresh update has its predecessors
- * read at once; the rest is swept in key order, at the {@link Pace}. One read is in flight at a
- * time, off the shard's thread.
+ * read at once; the rest is swept in key order, at the {@link CatchUpRate}. One read is in flight
+ * at a time, off the shard's thread.
  */
 final class CatchUp {
   private static final int MAX_NAMED_CHAINS = 1_000;
@@ -26,9 +26,9 @@ final class CatchUp {
 
   private final ApplyQueue queue;
   private final Chains chains;
-  private final Pace pace;
+  private final CatchUpRate pace;
   private final Ports ports;
-  private final Hands hands;
+  private final FetchBudget fetchBudget;
   private final Runnable onFetched;
   private String sweptTo;
   private long restUntilNanos;
@@ -36,12 +36,17 @@ final class CatchUp {
   private int bytesBeingRead;
 
   CatchUp(
-      ApplyQueue queue, Chains chains, Pace pace, Ports ports, Hands hands, Runnable onFetched) {
+      ApplyQueue queue,
+      Chains chains,
+      CatchUpRate pace,
+      Ports ports,
+      FetchBudget fetchBudget,
+      Runnable onFetched) {
     this.queue = queue;
     this.chains = chains;
     this.pace = pace;
     this.ports = ports;
-    this.hands = hands;
+    this.fetchBudget = fetchBudget;
     this.onFetched = onFetched;
     sweptTo = queue.sweptTo();
   }
@@ -59,7 +64,7 @@ final class CatchUp {
   void makeRoomForOthers(long nowNanos) {
     if (nowNanos >= nextGivingNanos && chains.fetchedBytes() > Batch.FULL_BYTES) {
       nextGivingNanos = nowNanos + REST_NANOS;
-      if (hands.isScarce()) {
+      if (fetchBudget.isScarce()) {
         chains.keepOneBatch();
       }
     }
@@ -69,7 +74,7 @@ final class CatchUp {
     if (chains.isFetching() || chains.fetchedEntries() >= MAX_ENTRIES_IN_HAND) {
       return;
     }
-    int bytes = hands.roomToRead(queue.bytes(), chains.fetchedBytes(), mayBeDown);
+    int bytes = fetchBudget.roomToRead(queue.bytes(), chains.fetchedBytes(), mayBeDown);
     if (bytes == 0) {
       return;
     }

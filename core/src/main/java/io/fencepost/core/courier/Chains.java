@@ -2,7 +2,7 @@ package io.fencepost.core.courier;
 
 import com.google.common.collect.Iterables;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Line;
+import io.fencepost.core.state.MemoryQueue;
 import io.fencepost.core.state.QueueEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ final class Chains {
   final ArrayDeque<Chain> perhapsBehind = new ArrayDeque<>();
 
   private final ApplyQueue queue;
-  private final Offers offers;
+  private final SentTokens sentTokens;
   private final Map<String, Chain> byEntity = new HashMap<>();
   private final List<Chain> finishedDuringFetch = new ArrayList<>();
   private final Set<String> shelvedDuringFetch = new HashSet<>();
@@ -64,8 +64,8 @@ final class Chains {
   private long fetchedEntries;
   private long fetchedBytes;
 
-  Chains(ApplyQueue queue, Offers offers) {
-    this.offers = offers;
+  Chains(ApplyQueue queue, SentTokens sentTokens) {
+    this.sentTokens = sentTokens;
     this.queue = queue;
   }
 
@@ -87,7 +87,7 @@ final class Chains {
 
   /** Takes up what replay has added to the line since the last call. */
   void takeUpLine() {
-    Line line = queue.line();
+    MemoryQueue line = queue.line();
     nextPosition = Math.max(nextPosition, line.start());
     for (; nextPosition < line.end() && byEntity.size() - held < MAX_CHAINS; nextPosition++) {
       QueueEntry entry = line.get(nextPosition);
@@ -348,7 +348,7 @@ final class Chains {
     } else {
       byEntity.remove(chain.entity);
       if (chain.offered > chain.confirmed) {
-        offers.allowThrough(chain.offered);
+        sentTokens.allowThrough(chain.offered);
       }
       if (!chain.countedAsHeld && vacated < Batch.MAX_ENTRIES) {
         vacated++;

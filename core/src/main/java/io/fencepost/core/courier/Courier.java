@@ -2,7 +2,7 @@ package io.fencepost.core.courier;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
-import io.fencepost.core.Settings;
+import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.Answer;
@@ -40,18 +40,18 @@ public final class Courier {
   private final Settings settings;
   private final Ports ports;
   private final ProgressLog log;
-  private final Offers offers;
+  private final SentTokens sentTokens;
   private final Chains chains;
-  private final Lookout lookout;
+  private final RestoreDetector restoreDetector;
   private final ParkedSample parkedSample;
-  private final Ledger ledger;
-  private final Health health;
-  private final FirstUse firstUse;
+  private final DeliveryProgress deliveryProgress;
+  private final DatabaseHealth health;
+  private final FenceSetup fenceSetup;
   private final Retries retries;
   private final Verdicts verdicts;
-  private final Pace pace;
+  private final CatchUpRate pace;
   private final CatchUp catchUp;
-  private final Shedder shedder;
+  private final SplitTrimmer splitTrimmer;
   private final Rate arrivals;
   private final Rate departures = new Rate(0);
   private final Multiset<Batch.Kind> inFlight = EnumMultiset.create(Batch.Kind.class);
@@ -68,24 +68,24 @@ public final class Courier {
       Settings settings,
       Ports ports,
       ProgressLog log,
-      Hands hands) {
+      FetchBudget fetchBudget) {
     this.queue = queue;
     this.settings = settings;
     this.ports = ports;
     this.log = log;
-    offers = new Offers(firstTokenOfReign);
-    chains = new Chains(queue, offers);
+    sentTokens = new SentTokens(firstTokenOfReign);
+    chains = new Chains(queue, sentTokens);
     parkedSample = new ParkedSample(queue, ports);
-    lookout = new Lookout(queue, ports, log);
-    ledger = new Ledger(queue, chains, log, lookout);
-    health = new Health(ports.nanoClock());
-    firstUse = new FirstUse(queue, ports, log, health);
-    retries = new Retries(queue, chains, ledger, health, ports, log);
-    verdicts = new Verdicts(queue, chains, offers, ledger, retries, lookout);
-    pace = new Pace(settings);
-    catchUp = new CatchUp(queue, chains, pace, ports, hands, this::sendFetched);
-    hands.add(catchUp);
-    shedder = new Shedder(queue, ports.fetchers(), log);
+    restoreDetector = new RestoreDetector(queue, ports, log);
+    deliveryProgress = new DeliveryProgress(queue, chains, log, restoreDetector);
+    health = new DatabaseHealth(ports.nanoClock());
+    fenceSetup = new FenceSetup(queue, ports, log, health);
+    retries = new Retries(queue, chains, deliveryProgress, health, ports, log);
+    verdicts = new Verdicts(queue, chains, sentTokens, deliveryProgress, retries, restoreDetector);
+    pace = new CatchUpRate(settings);
+    catchUp = new CatchUp(queue, chains, pace, ports, fetchBudget, this::sendFetched);
+    fetchBudget.add(catchUp);
+    splitTrimmer = new SplitTrimmer(queue, ports.fetchers(), log);
     arrivals = new Rate(queue.line().end());
   }
 
@@ -95,7 +95,7 @@ public final class Courier {
 
   /** Whether the database has yet to answer something that may write to it. */
   public boolean isOffering() {
-    return !inFlight.isEmpty() || firstUse.isAsking();
+    return !inFlight.isEmpty() || fenceSetup.isAsking();
   }
 
   public boolean isDelivering() {
@@ -104,12 +104,12 @@ public final class Courier {
 
   /** What the queue is known to hold for this shard, while it may hold another's entries too. */
   public long ownBytes() {
-    return shedder.isCounting() ? queue.line().bytes() : queue.bytes() - shedder.bytes();
+    return splitTrimmer.isCounting() ? queue.line().bytes() : queue.bytes() - splitTrimmer.bytes();
   }
 
   /** A resync may write parts up to that token, though their updates are still queued. */
   public void expectRestores(long token) {
-    offers.allowThrough(token);
+    sentTokens.allowThrough(token);
   }
 
   /** To be called every few milliseconds. */
@@ -117,16 +117,18 @@ public final class Courier {
     long nowNanos = ports.nanoClock().getAsLong();
     arrivals.observe(queue.line().end(), nowNanos);
     departures.observe(confirmed, nowNanos);
-    shedder.tick();
+    splitTrimmer.tick();
     peakPending =
-        queue.backlogCount() == 0 || shedder.isCounting() ? 0 : Math.max(peakPending, pending());
+        queue.backlogCount() == 0 || splitTrimmer.isCounting()
+            ? 0
+            : Math.max(peakPending, pending());
     if (health.isDown() || queue.backlogCount() == 0) {
       pace.observeUsual(log.latencyNanos());
     }
     // A paused database may be in the middle of a restore, and is left in peace.
     if (nowNanos >= nextLookNanos && !queue.isPaused()) {
       nextLookNanos = nextBeat(nowNanos, LOOK_NANOS);
-      lookout.look();
+      restoreDetector.look();
     }
     if (!isDelivering()) {
       catchUp.makeRoomForOthers(nowNanos);
@@ -137,8 +139,8 @@ public final class Courier {
     if (queue.count() == 0) {
       return;
     }
-    if (!queue.isPaused() && !firstUse.isOver()) {
-      firstUse.advance(nowNanos);
+    if (!queue.isPaused() && !fenceSetup.isOver()) {
+      fenceSetup.advance(nowNanos);
     } else if (!queue.isPaused()) {
       pace.advance(nowNanos, latencyNanos, log.latencyNanos(), queue.catchUpCap());
       retries.fetchIfDue(nowNanos);
@@ -165,8 +167,8 @@ public final class Courier {
         .setOffered(confirmed > 0 || queue.mayHaveBeenOffered())
         .setState(state())
         .setPending(pending)
-        .setPendingBytes(ledger.pendingBytes() - shedder.bytes())
-        .setCounting(shedder.isCounting())
+        .setPendingBytes(deliveryProgress.pendingBytes() - splitTrimmer.bytes())
+        .setCounting(splitTrimmer.isCounting())
         .setOldestMs(pending == 0 ? 0 : nowMillis - queue.oldestMillis().orElse(nowMillis))
         .setParked(queue.parked())
         .addAllParkedChains(parkedSample.take())
@@ -178,7 +180,7 @@ public final class Courier {
   }
 
   private long pending() {
-    return ledger.pendingEntries() - shedder.entries();
+    return deliveryProgress.pendingEntries() - splitTrimmer.entries();
   }
 
   private QueueReport.State state() {
@@ -335,6 +337,6 @@ public final class Courier {
   private void logProgress(long nowNanos) {
     boolean onDisk = queue.backlogCount() > 0;
     nextProgressNanos = nextBeat(nowNanos, onDisk ? BACKLOG_PROGRESS_NANOS : PROGRESS_NANOS);
-    ledger.flush(log.queueTimeMillis() - settings.shelveMillis(), catchUp.sweptTo());
+    deliveryProgress.flush(log.queueTimeMillis() - settings.shelveMillis(), catchUp.sweptTo());
   }
 }

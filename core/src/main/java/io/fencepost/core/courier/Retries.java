@@ -33,8 +33,8 @@ final class Retries {
 
   private final ApplyQueue queue;
   private final Chains chains;
-  private final Ledger ledger;
-  private final Health health;
+  private final DeliveryProgress deliveryProgress;
+  private final DatabaseHealth health;
   private final Ports ports;
   private final ProgressLog log;
 
@@ -48,10 +48,15 @@ final class Retries {
   private long nextNanos;
 
   Retries(
-      ApplyQueue queue, Chains chains, Ledger ledger, Health health, Ports ports, ProgressLog log) {
+      ApplyQueue queue,
+      Chains chains,
+      DeliveryProgress deliveryProgress,
+      DatabaseHealth health,
+      Ports ports,
+      ProgressLog log) {
     this.queue = queue;
     this.chains = chains;
-    this.ledger = ledger;
+    this.deliveryProgress = deliveryProgress;
     this.health = health;
     this.ports = ports;
     this.log = log;
@@ -162,7 +167,7 @@ final class Retries {
     if (setAside.remove(chain)) {
       chain.setback = null;
     } else if (chain.parked) {
-      ledger.unpark(chain);
+      deliveryProgress.unpark(chain);
     }
   }
 
@@ -182,7 +187,7 @@ final class Retries {
 
   private void park(Chain chain, QueueEntry entry, Answer answer) {
     Answer withToken = answer.toBuilder().setToken(entry.previous()).build();
-    ledger.park(chain, entry, ParkedChain.Reason.FAILING, withToken);
+    deliveryProgress.park(chain, entry, ParkedChain.Reason.FAILING, withToken);
   }
 
   private long nowNanos() {

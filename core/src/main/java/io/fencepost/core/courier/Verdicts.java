@@ -15,23 +15,23 @@ import java.util.List;
 final class Verdicts {
   private final ApplyQueue queue;
   private final Chains chains;
-  private final Offers offers;
-  private final Lookout lookout;
-  private final Ledger ledger;
+  private final SentTokens sentTokens;
+  private final RestoreDetector restoreDetector;
+  private final DeliveryProgress deliveryProgress;
   private final Retries retries;
 
   Verdicts(
       ApplyQueue queue,
       Chains chains,
-      Offers offers,
-      Ledger ledger,
+      SentTokens sentTokens,
+      DeliveryProgress deliveryProgress,
       Retries retries,
-      Lookout lookout) {
-    this.offers = offers;
-    this.lookout = lookout;
+      RestoreDetector restoreDetector) {
+    this.sentTokens = sentTokens;
+    this.restoreDetector = restoreDetector;
     this.queue = queue;
     this.chains = chains;
-    this.ledger = ledger;
+    this.deliveryProgress = deliveryProgress;
     this.retries = retries;
   }
 
@@ -46,7 +46,7 @@ final class Verdicts {
       confirmed += stopped ? 0 : 1;
       stopped &= !batch.endsChain(i);
     }
-    ledger.endBatch();
+    deliveryProgress.endBatch();
     return confirmed;
   }
 
@@ -57,16 +57,16 @@ final class Verdicts {
         if (held == entry.token() || held > entry.token() && isOurs(chain, held)) {
           if (isTakenToken(chain, answer)) {
             // Asking twice would prove nothing, since this very offer explains the second answer.
-            ledger.park(chain, entry, Reason.DATABASE_AHEAD, answer);
-            lookout.tokenWasTaken(entry, held);
+            deliveryProgress.park(chain, entry, Reason.DATABASE_AHEAD, answer);
+            restoreDetector.tokenWasTaken(entry, held);
             return false;
           }
           if (answer.getHoldsOther()) {
             // It is not parked, since someone may merely have changed the row after its delivery.
-            lookout.rowHoldsOther(entry, held);
+            restoreDetector.rowHoldsOther(entry, held);
           }
           chains.confirm(chain, entry);
-          ledger.confirmed(chain, entry);
+          deliveryProgress.confirmed(chain, entry);
           return true;
         }
         doubt(chain, entry, Reason.DATABASE_AHEAD, answer);
@@ -80,8 +80,8 @@ final class Verdicts {
           doubt(chain, entry, lacks ? Reason.DATABASE_BEHIND : Reason.DATABASE_AHEAD, answer);
         }
       }
-      case REJECTED -> ledger.park(chain, entry, Reason.REJECTED, answer);
-      case UNADOPTED -> ledger.park(chain, entry, Reason.UNADOPTED_ROW, answer);
+      case REJECTED -> deliveryProgress.park(chain, entry, Reason.REJECTED, answer);
+      case UNADOPTED -> deliveryProgress.park(chain, entry, Reason.UNADOPTED_ROW, answer);
       case FAILED -> retries.take(chain, entry, answer);
       default -> {
         if (answer.getMessage().isEmpty()) {
@@ -97,7 +97,7 @@ final class Verdicts {
   private boolean isTakenToken(Chain chain, Answer answer) {
     return answer.getVerdict() == Answer.Verdict.STALE
         && !answer.getTriedBefore()
-        && !offers.mayHaveSent(chain, answer.getToken());
+        && !sentTokens.mayHaveSent(chain, answer.getToken());
   }
 
   /** A later entry of the chain cannot have been trimmed while this one is unconfirmed. */
@@ -111,7 +111,7 @@ final class Verdicts {
   /** An answer that means one side went back in time. It has to be given twice. */
   private void doubt(Chain chain, QueueEntry entry, Reason reason, Answer answer) {
     if (chain.doubted == entry.token()) {
-      ledger.park(chain, entry, reason, answer);
+      deliveryProgress.park(chain, entry, reason, answer);
     } else {
       chain.doubted = entry.token();
     }

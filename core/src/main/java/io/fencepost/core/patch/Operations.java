@@ -2,7 +2,7 @@ package io.fencepost.core.patch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
-import io.fencepost.core.Json;
+import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Code;
 import java.io.IOException;
 import java.util.regex.Pattern;

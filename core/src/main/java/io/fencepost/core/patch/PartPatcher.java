@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.fabric8.zjsonpatch.CompatibilityFlags;
 import io.fabric8.zjsonpatch.JsonPatch;
-import io.fencepost.core.Json;
+import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Limits;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.fencepost.core.patch;
 
 import com.google.protobuf.ByteString;
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;

@@ -1,6 +1,6 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Json;
+import io.fencepost.core.base.Json;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;

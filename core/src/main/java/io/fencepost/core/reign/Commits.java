@@ -1,9 +1,9 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Call;
-import io.fencepost.core.Failures;
-import io.fencepost.core.Json;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.base.Json;
 import io.fencepost.core.reign.AcceptedWrites.Write;
+import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.RecordDraft;

@@ -1,9 +1,9 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Call;
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.reign.ReadAhead.Wanted;
+import io.fencepost.core.request.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,6 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Settings;
+import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.LeaderReport;

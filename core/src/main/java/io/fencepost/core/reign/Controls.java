@@ -1,7 +1,7 @@
 package io.fencepost.core.reign;
 
 import com.google.common.base.Ascii;
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Code;

@@ -1,6 +1,6 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Call;
+import io.fencepost.core.request.Call;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Call;
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.request.Call;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Patch;

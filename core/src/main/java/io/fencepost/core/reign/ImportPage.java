@@ -1,7 +1,7 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Failures;
-import io.fencepost.core.RequestCheck;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.request.RequestCheck;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;

@@ -2,8 +2,8 @@ package io.fencepost.core.reign;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fencepost.core.Call;
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;

@@ -1,9 +1,9 @@
 package io.fencepost.core.reign;
 
 import com.google.common.collect.Comparators;
-import io.fencepost.core.Call;
-import io.fencepost.core.Failures;
-import io.fencepost.core.Settings;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.base.Settings;
+import io.fencepost.core.request.Call;
 import io.fencepost.protocol.BusyEntity;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;

@@ -1,8 +1,8 @@
 package io.fencepost.core.reign;
 
 import com.google.protobuf.UnknownFieldSet;
-import io.fencepost.core.Call;
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.request.Call;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyHash;

@@ -1,6 +1,6 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
 import io.fencepost.core.reign.ReadAhead.Wanted;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.StoredRecord;

@@ -1,7 +1,7 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Call;
 import io.fencepost.core.port.Workers;
+import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Records;
 import io.fencepost.core.state.ShardState;

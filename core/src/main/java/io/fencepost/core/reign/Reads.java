@@ -1,6 +1,6 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Call;
+import io.fencepost.core.request.Call;
 import io.fencepost.protocol.Response;
 
 /**

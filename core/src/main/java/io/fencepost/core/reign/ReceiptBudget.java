@@ -1,7 +1,7 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Failures;
-import io.fencepost.core.Settings;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.base.Settings;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;

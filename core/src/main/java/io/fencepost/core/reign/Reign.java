@@ -1,12 +1,12 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Call;
-import io.fencepost.core.Failures;
-import io.fencepost.core.Settings;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.base.Settings;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.courier.Courier;
-import io.fencepost.core.courier.Hands;
+import io.fencepost.core.courier.FetchBudget;
 import io.fencepost.core.port.Ports;
+import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.ShardState;
@@ -96,10 +96,10 @@ public final class Reign {
         new Expectations(state, ports, term, this::expectRestores, context.tokens()::takeAbove);
     intake = new Intake(ports.nanoClock(), settings.maxWaiters(), this::begun, this::begin);
     imports = new Imports(context, intake::offer, patches::patch);
-    Hands hands = new Hands();
+    FetchBudget fetchBudget = new FetchBudget();
     for (ApplyQueue queue : state.queues().all()) {
       couriers.add(
-          new Courier(queue, state.firstTokenOfReign(), settings, ports, proposals, hands));
+          new Courier(queue, state.firstTokenOfReign(), settings, ports, proposals, fetchBudget));
     }
     every(COURIER_TICK_MILLIS, () -> couriers.forEach(Courier::tick));
     every(COURIER_TICK_MILLIS, controls::answerPauses);

@@ -1,6 +1,6 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Call;
+import io.fencepost.core.request.Call;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.protocol.EntityRecord;
 import io.fencepost.protocol.Part;

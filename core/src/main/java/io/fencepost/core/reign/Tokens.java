@@ -1,6 +1,6 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;

@@ -22,15 +22,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The updates that one database has not yet confirmed: the young in the {@link Line}, the old in
- * the {@link Backlog}. Only replay changes it, so it is the same on every replica.
+ * The updates that one database has not yet confirmed: the young in the {@link MemoryQueue}, the
+ * old in the {@link Backlog}. Only replay changes it, so it is the same on every replica.
  *
  * <p>What it holds of an entity is always the end of that entity's chain, with nothing missing, and
  * the part in the backlog comes before the part in the line.
  */
 public final class ApplyQueue {
   private final long addedAtToken;
-  private final Line line;
+  private final MemoryQueue line;
   private final Backlog backlog;
   private final Ages ages;
   private final Witnesses witnesses;
@@ -52,7 +52,7 @@ public final class ApplyQueue {
     bookmark = image.getImportBookmark();
     addedAtToken = image.getAddedAtToken();
     line =
-        new Line(
+        new MemoryQueue(
             image.getLineList().stream().map(QueueEntry::from).toList(), image.getNextPosition());
     backlog = new Backlog(storage, database.getId());
     ages = new Ages(image.getBacklogFromMsMap());
@@ -112,7 +112,7 @@ public final class ApplyQueue {
     return fenceMade || !witnesses.oldestFirst().isEmpty() || witnesses.alarm().isPresent();
   }
 
-  public Line line() {
+  public MemoryQueue line() {
     return line;
   }
 

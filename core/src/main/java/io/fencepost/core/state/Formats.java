@@ -2,7 +2,7 @@ package io.fencepost.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Code;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import io.fencepost.core.Json;
+import io.fencepost.core.base.Json;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 

@@ -2,7 +2,7 @@ package io.fencepost.node.api;
 
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fencepost.core.state.Formats;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.shard.Shards;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;

@@ -76,7 +76,7 @@ public final class ApiServer implements AutoCloseable {
     Admission admission = new Admission(budgetBytes);
     exchanges = new Exchanges(host, admission, budgetBytes);
     calls = new CoordinatorService(host);
-    Errands errands = new Errands(admission);
+    AdminCallLimits errands = new AdminCallLimits(admission);
     ServerBuilder builder = transport(address, cores).errorHandler(new ProblemHandler());
     builder
         .decorator(new CrossSite(hostNames))
@@ -109,7 +109,7 @@ public final class ApiServer implements AutoCloseable {
     new OperatorPages(host, new Metrics(exchanges, admission, host)).addTo(builder);
     ConsoleFiles.addTo(builder);
     builder.service(OpenApiPage.PATH, OperatorPages.readOnly(new OpenApiPage()));
-    tls.ifPresent(own -> Door.addTo(builder, own));
+    tls.ifPresent(own -> TlsGate.addTo(builder, own));
     builder.decorator(HttpConnection::serve);
     builder.childChannelPipelineCustomizer(pipeline -> HttpConnection.addTo(pipeline, admission));
     server = builder.build();
@@ -192,7 +192,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   static String callerName(ServiceRequestContext context) {
-    return callerName(context.remoteAddress(), Door.callerOf(context));
+    return callerName(context.remoteAddress(), TlsGate.callerOf(context));
   }
 
   static String callerName(InetSocketAddress address, Optional<Bearer> caller) {

@@ -3,7 +3,7 @@ package io.fencepost.node.api;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckGrpc;
 import io.fencepost.protocol.DatabaseCheckRequest;

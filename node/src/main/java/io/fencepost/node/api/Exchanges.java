@@ -1,6 +1,6 @@
 package io.fencepost.node.api;
 
-import io.fencepost.core.Caller;
+import io.fencepost.core.request.Caller;
 import io.fencepost.node.routing.Router;
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.DescribeRequest;

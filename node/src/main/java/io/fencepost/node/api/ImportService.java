@@ -3,8 +3,8 @@ package io.fencepost.node.api;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
-import io.fencepost.core.Failures;
 import io.fencepost.core.Shard;
+import io.fencepost.core.base.Failures;
 import io.fencepost.node.shard.Shards;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;

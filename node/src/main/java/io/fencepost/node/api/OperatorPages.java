@@ -123,7 +123,7 @@ final class OperatorPages {
         CompletableFuture.completedFuture(work).thenCompose(Supplier::get);
     CompletableFuture.allOf(
             Ticket.of(context).whenOver(),
-            page.copy().orTimeout(Errands.LONGEST_SECONDS, TimeUnit.SECONDS))
+            page.copy().orTimeout(AdminCallLimits.LONGEST_SECONDS, TimeUnit.SECONDS))
         .whenComplete((over, failure) -> gatherings.release());
     // Armeria cancels the future that it is given.
     return HttpResponse.of(page.copy());

@@ -10,7 +10,7 @@ import java.net.InetSocketAddress;
 
 /**
  * Looks at a connection's first byte, and takes the connection from Armeria if it speaks plain
- * frames. Handlers in front of this one stay, and the {@link Door} is among them.
+ * frames. Handlers in front of this one stay, and the {@link TlsGate} is among them.
  */
 final class Sniffer extends ChannelInboundHandlerAdapter {
   private final Exchanges exchanges;
@@ -23,7 +23,7 @@ final class Sniffer extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (message instanceof ByteBuf bytes && bytes.isReadable()) {
       if (bytes.getUnsignedByte(bytes.readerIndex()) == Frame.HELLO) {
-        if (Door.callerOn(context.channel())
+        if (TlsGate.callerOn(context.channel())
             .filter(it -> !Access.allows(it, Access.FRAMES))
             .isPresent()) {
           bytes.release();
@@ -47,7 +47,7 @@ final class Sniffer extends ChannelInboundHandlerAdapter {
     String name =
         ApiServer.callerName(
             (InetSocketAddress) context.channel().remoteAddress(),
-            Door.callerOn(context.channel()));
+            TlsGate.callerOn(context.channel()));
     pipeline.addLast(new WireExchange(exchanges, name, context.channel()));
   }
 }

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.fencepost.node.Fatal;
+import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.Watchdog.Stall;
 import io.fencepost.protocol.NodeHealth;
 import java.nio.file.Path;

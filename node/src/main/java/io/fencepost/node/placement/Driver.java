@@ -3,9 +3,9 @@ package io.fencepost.node.placement;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.fencepost.node.Charters;
-import io.fencepost.node.Overrides;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.placement.StepCalls.Outcome;
+import io.fencepost.node.replication.Overrides;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeStanding.State;
@@ -66,14 +66,14 @@ final class Driver implements AutoCloseable {
   }
 
   /** Any thread may call it. Rounds then follow each other for as long as there is work. */
-  void wake(Voter voter) {
+  void wake(PlacementReplica voter) {
     if (voter.leads() && !roundIsDue.getAndSet(true)) {
       thread.schedule(() -> round(voter), ROUND_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
   /** Applies the change to the latest charter, and commits the result if that differs. */
-  CompletableFuture<PlacementView> change(Voter voter, UnaryOperator<Charter> change) {
+  CompletableFuture<PlacementView> change(PlacementReplica voter, UnaryOperator<Charter> change) {
     return CompletableFuture.supplyAsync(
         () -> {
           voter.confirm();
@@ -87,7 +87,7 @@ final class Driver implements AutoCloseable {
         thread);
   }
 
-  private void round(Voter voter) {
+  private void round(PlacementReplica voter) {
     roundIsDue.set(false);
     try {
       if (voter.leads() && !advance(voter)) {
@@ -102,7 +102,7 @@ final class Driver implements AutoCloseable {
   }
 
   /** Says whether all is done. */
-  private boolean advance(Voter voter) {
+  private boolean advance(PlacementReplica voter) {
     Charter before = latest(voter);
     // After the charter, so that what others have planned since is never judged by an older term.
     long term = voter.term();
@@ -152,7 +152,7 @@ final class Driver implements AutoCloseable {
    * A node's charter is newer than its leading replica's only if the group has just been founded,
    * or has lost entries and was overridden. Either way, that charter is where the group starts.
    */
-  private Charter latest(Voter voter) {
+  private Charter latest(PlacementReplica voter) {
     Charter heard = Overrides.merge(voter.charter(), newestHeard.get());
     if (heard.getVersion() > voter.charter().getVersion()) {
       voter.commit(heard);
@@ -166,7 +166,7 @@ final class Driver implements AutoCloseable {
     return voter.charter();
   }
 
-  private static Charter commit(Voter voter, Charter before, Charter changed) {
+  private static Charter commit(PlacementReplica voter, Charter before, Charter changed) {
     if (changed.equals(before)) {
       return before;
     }

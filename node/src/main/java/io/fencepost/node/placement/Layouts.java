@@ -1,6 +1,6 @@
 package io.fencepost.node.placement;
 
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeStanding;

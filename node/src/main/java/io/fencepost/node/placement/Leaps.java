@@ -2,7 +2,7 @@ package io.fencepost.node.placement;
 
 import io.fencepost.core.Shard;
 import io.fencepost.core.state.Formats;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import java.util.concurrent.ThreadLocalRandom;

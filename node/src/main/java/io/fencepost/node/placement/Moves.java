@@ -1,7 +1,7 @@
 package io.fencepost.node.placement;
 
-import io.fencepost.node.Charters;
-import io.fencepost.node.placement.Outlook.Group;
+import io.fencepost.node.charter.Charters;
+import io.fencepost.node.placement.ProjectedLayout.Group;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.MoveStep;
 import java.util.ArrayList;
@@ -28,9 +28,9 @@ final class Moves {
     }
   }
 
-  private final Outlook outlook;
+  private final ProjectedLayout outlook;
 
-  Moves(Outlook outlook) {
+  Moves(ProjectedLayout outlook) {
     this.outlook = outlook;
   }
 

@@ -1,6 +1,7 @@
 package io.fencepost.node.placement;
 
 import io.fencepost.core.state.Formats;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.replication.Replication;
 import io.fencepost.node.routing.Peers;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Placement implements AutoCloseable {
   /** The placement group's id, among those of the shards. */
-  public static final int GROUP = Integer.MAX_VALUE;
+  public static final int GROUP = Charters.PLACEMENT_GROUP;
 
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final int MAX_CALLS = 64;
@@ -53,7 +54,7 @@ public final class Placement implements AutoCloseable {
   private final Semaphore roomForCalls = new Semaphore(MAX_CALLS);
 
   /** Written under this object's lock. */
-  private volatile @Nullable Voter voter;
+  private volatile @Nullable PlacementReplica voter;
 
   private boolean closed;
 
@@ -113,14 +114,15 @@ public final class Placement implements AutoCloseable {
 
   private synchronized void open(boolean founding) {
     if (!closed && !latch.isTripped() && voter().isEmpty()) {
-      Voter opening = new Voter(onCommitted, () -> voter().ifPresent(driver::wake));
+      PlacementReplica opening =
+          new PlacementReplica(onCommitted, () -> voter().ifPresent(driver::wake));
       opening.open(replication, router.charter().getPlacement(), folder, founding);
       voter = opening;
       driver.wake(opening);
     }
   }
 
-  private Optional<Voter> voter() {
+  private Optional<PlacementReplica> voter() {
     return Optional.ofNullable(voter).filter(it -> !it.isRemoved());
   }
 
@@ -131,7 +133,7 @@ public final class Placement implements AutoCloseable {
 
   /** If this node leads, it asks all members what they read, and notes a finished upgrade. */
   public void finishUpgrade() {
-    Optional<Voter> leading = voter().filter(Voter::leads);
+    Optional<PlacementReplica> leading = voter().filter(PlacementReplica::leads);
     if (leading.isPresent() && router.charter().getFormat() < Formats.NEWEST) {
       bounded(() -> upgrade().thenCompose(seen -> driver.change(leading.get(), seen::finish)));
     }
@@ -144,7 +146,7 @@ public final class Placement implements AutoCloseable {
    * @param servedAsListed tells whether each of a charter's shards serves just its range
    */
   public void finishOverride(Function<Charter, CompletableFuture<Boolean>> servedAsListed) {
-    Optional<Voter> leading = voter().filter(Voter::leads);
+    Optional<PlacementReplica> leading = voter().filter(PlacementReplica::leads);
     Charter seen = router.charter();
     if (leading.isPresent() && Leaps.isUnfinished(seen)) {
       bounded(
@@ -180,17 +182,17 @@ public final class Placement implements AutoCloseable {
     if (Formats.neededBy(change) > Formats.reachedBy(router.charter())) {
       return bounded(() -> refuseUntilUpgraded(Formats.neededBy(change)));
     }
-    Optional<Voter> leading = voter().filter(Voter::leads);
+    Optional<PlacementReplica> leading = voter().filter(PlacementReplica::leads);
     if (leading.isEmpty()) {
       return change.getForwarded()
-          ? CompletableFuture.failedFuture(Voter.notLeading())
+          ? CompletableFuture.failedFuture(PlacementReplica.notLeading())
           : forward(PlacementGrpc.getChangeMethod(), change.toBuilder().setForwarded(true).build());
     }
     return bounded(
         () ->
             peers
-                .identifyEach(Wishes.addressesToAsk(router.charter(), change))
-                .thenApply(Wishes::new)
+                .identifyEach(NodeChanges.addressesToAsk(router.charter(), change))
+                .thenApply(NodeChanges::new)
                 .thenCompose(
                     wishes ->
                         driver.change(
@@ -210,10 +212,10 @@ public final class Placement implements AutoCloseable {
   }
 
   public CompletableFuture<PlacementView> describe(DescribePlacementRequest request) {
-    Optional<Voter> leading = voter().filter(Voter::leads);
+    Optional<PlacementReplica> leading = voter().filter(PlacementReplica::leads);
     if (leading.isEmpty()) {
       return request.getForwarded()
-          ? CompletableFuture.failedFuture(Voter.notLeading())
+          ? CompletableFuture.failedFuture(PlacementReplica.notLeading())
           : forward(
               PlacementGrpc.getDescribeMethod(), request.toBuilder().setForwarded(true).build());
     }
@@ -251,7 +253,8 @@ public final class Placement implements AutoCloseable {
                         .whenComplete((view, failure) -> passOn(answer, view, failure)))
             .toList();
     CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
-        .whenComplete((all, failure) -> answer.completeExceptionally(Voter.notLeading()));
+        .whenComplete(
+            (all, failure) -> answer.completeExceptionally(PlacementReplica.notLeading()));
     return answer;
   }
 

@@ -1,8 +1,8 @@
 package io.fencepost.node.placement;
 
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.placement.Moves.Move;
-import io.fencepost.node.placement.Outlook.Group;
+import io.fencepost.node.placement.ProjectedLayout.Group;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.MoveStep;
 import io.fencepost.protocol.NodeStanding;
@@ -97,7 +97,7 @@ final class Planner {
   }
 
   private static Optional<Charter> decide(Charter charter, Set<PlacementStep> overdue) {
-    Outlook outlook = new Outlook(charter, overdue);
+    ProjectedLayout outlook = new ProjectedLayout(charter, overdue);
     Moves moves = new Moves(outlook);
     List<Move> urgent = firstOf(List.of(moves::handOvers, moves::repairs));
     if (!urgent.isEmpty()) {
@@ -124,7 +124,7 @@ final class Planner {
     return List.of();
   }
 
-  private static Optional<Charter> splitWidest(Charter charter, Outlook outlook) {
+  private static Optional<Charter> splitWidest(Charter charter, ProjectedLayout outlook) {
     List<Group> widest =
         Moves.most(
             outlook.groups(),
@@ -145,7 +145,8 @@ final class Planner {
     return Layouts.stepOf(charter, group.id()).filter(PlacementStep::hasSplit).isPresent();
   }
 
-  private static Optional<Charter> beginOne(Charter charter, Outlook outlook, List<Move> moves) {
+  private static Optional<Charter> beginOne(
+      Charter charter, ProjectedLayout outlook, List<Move> moves) {
     for (Move move : moves) {
       if (move.isHandOver() && !move.group().isBusy()) {
         return Optional.of(handOver(charter, move.group(), move.step().getTo()));

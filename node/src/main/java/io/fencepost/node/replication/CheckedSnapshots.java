@@ -14,6 +14,7 @@ import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import io.fencepost.node.base.DamagedDataException;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;

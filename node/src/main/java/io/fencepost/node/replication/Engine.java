@@ -24,7 +24,7 @@ final class Engine {
    * election sets it. No promise depends on it, since no answer relies on a timeout. It spares such
    * a test a lost grant, which was not measured. It is off because it delays, by as much, the
    * replacement of a leader that has frozen. See
-   * journal/bug-F6-an-unplanned-election-fails-tests.md.
+   * journal/bugs/F6-an-unplanned-election-fails-tests.md.
    */
   static int stallPatienceMs() {
     return Integer.getInteger("fencepost.stall.patience.ms", 0);

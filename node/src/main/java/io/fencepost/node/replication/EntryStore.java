@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.util.NamedThreadFactory;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.health.Activity;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.health.Activity;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,5 +1,6 @@
 package io.fencepost.node.replication;
 
+import io.fencepost.node.base.DamagedDataException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

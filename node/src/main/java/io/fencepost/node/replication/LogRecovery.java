@@ -2,6 +2,7 @@ package io.fencepost.node.replication;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.replication.SyncedEnd.Position;
 import java.io.IOException;
 import java.nio.ByteBuffer;

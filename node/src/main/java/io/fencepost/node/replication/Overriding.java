@@ -1,7 +1,6 @@
 package io.fencepost.node.replication;
 
 import com.google.common.collect.Sets;
-import io.fencepost.node.Overrides;
 import io.fencepost.protocol.ReplicaCall.Purpose;
 import io.fencepost.protocol.ReplicaMark;
 import java.util.List;

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Participation;
 import io.fencepost.protocol.Member;

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.health.Activity;
 import java.io.IOException;
 import java.util.Optional;

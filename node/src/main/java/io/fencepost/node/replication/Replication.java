@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.replication.Replica.Start;
 import io.fencepost.protocol.Charter;

@@ -1,5 +1,6 @@
 package io.fencepost.node.replication;
 
+import io.fencepost.node.base.DamagedDataException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;

@@ -3,6 +3,7 @@ package io.fencepost.node.replication;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.fencepost.node.base.DamagedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

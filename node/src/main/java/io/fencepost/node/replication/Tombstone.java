@@ -1,5 +1,6 @@
 package io.fencepost.node.replication;
 
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.protocol.ReplicaMark;
 import java.io.IOException;
 import java.nio.file.Files;

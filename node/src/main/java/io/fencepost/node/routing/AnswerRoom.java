@@ -1,6 +1,6 @@
 package io.fencepost.node.routing;
 
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;

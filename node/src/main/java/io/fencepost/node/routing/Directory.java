@@ -2,7 +2,7 @@ package io.fencepost.node.routing;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.CoordinatorGrpc;

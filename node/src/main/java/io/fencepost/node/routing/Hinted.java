@@ -1,6 +1,6 @@
 package io.fencepost.node.routing;
 
-import io.fencepost.core.Caller;
+import io.fencepost.core.request.Caller;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyHash;

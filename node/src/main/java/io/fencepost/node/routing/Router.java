@@ -1,7 +1,7 @@
 package io.fencepost.node.routing;
 
 import com.linecorp.armeria.client.UnprocessedRequestException;
-import io.fencepost.core.Caller;
+import io.fencepost.core.request.Caller;
 import io.fencepost.node.shard.Shards;
 import io.fencepost.node.traffic.Sampler;
 import io.fencepost.protocol.AdminGrpc;

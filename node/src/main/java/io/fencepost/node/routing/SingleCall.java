@@ -1,6 +1,6 @@
 package io.fencepost.node.routing;
 
-import io.fencepost.core.Caller;
+import io.fencepost.core.request.Caller;
 import io.fencepost.protocol.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;

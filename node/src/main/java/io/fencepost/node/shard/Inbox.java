@@ -1,7 +1,7 @@
 package io.fencepost.node.shard;
 
-import io.fencepost.core.Call;
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.request.Call;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;

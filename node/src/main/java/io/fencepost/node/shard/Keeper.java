@@ -3,8 +3,8 @@ package io.fencepost.node.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.fencepost.node.Charters;
-import io.fencepost.node.Fatal;
+import io.fencepost.node.base.Fatal;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.replication.Replication;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.Charter;

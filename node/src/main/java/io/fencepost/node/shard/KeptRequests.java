@@ -1,7 +1,7 @@
 package io.fencepost.node.shard;
 
-import io.fencepost.core.Caller;
-import io.fencepost.core.Failures;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.request.Caller;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;

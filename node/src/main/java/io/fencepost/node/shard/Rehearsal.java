@@ -3,11 +3,11 @@ package io.fencepost.node.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import io.fencepost.core.Call;
-import io.fencepost.core.Caller;
-import io.fencepost.core.RequestCheck;
-import io.fencepost.core.Settings;
 import io.fencepost.core.Shard;
+import io.fencepost.core.base.Settings;
+import io.fencepost.core.request.Call;
+import io.fencepost.core.request.Caller;
+import io.fencepost.core.request.RequestCheck;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;

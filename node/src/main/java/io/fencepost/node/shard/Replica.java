@@ -3,8 +3,8 @@ package io.fencepost.node.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.fencepost.core.Call;
 import io.fencepost.core.Shard;
+import io.fencepost.core.request.Call;
 import io.fencepost.node.health.Watchdog;
 import io.fencepost.node.replication.LogListener;
 import io.fencepost.node.replication.ReplicatedLog;

@@ -1,10 +1,10 @@
 package io.fencepost.node.shard;
 
-import io.fencepost.core.Call;
-import io.fencepost.core.Caller;
-import io.fencepost.core.Failures;
-import io.fencepost.core.RequestCheck;
-import io.fencepost.core.Settings;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.base.Settings;
+import io.fencepost.core.request.Call;
+import io.fencepost.core.request.Caller;
+import io.fencepost.core.request.RequestCheck;
 import io.fencepost.node.compare.Leader;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.replication.Replication;

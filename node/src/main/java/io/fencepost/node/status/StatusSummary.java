@@ -42,7 +42,7 @@ final class StatusSummary {
             .map(it -> new QueueSum(summary.queuesOf(it.getName())).status(it.getName(), complete))
             .toList();
     ClusterStatus.Placement group = PlacementSummary.of(placement);
-    Findings findings = new Findings(nodes, shards, group, databases);
+    StatusAdvice findings = new StatusAdvice(nodes, shards, group, databases);
     answers.forEach(node -> findings.checkPlacementReplica(node.getName(), node.getPlacement()));
     answers.forEach(findings::checkHealth);
     answers.stream()

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.core.port.Storage.Visitor;
-import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.node.base.DamagedDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

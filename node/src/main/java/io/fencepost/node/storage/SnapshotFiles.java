@@ -10,7 +10,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.wire.Messages;
 import java.io.IOException;

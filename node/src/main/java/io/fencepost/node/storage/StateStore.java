@@ -2,7 +2,7 @@ package io.fencepost.node.storage;
 
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.port.Storage;
-import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.storage.records.RecordFiles;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;

@@ -3,7 +3,7 @@ package io.fencepost.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import io.fencepost.core.RequestCheck;
+import io.fencepost.core.request.RequestCheck;
 import io.fencepost.protocol.Lock;
 import io.fencepost.protocol.Request;
 import io.grpc.StatusException;

@@ -2,16 +2,16 @@ package io.fencepost.node.compare;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fencepost.core.Call;
-import io.fencepost.core.Caller;
-import io.fencepost.core.Settings;
 import io.fencepost.core.Shard;
+import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.MemoryTables;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.core.port.Workers;
+import io.fencepost.core.request.Call;
+import io.fencepost.core.request.Caller;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;

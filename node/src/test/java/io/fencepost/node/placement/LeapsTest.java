@@ -3,7 +3,7 @@ package io.fencepost.node.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.Shard;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import org.junit.jupiter.api.Test;
 

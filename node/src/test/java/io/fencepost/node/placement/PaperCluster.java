@@ -3,7 +3,7 @@ package io.fencepost.node.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.state.Formats;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.Member;
@@ -70,8 +70,8 @@ final class PaperCluster {
 
   /** Every wish is made twice, and the second time must change nothing. */
   void wish(PlacementChange.Builder change) {
-    Charter granted = new Wishes(answers).grant(charter, change.build());
-    assertThat(new Wishes(answers).grant(granted, change.build())).isEqualTo(granted);
+    Charter granted = new NodeChanges(answers).grant(charter, change.build());
+    assertThat(new NodeChanges(answers).grant(granted, change.build())).isEqualTo(granted);
     commit(granted);
   }
 

@@ -58,7 +58,7 @@ class UpgradeTest {
   void anOldNodeMayJoinOnlyAClusterThatIsAsOld() {
     PlacementChange add = PlacementChange.newBuilder().setAdd(cluster.start().getAddress()).build();
     downgrade(add.getAdd());
-    Wishes wishes = new Wishes(cluster.answers);
+    NodeChanges wishes = new NodeChanges(cluster.answers);
 
     assertThat(wishes.grant(old, add).getMembersCount()).isEqualTo(5);
     assertThatThrownBy(() -> wishes.grant(cluster.charter, add))

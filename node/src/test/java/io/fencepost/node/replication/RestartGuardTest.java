@@ -2,7 +2,6 @@ package io.fencepost.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencepost.node.Overrides;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.NamedNode;
 import io.fencepost.protocol.ReplicaMark;

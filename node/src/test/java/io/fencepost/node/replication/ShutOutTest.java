@@ -11,7 +11,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.protobuf.Message;
-import io.fencepost.node.Overrides;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ReplicaReport.Role;
 import java.io.IOException;

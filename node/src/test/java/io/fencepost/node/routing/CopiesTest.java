@@ -1,7 +1,7 @@
 package io.fencepost.node.routing;
 
-import static io.fencepost.core.Failures.forGood;
-import static io.fencepost.core.Failures.ofThisCopy;
+import static io.fencepost.core.base.Failures.forGood;
+import static io.fencepost.core.base.Failures.ofThisCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Code;

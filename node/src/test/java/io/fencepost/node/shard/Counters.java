@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import io.fencepost.core.Caller;
+import io.fencepost.core.request.Caller;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Part;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.fencepost.core.Caller;
+import io.fencepost.core.request.Caller;
 import io.fencepost.node.replication.Stalls;
 import io.fencepost.protocol.Cancel;
 import io.fencepost.protocol.Commit;

@@ -3,7 +3,7 @@ package io.fencepost.node.shard;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
-import io.fencepost.core.Settings;
+import io.fencepost.core.base.Settings;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.replication.ClaimedPorts;
 import io.fencepost.node.replication.Stalls;

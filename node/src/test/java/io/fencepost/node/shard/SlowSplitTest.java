@@ -3,7 +3,7 @@ package io.fencepost.node.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.fencepost.core.Caller;
+import io.fencepost.core.request.Caller;
 import io.fencepost.node.replication.Stalls;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Request;

@@ -3,7 +3,7 @@ package io.fencepost.node.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.state.Formats;
-import io.fencepost.node.Charters;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
@@ -184,7 +184,7 @@ class StatusSummaryTest {
     NodeReport older = node("a", leading(0, 1, queue(0)));
     QueueReport.Builder imported = queue(0).setDatabaseId(database.getId()).setUsed(true);
     Function<NodeReport, Usage> beside =
-        other -> Usages.judgeByUpdates(database, TWO_SHARDS, List.of(older, other));
+        other -> FenceOwners.judgeByUpdates(database, TWO_SHARDS, List.of(older, other));
 
     assertThat(beside.apply(node("b", leading(1, 1, imported)))).isEqualTo(Usage.NEW);
     assertThat(beside.apply(node("b", leading(1, 1, imported.setOffered(true)))))
@@ -200,7 +200,7 @@ class StatusSummaryTest {
             .addAllVoters(List.of("a", "b", "c"));
     Function<NodeReport, Usage> beside =
         other ->
-            Usages.judgePause(
+            FenceOwners.judgePause(
                 TWO_SHARDS.getDatabases(0), TWO_SHARDS, List.of(node("a", leader.build()), other));
     ReplicaReport.Builder voter = ReplicaReport.newBuilder().setShard(0);
 
@@ -225,7 +225,7 @@ class StatusSummaryTest {
   }
 
   private static Usage usage(NodeReport... reports) {
-    return Usages.judge(TWO_SHARDS.getDatabases(0), TWO_SHARDS, List.of(reports));
+    return FenceOwners.judge(TWO_SHARDS.getDatabases(0), TWO_SHARDS, List.of(reports));
   }
 
   private static ReplicaReport owning(int shard, int fromQuarter, int untilQuarter, long pending) {

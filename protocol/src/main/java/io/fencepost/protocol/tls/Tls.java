@@ -78,7 +78,7 @@ public final class Tls {
 
   // The variable gives this process's calls a certificate, and encrypts them. It is off because it
   // needs the operator's certificates. Set it whenever the nodes have tls. The gain is safety,
-  // which has no figure. See journal/bug-X7-no-port-asks-who-is-there.md.
+  // which has no figure. See journal/bugs/X7-no-port-asks-who-is-there.md.
   private static Optional<Tls> ofEnvironment() {
     return Optional.ofNullable(System.getenv(VARIABLE))
         .filter(folder -> !folder.isEmpty())

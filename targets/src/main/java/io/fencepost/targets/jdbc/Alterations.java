@@ -16,13 +16,13 @@ final class Alterations {
   private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Dialect dialect;
-  private final Way way;
+  private final WriteStrategy strategy;
   private final StampTable stamps;
   private volatile long restsUntilNanos = System.nanoTime();
 
-  Alterations(Dialect dialect, Way way, StampTable stamps) {
+  Alterations(Dialect dialect, WriteStrategy strategy, StampTable stamps) {
     this.dialect = dialect;
-    this.way = way;
+    this.strategy = strategy;
     this.stamps = stamps;
   }
 
@@ -46,7 +46,7 @@ final class Alterations {
     // That is an outage, and no reason to rest once it is over.
     dialect.requirePrimary(connection);
     try {
-      List<String> statements = way.alterations(connection);
+      List<String> statements = strategy.alterations(connection);
       if (!statements.isEmpty()) {
         stamps.requireOwn(connection);
         dialect.createTables(connection, statements);
@@ -62,7 +62,7 @@ final class Alterations {
   private List<String> needed(Connection connection) throws SQLException {
     List<String> statements = List.of();
     try {
-      statements = way.alterations(connection);
+      statements = strategy.alterations(connection);
     } catch (SQLException failure) {
       restAfter(failure);
     }
@@ -72,7 +72,7 @@ final class Alterations {
 
   private void restAfter(SQLException failure) throws SQLException {
     restsUntilNanos = System.nanoTime() + REST_NANOS;
-    if (dialect.troubleOf(failure) == Trouble.LOST_CONNECTION) {
+    if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {
       throw failure;
     }
   }

@@ -27,26 +27,26 @@ import java.util.Set;
  * key lets one courier make it, and the other begins again.
  */
 final class Attempt {
-  private final Way way;
+  private final WriteStrategy strategy;
   private final StampTable stamps;
   private final Atomicity atomicity;
   private final List<Write> writes;
-  private final Tokens tokens;
+  private final LockedTokens tokens;
   private boolean inDoubt;
 
-  Attempt(Way way, StampTable stamps, Atomicity atomicity, List<Write> writes) {
+  Attempt(WriteStrategy strategy, StampTable stamps, Atomicity atomicity, List<Write> writes) {
     this.stamps = stamps;
     this.atomicity = atomicity;
-    this.way = way;
+    this.strategy = strategy;
     this.writes = writes;
-    tokens = new Tokens(way, writes);
+    tokens = new LockedTokens(strategy, writes);
   }
 
   List<Answer> commit(Connection connection) throws SQLException {
     atomicity.requireBeforeWriting(connection);
     boolean neverHadRows = stamps.holdFor(connection, writes);
     tokens.lock(connection);
-    Restores restores = new Restores(way, connection, writes);
+    Restores restores = new Restores(strategy, connection, writes);
     Map<String, Long> advanced = new HashMap<>();
     List<Answer> answers = new ArrayList<>(writes.size());
     List<Write> passed = new ArrayList<>(writes.size());
@@ -76,18 +76,18 @@ final class Attempt {
     }
     keepMisreadRows(connection, passed);
     tokens.advance(connection, passed);
-    way.write(connection, withData);
+    strategy.write(connection, withData);
     restores.requireRepaired();
     if (neverHadRows) {
       stamps.noteRows(connection);
     }
     if (passed.isEmpty()) {
-      way.fence().syncAtCommit(connection);
+      strategy.fence().syncAtCommit(connection);
     } else {
       atomicity.requireBeforeCommit(connection);
     }
     inDoubt = !passed.isEmpty();
-    way.fence().commit(connection);
+    strategy.fence().commit(connection);
     inDoubt = false;
     return answers;
   }
@@ -120,14 +120,14 @@ final class Attempt {
     if (afterDeletion.isEmpty()) {
       return;
     }
-    List<String> undeleted = way.neverDeleted(connection, List.copyOf(afterDeletion.keySet()));
+    List<String> undeleted = strategy.neverDeleted(connection, List.copyOf(afterDeletion.keySet()));
     if (undeleted.isEmpty()) {
       return;
     }
-    for (HeldRow row : way.read(connection, undeleted, /* withValues= */ true)) {
+    for (HeldRow row : strategy.read(connection, undeleted, /* withValues= */ true)) {
       Write write = requireNonNull(afterDeletion.get(row.getEntity()));
-      if (!row.getValue().isEmpty() && !way.matches(write.getValue(), row.getValue())) {
-        throw new Unfit(
+      if (!row.getValue().isEmpty() && !strategy.matches(write.getValue(), row.getValue())) {
+        throw new RejectedValue(
             "It began from a deleted part, but no deletion was ever delivered, so the row is kept. An earlier import may have misread it. Commit what the row should be, and give this update up.");
       }
     }
@@ -139,12 +139,13 @@ final class Attempt {
     }
     try {
       List<HeldRow> rows =
-          way.read(connection, Lists.transform(some, Write::getEntity), /* withValues= */ true);
+          strategy.read(
+              connection, Lists.transform(some, Write::getEntity), /* withValues= */ true);
       Set<Write> unlike = new HashSet<>();
       List<String> missing = new ArrayList<>();
       for (int i = 0; i < some.size(); i++) {
         HeldRow row = rows.get(i);
-        if (row.hasValue() && way.contradicts(some.get(i).getValue(), row.getValue())) {
+        if (row.hasValue() && strategy.contradicts(some.get(i).getValue(), row.getValue())) {
           unlike.add(some.get(i));
           if (row.getValue().isEmpty()) {
             missing.add(row.getEntity());
@@ -153,11 +154,11 @@ final class Attempt {
       }
       if (!missing.isEmpty()) {
         // A row that is missing, but was never deleted, lies in a table that was mapped before.
-        Set<String> neverDeleted = Set.copyOf(way.neverDeleted(connection, missing));
+        Set<String> neverDeleted = Set.copyOf(strategy.neverDeleted(connection, missing));
         unlike.removeIf(write -> neverDeleted.contains(write.getEntity()));
       }
       return unlike;
-    } catch (Ration.Exceeded tooMany) {
+    } catch (ReadBudget.Exceeded tooMany) {
       if (some.size() == 1) {
         return Set.copyOf(some); // Several large rows have its key.
       }
@@ -175,10 +176,10 @@ final class Attempt {
             .map(Write::getEntity)
             .toList();
     Set<String> found =
-        new HashSet<>(firsts.isEmpty() ? Set.of() : way.withRows(connection, firsts));
+        new HashSet<>(firsts.isEmpty() ? Set.of() : strategy.withRows(connection, firsts));
     if (!found.isEmpty()) {
       // A rival courier may just have made the row. Making its fence row will then fail, as ever.
-      way.fence().read(connection, List.copyOf(found), /* withValues= */ false).stream()
+      strategy.fence().read(connection, List.copyOf(found), /* withValues= */ false).stream()
           .filter(row -> row.getToken() > 0)
           .forEach(row -> found.remove(row.getEntity()));
     }

@@ -11,7 +11,11 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** Tests what deliveries depend on, and commits nothing. */
-record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException, String> words) {
+record Checkup(
+    Dialect dialect,
+    WriteStrategy strategy,
+    OwnTables tables,
+    Function<SQLException, String> words) {
   List<Finding> run(Connection connection) throws SQLException {
     var server = connection.getMetaData();
     List<Finding> findings = new ArrayList<>();
@@ -21,7 +25,7 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
             "%s %s answers."
                 .formatted(server.getDatabaseProductName(), server.getDatabaseProductVersion())));
     findings.addAll(step(connection, "durability", dialect.inspector()::checkSettings));
-    findings.addAll(step(connection, "mapping", way::check));
+    findings.addAll(step(connection, "mapping", strategy::check));
     findings.addAll(step(connection, "rights", this::checkFence));
     if (findings.stream().noneMatch(it -> it.getLevel() == Finding.Level.PROBLEM)) {
       findings.addAll(step(connection, "durability", this::checkReach));
@@ -30,12 +34,13 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
     return findings;
   }
 
-  private List<Finding> step(Connection connection, String subject, Calls.Work<List<Finding>> test)
+  private List<Finding> step(
+      Connection connection, String subject, DatabaseCalls.Work<List<Finding>> test)
       throws SQLException {
     try {
       return test.run(connection);
     } catch (SQLException failure) {
-      if (dialect.troubleOf(failure) == Trouble.LOST_CONNECTION) {
+      if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {
         throw failure;
       }
       String advice = " (Correct the options or the table, or grant the right.)";
@@ -46,13 +51,13 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
   }
 
   private List<Finding> checkFence(Connection connection) throws SQLException {
-    String name = way.fence().name();
+    String name = strategy.fence().name();
     Optional<Usage> missing = tables.usageIfMissing(connection);
     boolean exists = missing.isEmpty();
     if (!exists && !OwnTables.NEVER_USED.contains(missing.get())) {
       return List.of(Findings.problem("fence", tables.refusal(missing.get())));
     }
-    for (String statement : exists ? way.ownStatements() : way.definition()) {
+    for (String statement : exists ? strategy.ownStatements() : strategy.definition()) {
       dialect.inspector().vet(connection, statement);
     }
     if (!exists) {
@@ -68,7 +73,7 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
               name
                   + " has no primary key, so two nodes could each apply an entity's first update. Add one on its column entity."));
     }
-    List<String> alterations = way.alterations(connection);
+    List<String> alterations = strategy.alterations(connection);
     if (!alterations.isEmpty()) {
       findings.add(
           Findings.warning(
@@ -76,7 +81,7 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
               "The key column has changed, and the table of deleted keys must follow. Fencepost tries that by itself. If deletions or verify fail, have its owner run: "
                   + String.join("; ", alterations)));
     }
-    FenceTable givenUp = way.givenUpTokens().orElse(null);
+    FenceTable givenUp = strategy.givenUpTokens().orElse(null);
     if (givenUp != null && !givenUp.isReadable(connection)) {
       findings.add(
           Findings.warning(
@@ -90,7 +95,7 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
   }
 
   private List<Finding> checkReach(Connection connection) throws SQLException {
-    dialect.atomicity(way.writing()).requireBeforeWriting(connection);
+    dialect.atomicity(strategy.writing()).requireBeforeWriting(connection);
     return List.of();
   }
 
@@ -108,16 +113,16 @@ record Checkup(Dialect dialect, Way way, OwnTables tables, Function<SQLException
   /** A check alters nothing. So any row counts while the deleted keys do not fit the key column. */
   private boolean mayHaveUnfencedRows(Connection connection) throws SQLException {
     try {
-      return way.hasUnfencedRows(connection, tables.hasFence(connection));
+      return strategy.hasUnfencedRows(connection, tables.hasFence(connection));
     } catch (SQLException failure) {
-      if (dialect.troubleOf(failure) == Trouble.LOST_CONNECTION) {
+      if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {
         throw failure;
       }
       connection.rollback();
-      if (way.alterations(connection).isEmpty()) {
+      if (strategy.alterations(connection).isEmpty()) {
         throw failure;
       }
-      return way.hasUnfencedRows(connection, /* hasFence= */ false);
+      return strategy.hasUnfencedRows(connection, /* hasFence= */ false);
     }
   }
 }

@@ -7,7 +7,7 @@ interface Column {
   /** As quoted. */
   String name();
 
-  Form form();
+  ValueForm form();
 
   /**
    * Whether it may hold what its field cannot bring back: the spaces within JSON, or a date that
@@ -17,7 +17,8 @@ interface Column {
   boolean isIrreplaceable();
 
   /**
-   * It is about the table and not about one update, so it is no {@link Unfit}, and parks nothing.
+   * It is about the table and not about one update, so it is no {@link RejectedValue}, and parks
+   * nothing.
    */
   static SQLException refusal(String column, String reason) {
     return new SQLException("The column %s cannot be mapped: %s".formatted(column, reason));

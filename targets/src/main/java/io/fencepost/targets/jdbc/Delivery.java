@@ -27,7 +27,8 @@ final class Delivery {
   private static final int FULL_BYTES = 2 << 20;
 
   /** After this long, what is settled is reported, or a slow batch might fail for ever. */
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(Calls.DEADLINE_SECONDS) / 2;
+  private static final long PATIENCE_NANOS =
+      TimeUnit.SECONDS.toNanos(DatabaseCalls.DEADLINE_SECONDS) / 2;
 
   private static final long LOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(Dialect.LOCK_WAIT_SECONDS);
   private static final long LOCK_POLL_NANOS = 20_000_000;
@@ -50,10 +51,10 @@ final class Delivery {
    */
   record Shared(
       Dialect dialect,
-      Way way,
+      WriteStrategy strategy,
       Atomicity atomicity,
       StampTable stamps,
-      Stride stride,
+      BatchSizer batchSizer,
       Suspects suspects,
       LockWaits lockWaits,
       Function<Throwable, String> words) {}
@@ -62,7 +63,7 @@ final class Delivery {
   private final Dialect dialect;
   private final List<Write> batch;
   private final BooleanSupplier mayLead;
-  private final Answers answers;
+  private final BatchAnswers answers;
   private final ArrayDeque<Suspects.Turn> turns;
 
   /** What is left of the first turn. A piece lists places in the batch. */
@@ -84,7 +85,7 @@ final class Delivery {
     this.batch = batch;
     this.mayLead = mayLead;
     dialect = shared.dialect();
-    answers = new Answers(batch);
+    answers = new BatchAnswers(batch);
     turns = new ArrayDeque<>(shared.suspects().turnsFor(batch, answers::failed));
     waitsForLocks = shared.lockWaits().shouldWait();
     beginTurn();
@@ -100,8 +101,8 @@ final class Delivery {
         settleNext(connection);
       }
       if (answers.needSync()) {
-        shared.way().fence().syncAtCommit(connection);
-        shared.way().fence().commit(connection);
+        shared.strategy().fence().syncAtCommit(connection);
+        shared.strategy().fence().commit(connection);
         answers.synced();
       }
       turns.removeFirst();
@@ -131,13 +132,13 @@ final class Delivery {
       return;
     }
     List<Write> writes = writesOf(piece);
-    Attempt attempt = new Attempt(shared.way(), shared.stamps(), shared.atomicity(), writes);
+    Attempt attempt = new Attempt(shared.strategy(), shared.stamps(), shared.atomicity(), writes);
     long sentNanos = System.nanoTime();
     try {
       if (!waitsForLocks) {
         dialect.waitForLocks(connection, false);
       }
-      answers.committed(piece, shared.stride().time(piece.size(), attempt::commit, connection));
+      answers.committed(piece, shared.batchSizer().time(piece.size(), attempt::commit, connection));
       shared.suspects().acquit(writes);
       shared.lockWaits().committed();
       hasCommitted = true;
@@ -161,7 +162,8 @@ final class Delivery {
   /** As much as one transaction may take, without the entities that can go no further. */
   private List<Integer> nextPiece() {
     List<Integer> open = answers.stillOpen(pieces.removeFirst());
-    int most = Math.min(open.size(), turns.getFirst().oneByOne() ? 1 : shared.stride().writes());
+    int most =
+        Math.min(open.size(), turns.getFirst().oneByOne() ? 1 : shared.batchSizer().writes());
     int until = 0;
     for (long bytes = 0; until < most && bytes < FULL_BYTES; until++) {
       bytes += batch.get(open.get(until)).getValue().size();
@@ -175,14 +177,16 @@ final class Delivery {
   private void recover(
       Connection connection, List<Integer> piece, Attempt attempt, SQLException failure, long nanos)
       throws SQLException {
-    Trouble trouble = failure instanceof Unfit ? Trouble.REJECTION : dialect.troubleOf(failure);
-    if (trouble != Trouble.LOST_CONNECTION && shared.atomicity().hasLeftEffects(connection)) {
+    FailureKind trouble =
+        failure instanceof RejectedValue ? FailureKind.REJECTION : dialect.troubleOf(failure);
+    if (trouble != FailureKind.LOST_CONNECTION && shared.atomicity().hasLeftEffects(connection)) {
       rejectAsHalfDone(piece, attempt);
       return;
     }
-    if (Set.of(Trouble.OUTAGE, Trouble.LOST_CONNECTION, Trouble.MISSING_TABLE).contains(trouble)) {
+    if (Set.of(FailureKind.OUTAGE, FailureKind.LOST_CONNECTION, FailureKind.MISSING_TABLE)
+        .contains(trouble)) {
       suspect(piece, failure);
-      throw new Calls.Reconnect();
+      throw new DatabaseCalls.Reconnect();
     }
     try {
       connection.rollback();
@@ -190,7 +194,7 @@ final class Delivery {
         case LOCK_TIMEOUT -> recoverFromLock(connection, piece, failure, nanos);
         case CONFLICT -> recoverFromConflict(piece, failure);
         default -> {
-          if (trouble == Trouble.DUPLICATE && attempt.lostRace(connection)) {
+          if (trouble == FailureKind.DUPLICATE && attempt.lostRace(connection)) {
             pieces.addFirst(piece);
           } else {
             reject(piece, attempt, wordsOfRejection(failure));
@@ -257,13 +261,13 @@ final class Delivery {
    * may also have tripped over a dying connection, so a write is rejected only if it throws twice.
    */
   private void recoverFromUnchecked(List<Integer> piece, Attempt attempt, Throwable thrown)
-      throws Calls.Reconnect {
+      throws DatabaseCalls.Reconnect {
     if (piece.size() == 1 && threwOnce.add(piece.get(0))) {
       pieces.addFirst(piece);
     } else {
       reject(piece, attempt, "Fencepost cannot write this update: " + shared.words().apply(thrown));
     }
-    throw new Calls.Reconnect();
+    throw new DatabaseCalls.Reconnect();
   }
 
   /** Throws the failure, unless the database has been taking other writes. */
@@ -326,7 +330,7 @@ final class Delivery {
   }
 
   private String wordsOfRejection(SQLException rejection) {
-    return rejection instanceof Unfit
+    return rejection instanceof RejectedValue
         ? String.valueOf(rejection.getMessage())
         : dialect.wordsOf(rejection);
   }

@@ -49,7 +49,7 @@ interface Dialect {
 
   Inspector inspector();
 
-  /** Takes {@link Way#writing}. */
+  /** Takes {@link WriteStrategy#writing}. */
   Atomicity atomicity(List<String> statements);
 
   /** Those of the tables and routines that the statement names, if they take positions. */
@@ -76,7 +76,7 @@ interface Dialect {
   void runEach(Connection connection, String sql, List<List<JsonNode>> runs) throws SQLException;
 
   /** Takes a description of the key column and then the mapped ones. Fails on a refused type. */
-  Rows rows(Connection connection, Layout layout, String keyPrefix, ResultSetMetaData columns)
+  TableSql rows(Connection connection, Layout layout, String keyPrefix, ResultSetMetaData columns)
       throws SQLException;
 
   /** The statement that makes {@link Layout#deleted}, if it is missing. */
@@ -91,13 +91,14 @@ interface Dialect {
   }
 
   /** Makes none unless they are still wanted at the last moment that the server allows. */
-  void createTables(Connection connection, List<String> definition, Calls.Work<Boolean> isWanted)
+  void createTables(
+      Connection connection, List<String> definition, DatabaseCalls.Work<Boolean> isWanted)
       throws SQLException;
 
   /** Before a write, where a replica would not always refuse it. */
   default void requirePrimary(Connection connection) throws SQLException {}
 
-  Trouble troubleOf(SQLException failure);
+  FailureKind troubleOf(SQLException failure);
 
   boolean lacksRight(SQLException failure);
 

@@ -103,7 +103,7 @@ interface FenceTable {
   }
 
   /** The row's second column is the token, and its third the value. */
-  static HeldRow heldRow(String entity, ResultSet row, boolean withValue, Ration ration)
+  static HeldRow heldRow(String entity, ResultSet row, boolean withValue, ReadBudget ration)
       throws SQLException {
     HeldRow.Builder held = HeldRow.newBuilder().setEntity(entity).setToken(row.getLong(2));
     if (withValue) {

@@ -46,32 +46,32 @@ final class Fields {
         : JsonPointer.empty().appendProperty(field);
   }
 
-  static JsonNode parse(String json) throws Unfit {
+  static JsonNode parse(String json) throws RejectedValue {
     return parse(PARSERS, json);
   }
 
-  static JsonNode parse(JsonParsers limits, String json) throws Unfit {
+  static JsonNode parse(JsonParsers limits, String json) throws RejectedValue {
     try {
       if (json.length() > 2 * MAX_CONTAINERS
           && JsonTrees.containersIn(limits.of(json)) > MAX_CONTAINERS) {
-        throw new Unfit("The value has too many arrays and objects to be taken apart.");
+        throw new RejectedValue("The value has too many arrays and objects to be taken apart.");
       }
       return JsonTrees.read(limits.of(json));
     } catch (IOException | NumberFormatException malformed) {
-      throw new Unfit(
+      throw new RejectedValue(
           "The value is not JSON, repeats a name, or is too deep or has too large a number to be"
               + " read.");
     }
   }
 
   /** An absent field is null. */
-  static JsonNode at(JsonNode part, JsonPointer field) throws Unfit {
+  static JsonNode at(JsonNode part, JsonPointer field) throws RejectedValue {
     JsonNode found = part.at(field);
     if (found.isMissingNode()) {
       return NullNode.getInstance();
     }
     if (!isUnicode(found)) {
-      throw new Unfit("The field '" + field + "' is not valid Unicode.");
+      throw new RejectedValue("The field '" + field + "' is not valid Unicode.");
     }
     return found;
   }
@@ -81,7 +81,7 @@ final class Fields {
     return UTF_8.newEncoder().canEncode(Objects.toString(text(value)));
   }
 
-  static List<JsonNode> split(ByteString part, List<JsonPointer> fields) throws Unfit {
+  static List<JsonNode> split(ByteString part, List<JsonPointer> fields) throws RejectedValue {
     JsonNode whole = parse(part.toStringUtf8());
     List<JsonNode> values = new ArrayList<>();
     for (JsonPointer field : fields) {

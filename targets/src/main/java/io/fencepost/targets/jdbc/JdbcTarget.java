@@ -33,7 +33,8 @@ import java.util.function.UnaryOperator;
  */
 public final class JdbcTarget implements StampedTarget {
   /** It outlasts a delivery that takes all its time. */
-  private static final Duration STAMP_PATIENCE = Duration.ofSeconds(Calls.DEADLINE_SECONDS + 2);
+  private static final Duration STAMP_PATIENCE =
+      Duration.ofSeconds(DatabaseCalls.DEADLINE_SECONDS + 2);
 
   private final class Reads implements RowSource {
     private final boolean needsStamp;
@@ -53,7 +54,7 @@ public final class JdbcTarget implements StampedTarget {
             begin(connection);
             return withValues
                 ? reading.read(connection, entities)
-                : way.read(connection, entities, false);
+                : strategy.read(connection, entities, false);
           });
     }
 
@@ -63,14 +64,14 @@ public final class JdbcTarget implements StampedTarget {
           connection -> {
             alterations.make(connection, mayMake);
             begin(connection);
-            way.requireOneOrder(connection);
+            strategy.requireOneOrder(connection);
             return withValues
                 ? reading.page(connection, after, mostRows)
-                : way.page(connection, after, mostRows, false);
+                : strategy.page(connection, after, mostRows, false);
           });
     }
 
-    private CompletableFuture<List<HeldRow>> run(Calls.Work<List<HeldRow>> work) {
+    private CompletableFuture<List<HeldRow>> run(DatabaseCalls.Work<List<HeldRow>> work) {
       return call(work, OwnTables.NEVER_USED, mayMake);
     }
 
@@ -83,11 +84,11 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   private final Dialect dialect;
-  private final Way way;
+  private final WriteStrategy strategy;
   private final OwnTables tables;
   private final Alterations alterations;
   private final StampTable stamps;
-  private final Calls calls;
+  private final DatabaseCalls calls;
   private final Reading reading;
   private final Delivery.Shared deliveries;
 
@@ -101,22 +102,23 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   /** For tests, which put faults into the way of writing. */
-  JdbcTarget(Database database, FenceOwner owner, UnaryOperator<Way> altered) {
+  JdbcTarget(Database database, FenceOwner owner, UnaryOperator<WriteStrategy> altered) {
     dialect = dialectOf(database.getAddress());
-    way = altered.apply(wayOf(dialect, database));
+    strategy = altered.apply(wayOf(dialect, database));
     stamps =
-        new StampTable(dialect, way, DatabaseSpec.fenceTable(database.getJdbc()), owner.stamp());
-    tables = new OwnTables(dialect, way, stamps, owner);
-    alterations = new Alterations(dialect, way, stamps);
-    calls = new Calls(dialect, database);
-    reading = new Reading(dialect, way);
+        new StampTable(
+            dialect, strategy, DatabaseSpec.fenceTable(database.getJdbc()), owner.stamp());
+    tables = new OwnTables(dialect, strategy, stamps, owner);
+    alterations = new Alterations(dialect, strategy, stamps);
+    calls = new DatabaseCalls(dialect, database);
+    reading = new Reading(dialect, strategy);
     deliveries =
         new Delivery.Shared(
             dialect,
-            way,
-            dialect.atomicity(way.writing()),
+            strategy,
+            dialect.atomicity(strategy.writing()),
             stamps,
-            new Stride(),
+            new BatchSizer(),
             new Suspects(),
             new LockWaits(),
             calls::describe);
@@ -172,8 +174,8 @@ public final class JdbcTarget implements StampedTarget {
   public CompletableFuture<Long> highestToken(long below) {
     return inAnyonesSnapshot(
         connection -> {
-          long highest = way.fence().highestToken(connection, below);
-          FenceTable givenUp = way.givenUpTokens().orElse(null);
+          long highest = strategy.fence().highestToken(connection, below);
+          FenceTable givenUp = strategy.givenUpTokens().orElse(null);
           return givenUp != null && givenUp.isReadable(connection)
               ? Math.max(highest, givenUp.highestToken(connection, below))
               : highest;
@@ -183,7 +185,7 @@ public final class JdbcTarget implements StampedTarget {
   @Override
   public boolean matches(ByteString part, ByteString held) {
     try {
-      return way.matches(part, held);
+      return strategy.matches(part, held);
     } catch (RuntimeException | StackOverflowError unreadable) {
       return false;
     }
@@ -201,18 +203,18 @@ public final class JdbcTarget implements StampedTarget {
 
   @Override
   public CompletableFuture<List<String>> columnsInUse(List<String> columns) {
-    return calls.submit(connection -> way.columnsInUse(connection, columns));
+    return calls.submit(connection -> strategy.columnsInUse(connection, columns));
   }
 
   @Override
   public CompletableFuture<String> placeOfRows() {
-    return calls.submit(way::placeOfRows);
+    return calls.submit(strategy::placeOfRows);
   }
 
   @Override
   public CompletableFuture<List<Finding>> check() {
     return calls
-        .submit(new Checkup(dialect, way, tables, calls::describe)::run)
+        .submit(new Checkup(dialect, strategy, tables, calls::describe)::run)
         .exceptionally(
             failure -> {
               String words = calls.describe(Throwables.getRootCause(failure));
@@ -256,7 +258,7 @@ public final class JdbcTarget implements StampedTarget {
     calls.close();
   }
 
-  private CompletableFuture<Boolean> insist(Calls.Work<Boolean> change, long sinceNanos) {
+  private CompletableFuture<Boolean> insist(DatabaseCalls.Work<Boolean> change, long sinceNanos) {
     if (System.nanoTime() - sinceNanos > STAMP_PATIENCE.toNanos()) {
       return CompletableFuture.failedFuture(new FenceInUse());
     }
@@ -268,12 +270,12 @@ public final class JdbcTarget implements StampedTarget {
 
   /** An empty batch shows that the database is there, and makes a new one's tables. */
   private List<Answer> touch(Connection connection) throws SQLException {
-    way.fence().read(connection, List.of(""), false);
+    strategy.fence().read(connection, List.of(""), false);
     stamps.requireOwn(connection);
     return List.of();
   }
 
-  private <T> CompletableFuture<T> inAnyonesSnapshot(Calls.Work<T> work) {
+  private <T> CompletableFuture<T> inAnyonesSnapshot(DatabaseCalls.Work<T> work) {
     return call(
         connection -> {
           dialect.beginSnapshot(connection);
@@ -281,18 +283,18 @@ public final class JdbcTarget implements StampedTarget {
         });
   }
 
-  private <T> CompletableFuture<T> call(Calls.Work<T> work) {
+  private <T> CompletableFuture<T> call(DatabaseCalls.Work<T> work) {
     return call(work, OwnTables.NEVER_USED, () -> true);
   }
 
   private <T> CompletableFuture<T> call(
-      Calls.Work<T> work, Set<Usage> makesFence, BooleanSupplier mayMake) {
+      DatabaseCalls.Work<T> work, Set<Usage> makesFence, BooleanSupplier mayMake) {
     return calls.submit(
         connection -> {
           try {
             return work.run(connection);
           } catch (SQLException failure) {
-            if (dialect.troubleOf(failure) != Trouble.MISSING_TABLE) {
+            if (dialect.troubleOf(failure) != FailureKind.MISSING_TABLE) {
               throw failure;
             }
             connection.rollback();
@@ -319,7 +321,7 @@ public final class JdbcTarget implements StampedTarget {
     return MariaDb.at(url);
   }
 
-  private static Way wayOf(Dialect dialect, Database database) {
+  private static WriteStrategy wayOf(Dialect dialect, Database database) {
     JdbcOptions options = database.getJdbc();
     String fence = DatabaseSpec.fenceTable(options);
     return switch (options.getWayCase()) {

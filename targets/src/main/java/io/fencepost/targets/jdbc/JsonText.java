@@ -38,7 +38,7 @@ final class JsonText {
       boolean isAmbiguous =
           json.isNull() || json.isMissingNode() || isEscaped(json) || Bytes.isEscaped(json);
       return isAmbiguous || !Fields.isUnicode(json) ? escape(text) : json;
-    } catch (Unfit beyondAPart) {
+    } catch (RejectedValue beyondAPart) {
       return escape(text);
     }
   }
@@ -53,7 +53,7 @@ final class JsonText {
     try {
       return textOf(field).equals(textOf(held))
           || unescape(field).equals(JsonText::compare, unescape(held));
-    } catch (Unfit unreadable) {
+    } catch (RejectedValue unreadable) {
       return false;
     }
   }
@@ -62,7 +62,7 @@ final class JsonText {
   static boolean spells(String text, JsonNode value) {
     try {
       return value.equals(JsonText::compare, Fields.parse(text));
-    } catch (Unfit unreadable) {
+    } catch (RejectedValue unreadable) {
       return false;
     }
   }
@@ -75,7 +75,7 @@ final class JsonText {
     return field.size() == 1 && field.path(ESCAPE).isTextual();
   }
 
-  private static JsonNode unescape(JsonNode field) throws Unfit {
+  private static JsonNode unescape(JsonNode field) throws RejectedValue {
     return isEscaped(field) ? Fields.parse(LONG_NUMBERS, textOf(field)) : field;
   }
 

@@ -12,7 +12,7 @@ import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Findings;
-import io.fencepost.targets.jdbc.Rows.Row;
+import io.fencepost.targets.jdbc.TableSql.Row;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * A part's fields go into the columns of a table that the department has. The columns' types are
  * read in each transaction, so that a repair to the table counts at once.
  */
-final class MappedTable implements Way {
+final class MappedTable implements WriteStrategy {
   private static final JsonNode NULL = NullNode.getInstance();
   private static final ByteString NOT_JSON = ByteString.copyFromUtf8("-");
   private static final int LEFTOVERS_AT_ONCE = 1_000;
@@ -47,7 +47,7 @@ final class MappedTable implements Way {
   private final List<JsonPointer> fields;
 
   /** The columns' forms at the latest reading of values, which {@link #matches} is about. */
-  private volatile List<Form> forms;
+  private volatile List<ValueForm> forms;
 
   MappedTable(Dialect dialect, String fenceName, ColumnMapping mapping) {
     Map<String, String> columns = new TreeMap<>(mapping.getFieldsMap());
@@ -58,7 +58,7 @@ final class MappedTable implements Way {
     fence = dialect.fenceTable(fenceName, false);
     prefix = mapping.getKeyPrefix();
     fields = columns.values().stream().map(Fields::pointer).toList();
-    forms = Collections.nCopies(fields.size(), Form.Scalar.JSON);
+    forms = Collections.nCopies(fields.size(), ValueForm.Scalar.JSON);
     layout =
         new Layout(
             Names.table(dialect, mapping.getTable()),
@@ -83,7 +83,7 @@ final class MappedTable implements Way {
     try {
       return dialect.alignDeleted(connection, layout);
     } catch (SQLException failure) {
-      if (dialect.troubleOf(failure) != Trouble.MISSING_TABLE) {
+      if (dialect.troubleOf(failure) != FailureKind.MISSING_TABLE) {
         throw failure;
       }
       return List.of();
@@ -104,7 +104,7 @@ final class MappedTable implements Way {
   @Override
   public List<String> neverDeleted(Connection connection, List<String> entities)
       throws SQLException {
-    Rows table = open(connection);
+    TableSql table = open(connection);
     Set<String> deleted = Set.copyOf(table.findDeleted(keysOf(table, entities)));
     return keysOf(table, entities).stream()
         .filter(key -> !deleted.contains(key))
@@ -114,7 +114,7 @@ final class MappedTable implements Way {
 
   @Override
   public Set<String> withRows(Connection connection, List<String> entities) throws SQLException {
-    Rows table = open(connection);
+    TableSql table = open(connection);
     return Set.copyOf(Lists.transform(table.find(keysOf(table, entities)), prefix::concat));
   }
 
@@ -123,7 +123,7 @@ final class MappedTable implements Way {
     if (writes.isEmpty()) {
       return;
     }
-    Rows table = open(connection);
+    TableSql table = open(connection);
     RowWriter writer = new RowWriter(table, layout.table(), keysOf(table, mayHaveRows(writes)));
     for (List<Write> round : Rounds.of(writes)) {
       writeRound(table.key(), writer, round);
@@ -134,13 +134,13 @@ final class MappedTable implements Way {
   /** The key may be the very thing that was rejected. No row can have it, so none is missed. */
   @Override
   public void keepListed(Connection connection, List<String> entities) throws SQLException {
-    Rows table = open(connection);
+    TableSql table = open(connection);
     for (String key : keysOf(table, entities)) {
       Savepoint before = connection.setSavepoint();
       try {
         table.noteDeleted(List.of(key));
       } catch (SQLException failure) {
-        if (dialect.troubleOf(failure) != Trouble.REJECTION) {
+        if (dialect.troubleOf(failure) != FailureKind.REJECTION) {
           throw failure;
         }
         connection.rollback(before);
@@ -155,11 +155,11 @@ final class MappedTable implements Way {
     if (!withValues) {
       return tokens;
     }
-    Rows table = open(connection);
-    List<Form> current = table.columns().stream().map(Column::form).toList();
+    TableSql table = open(connection);
+    List<ValueForm> current = table.columns().stream().map(Column::form).toList();
     forms = current;
     Map<String, HeldRow> values = new HashMap<>();
-    for (Row row : table.read(keysOf(table, entities), new Ration(/* bounded= */ true))) {
+    for (Row row : table.read(keysOf(table, entities), new ReadBudget(/* bounded= */ true))) {
       values.merge(
           prefix + row.key(),
           valueOf(row, current),
@@ -183,7 +183,7 @@ final class MappedTable implements Way {
   public List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
       throws SQLException {
     String from = after.isEmpty() ? null : after.substring(prefix.length());
-    Rows table = open(connection);
+    TableSql table = open(connection);
     for (int most = mostRows; ; most = Math.max(most, LEFTOVERS_AT_ONCE)) {
       List<String> keys = table.keysAfter(from, most);
       Set<String> leftovers = leftoversAmong(connection, table, keys);
@@ -209,7 +209,7 @@ final class MappedTable implements Way {
     }
     try {
       return same(forms, Fields.split(part, fields), Fields.split(held, fields));
-    } catch (Unfit unreadable) {
+    } catch (RejectedValue unreadable) {
       return false;
     }
   }
@@ -223,11 +223,11 @@ final class MappedTable implements Way {
     try {
       List<JsonNode> wanted = Fields.split(part, fields);
       List<JsonNode> found = Fields.split(held, fields);
-      List<Form> current = forms;
+      List<ValueForm> current = forms;
       return IntStream.range(0, current.size())
           .anyMatch(
               i -> !found.get(i).isNull() && !current.get(i).same(wanted.get(i), found.get(i)));
-    } catch (Unfit unreadable) {
+    } catch (RejectedValue unreadable) {
       return true;
     }
   }
@@ -235,7 +235,7 @@ final class MappedTable implements Way {
   @Override
   public List<Finding> check(Connection connection) throws SQLException {
     Inspector inspector = dialect.inspector();
-    Rows table = open(connection);
+    TableSql table = open(connection);
     for (String statement : table.statements()) {
       inspector.vet(connection, statement);
     }
@@ -297,7 +297,7 @@ final class MappedTable implements Way {
   @Override
   public boolean hasUnfencedRows(Connection connection, boolean hasFence) throws SQLException {
     return hasFence
-        ? Way.super.hasUnfencedRows(connection, true)
+        ? WriteStrategy.super.hasUnfencedRows(connection, true)
         : !Sql.text(connection, "SELECT 1 FROM " + layout.table() + " LIMIT 1").isEmpty();
   }
 
@@ -312,7 +312,7 @@ final class MappedTable implements Way {
   }
 
   /** Deleted keys with neither row nor token, as when only the fence table was dropped. */
-  private Set<String> leftoversAmong(Connection connection, Rows table, List<String> keys)
+  private Set<String> leftoversAmong(Connection connection, TableSql table, List<String> keys)
       throws SQLException {
     Set<String> leftovers = new HashSet<>(table.findDeleted(keys));
     leftovers.retainAll(Set.copyOf(keys));
@@ -337,7 +337,7 @@ final class MappedTable implements Way {
           deletes.add(key);
         }
       } else if (key == null) {
-        throw new Unfit(
+        throw new RejectedValue(
             "For %s, an entity's key must be %s.".formatted(layout.table(), keys.rule()));
       } else {
         rows.add(new Row(key, Fields.split(write.getValue(), fields)));
@@ -348,7 +348,7 @@ final class MappedTable implements Way {
   }
 
   /** The part that would leave this very row, or why there is none. */
-  private HeldRow valueOf(Row row, List<Form> current) {
+  private HeldRow valueOf(Row row, List<ValueForm> current) {
     if (row.values().stream().anyMatch(JsonNode::isMissingNode)) {
       return unfit("Its value is over 1 MiB.");
     }
@@ -369,17 +369,17 @@ final class MappedTable implements Way {
     return HeldRow.newBuilder().setValue(NOT_JSON).setUnfit(why).build();
   }
 
-  private static boolean same(List<Form> forms, List<JsonNode> wanted, List<JsonNode> held) {
+  private static boolean same(List<ValueForm> forms, List<JsonNode> wanted, List<JsonNode> held) {
     return IntStream.range(0, forms.size())
         .allMatch(i -> forms.get(i).same(wanted.get(i), held.get(i)));
   }
 
-  private static List<String> keysOf(Rows table, List<String> entities) {
+  private static List<String> keysOf(TableSql table, List<String> entities) {
     return entities.stream().map(table.key()::keyOf).filter(Objects::nonNull).distinct().toList();
   }
 
   /** The query also keeps the table from being altered until the transaction ends. */
-  private Rows open(Connection connection) throws SQLException {
+  private TableSql open(Connection connection) throws SQLException {
     String sql = "SELECT %s FROM %s WHERE 1 = 0".formatted(layout.allColumns(), layout.table());
     try (Statement statement = connection.createStatement();
         ResultSet none = statement.executeQuery(sql)) {

@@ -112,7 +112,8 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   public Properties driverProperties() {
     Properties properties = new Properties();
     properties.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS * 1_000));
-    properties.setProperty("socketTimeout", Integer.toString(Calls.DEADLINE_SECONDS * 1_000));
+    properties.setProperty(
+        "socketTimeout", Integer.toString(DatabaseCalls.DEADLINE_SECONDS * 1_000));
     properties.setProperty("useServerPrepStmts", "true");
     // Some releases of the server hand a trigger the wrong values in a bulk statement.
     properties.setProperty("useBulkStmts", "false");
@@ -142,7 +143,8 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
         net_read_timeout = %1$s, net_write_timeout = %1$s, wait_timeout = %3$s
         /*M! , wait_timeout = DEFAULT, idle_transaction_timeout = %1$s,
         max_statement_time = %3$s */"""
-        .formatted(IDLE_SECONDS, LOCK_WAIT_SECONDS, Calls.DEADLINE_SECONDS, TABLE_WAIT_SECONDS);
+        .formatted(
+            IDLE_SECONDS, LOCK_WAIT_SECONDS, DatabaseCalls.DEADLINE_SECONDS, TABLE_WAIT_SECONDS);
   }
 
   @Override
@@ -240,7 +242,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   @Override
-  public Rows rows(
+  public TableSql rows(
       Connection connection, Layout layout, String keyPrefix, ResultSetMetaData columns)
       throws SQLException {
     return new MariaDbRows(connection, layout, keyPrefix, columns);
@@ -261,7 +263,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
 
   @Override
   public void createTables(
-      Connection connection, List<String> definition, Calls.Work<Boolean> isWanted)
+      Connection connection, List<String> definition, DatabaseCalls.Work<Boolean> isWanted)
       throws SQLException {
     requireWritable(connection);
     for (String statement : definition) {
@@ -277,25 +279,25 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   @Override
-  public Trouble troubleOf(SQLException failure) {
+  public FailureKind troubleOf(SQLException failure) {
     SQLException first = firstOf(failure);
     String stateClass = Ascii.truncate(Objects.toString(first.getSQLState(), ""), 2, "");
     int code = first.getErrorCode();
     if (stateClass.equals("08")) {
-      return Trouble.LOST_CONNECTION;
+      return FailureKind.LOST_CONNECTION;
     }
     if (stateClass.equals("40")) {
-      return Trouble.CONFLICT;
+      return FailureKind.CONFLICT;
     }
     return switch (code) {
-      case DUPLICATE_ENTRY -> Trouble.DUPLICATE;
-      case LOCK_WAIT_TIMEOUT -> Trouble.LOCK_TIMEOUT;
-      case NO_SUCH_TABLE -> Trouble.MISSING_TABLE;
-      case AMBIGUOUS_COLUMN -> Trouble.OUTAGE;
+      case DUPLICATE_ENTRY -> FailureKind.DUPLICATE;
+      case LOCK_WAIT_TIMEOUT -> FailureKind.LOCK_TIMEOUT;
+      case NO_SUCH_TABLE -> FailureKind.MISSING_TABLE;
+      case AMBIGUOUS_COLUMN -> FailureKind.OUTAGE;
       default ->
           REJECTING_CLASSES.contains(stateClass) || REJECTING_CODES.contains(code)
-              ? Trouble.REJECTION
-              : Trouble.OUTAGE;
+              ? FailureKind.REJECTION
+              : FailureKind.OUTAGE;
     };
   }
 
@@ -404,7 +406,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   /** A statement would compare two texts letter by letter, and compute with them inexactly. */
-  private static Number numberOf(JsonNode value) throws Unfit {
+  private static Number numberOf(JsonNode value) throws RejectedValue {
     BigDecimal given = value.decimalValue();
     BigDecimal exact = new BigDecimal(given.unscaledValue(), given.scale());
     if (fitsDecimal(exact)) {
@@ -414,7 +416,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     if (Double.isFinite(near) && BigDecimal.valueOf(near).compareTo(exact) == 0) {
       return near;
     }
-    throw new Unfit(
+    throw new RejectedValue(
         "Neither a DECIMAL nor a DOUBLE can hold one of its numbers. Round it, or save it as a string.");
   }
 
@@ -423,7 +425,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     SQLException first = firstOf(failure);
     String words = String.valueOf(first.getMessage());
     boolean mayQuoteData =
-        Set.of(Trouble.OUTAGE, Trouble.MISSING_TABLE).contains(troubleOf(failure))
+        Set.of(FailureKind.OUTAGE, FailureKind.MISSING_TABLE).contains(troubleOf(failure))
             && MAY_SPLICE.matcher(NamedStatement.outline(this, sql)).lookingAt()
             && !words.contains(BROKEN_TRIGGER);
     if (!mayQuoteData) {

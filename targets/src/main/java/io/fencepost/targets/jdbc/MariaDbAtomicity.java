@@ -38,7 +38,7 @@ final class MariaDbAtomicity implements Atomicity {
       "A trigger for %s on %s may write a table without transactions, so updates could take effect more than once. Make every table that it writes InnoDB.";
 
   private final List<String> statements;
-  private final CleanBill bill = new CleanBill();
+  private final CachedCheck bill = new CachedCheck();
 
   MariaDbAtomicity(List<String> statements) {
     this.statements = statements;

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.fencepost.protocol.Limits;
-import io.fencepost.targets.jdbc.Form.Scalar;
+import io.fencepost.targets.jdbc.ValueForm.Scalar;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -38,20 +38,20 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
     DECIMAL(Scalar.NUMBER),
     /** A number that the server would take for something else, were it sent as text. */
     UNSIGNED(Scalar.NUMBER),
-    FLOAT(new Form.OneZero(Scalar.FLOAT)),
-    DOUBLE(new Form.OneZero(Scalar.DOUBLE)),
+    FLOAT(new ValueForm.OneZero(Scalar.FLOAT)),
+    DOUBLE(new ValueForm.OneZero(Scalar.DOUBLE)),
     TIME(Scalar.TIME),
     TIMESTAMP(Scalar.SERVER_TIME),
     /** A UUID or a network address, as the server prints it. */
     PRINTED(Scalar.HEX),
     TEXT(Scalar.TEXT),
     JSON(Scalar.JSON),
-    BYTES(new Form.Binary());
+    BYTES(new ValueForm.Binary());
 
     @SuppressWarnings("ImmutableEnumChecker") // Every form is.
-    private final Form form;
+    private final ValueForm form;
 
-    Encoding(Form form) {
+    Encoding(ValueForm form) {
       this.form = form;
     }
   }
@@ -101,8 +101,8 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
   }
 
   @Override
-  public Form form() {
-    return isFreeText() ? new Form.Flagged() : encoding.form;
+  public ValueForm form() {
+    return isFreeText() ? new ValueForm.Flagged() : encoding.form;
   }
 
   /** Zero and invalid dates, an enum's error value, and what FLOAT(M,D) would round again. */
@@ -133,7 +133,7 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
     return ("IF(%1$s IS NULL, NULL, " + sql + ")").formatted(name);
   }
 
-  JsonNode fieldOf(byte @Nullable [] selected) throws Unfit {
+  JsonNode fieldOf(byte @Nullable [] selected) throws RejectedValue {
     if (selected == null) {
       return NullNode.getInstance();
     }
@@ -167,14 +167,14 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
     };
   }
 
-  List<@Nullable Object> parametersOf(JsonNode field, String sessionZone) throws Unfit {
+  List<@Nullable Object> parametersOf(JsonNode field, String sessionZone) throws RejectedValue {
     if (encoding == Encoding.TIMESTAMP) {
       return MariaDbTimestamps.parametersOf(Fields.text(field), sessionZone);
     }
     return Arrays.asList(new Object[] {field.isNull() ? null : parameterOf(field)});
   }
 
-  private Object parameterOf(JsonNode field) throws Unfit {
+  private Object parameterOf(JsonNode field) throws RejectedValue {
     boolean hasFlags = isFreeText() || encoding == Encoding.BYTES;
     String text = Objects.toString(hasFlags ? MariaDb.bound(field) : Fields.text(field));
     return switch (encoding) {
@@ -189,7 +189,7 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
     };
   }
 
-  private String wholeNumberOf(JsonNode field) throws Unfit {
+  private String wholeNumberOf(JsonNode field) throws RejectedValue {
     BigDecimal number = Numbers.require(field, name);
     boolean isShort = Math.abs((long) number.scale()) < 100;
     return isShort ? number.stripTrailingZeros().toPlainString() : number.toString();
@@ -200,18 +200,18 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
   }
 
   /** An earlier version adopted whatever was not UTF-8 as U+FFFD, which must not replace it. */
-  private byte[] bytesOf(String text) throws Unfit {
+  private byte[] bytesOf(String text) throws RejectedValue {
     if (Bytes.areSpelled(text)) {
       return Bytes.parse(text);
     }
     if (text.startsWith(Bytes.PREFIX) || text.contains("\ufffd")) {
-      throw new Unfit(
+      throw new RejectedValue(
           "The field for " + name + " must be \\x and then two hexadecimal digits for each byte.");
     }
     return text.getBytes(UTF_8);
   }
 
-  private JsonNode numberOf(String text) throws Unfit {
+  private JsonNode numberOf(String text) throws RejectedValue {
     boolean isBoolean = declared.startsWith("tinyint(1)") || declared.equals("bit(1)");
     return isBoolean && (text.equals("0") || text.equals("1"))
         ? BooleanNode.valueOf(text.equals("1"))

@@ -139,7 +139,7 @@ final class MariaDbFence implements FenceTable {
   public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException {
     List<HeldRow> rows = new ArrayList<>();
-    Ration ration = new Ration(withValues);
+    ReadBudget ration = new ReadBudget(withValues);
     for (List<String> piece : Sql.pieces(entities)) {
       List<byte[]> keys = Lists.transform(piece, MariaDbFence::keyOf);
       rows.addAll(rows(connection, selectIn(piece.size(), withValues), keys, withValues, ration));
@@ -154,7 +154,7 @@ final class MariaDbFence implements FenceTable {
         "%s WHERE entity > ? AND (token > 0%s) ORDER BY entity LIMIT ?"
             .formatted(select(withValues), keepsValues ? " OR value IS NOT NULL" : "");
     return rows(
-        connection, sql, List.of(keyOf(after), mostRows), withValues, new Ration(withValues));
+        connection, sql, List.of(keyOf(after), mostRows), withValues, new ReadBudget(withValues));
   }
 
   @Override
@@ -223,7 +223,7 @@ final class MariaDbFence implements FenceTable {
   }
 
   private static List<HeldRow> rows(
-      Connection connection, String sql, List<?> parameters, boolean withValues, Ration ration)
+      Connection connection, String sql, List<?> parameters, boolean withValues, ReadBudget ration)
       throws SQLException {
     return ration.query(
         connection,

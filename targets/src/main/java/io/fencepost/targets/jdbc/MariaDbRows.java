@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Fields are bound one by one, and the server converts them in its strict mode. */
-final class MariaDbRows implements Rows {
+final class MariaDbRows implements TableSql {
   /** A column takes up to three. */
   private static final int MAX_VALUES = 65_535 / 3;
 
@@ -66,7 +66,11 @@ final class MariaDbRows implements Rows {
   @Override
   public List<String> find(List<String> keys) throws SQLException {
     return select(
-        keyColumn.selected(), layout.table(), keys, new Ration(/* bounded= */ false), this::keyIn);
+        keyColumn.selected(),
+        layout.table(),
+        keys,
+        new ReadBudget(/* bounded= */ false),
+        this::keyIn);
   }
 
   @Override
@@ -76,12 +80,12 @@ final class MariaDbRows implements Rows {
         "(SELECT %s AS %s FROM %s) AS deleted"
             .formatted(deletedKey(), layout.key(), layout.deleted()),
         keys,
-        new Ration(/* bounded= */ false),
+        new ReadBudget(/* bounded= */ false),
         this::keyIn);
   }
 
   @Override
-  public <T> List<T> read(List<String> keys, Ration ration, Function<Row, T> kept)
+  public <T> List<T> read(List<String> keys, ReadBudget ration, Function<Row, T> kept)
       throws SQLException {
     return select(
         allSelected(), layout.table(), keys, ration, row -> kept.apply(rowOf(row, ration)));
@@ -252,7 +256,7 @@ final class MariaDbRows implements Rows {
   }
 
   private <T> List<T> select(
-      String selected, String table, List<String> keys, Ration ration, Sql.RowReader<T> reader)
+      String selected, String table, List<String> keys, ReadBudget ration, Sql.RowReader<T> reader)
       throws SQLException {
     List<T> rows = new ArrayList<>();
     for (List<String> piece : Sql.pieces(keys)) {
@@ -361,7 +365,8 @@ final class MariaDbRows implements Rows {
   }
 
   /** The key comes last. */
-  private List<@Nullable Object> parametersOf(Row row, Set<Integer> unchanged) throws Unfit {
+  private List<@Nullable Object> parametersOf(Row row, Set<Integer> unchanged)
+      throws RejectedValue {
     List<@Nullable Object> parameters = new ArrayList<>();
     for (int i = 0; i < columns.size(); i++) {
       if (!unchanged.contains(i)) {
@@ -373,7 +378,7 @@ final class MariaDbRows implements Rows {
     return parameters;
   }
 
-  private Row rowOf(ResultSet row, Ration ration) throws SQLException {
+  private Row rowOf(ResultSet row, ReadBudget ration) throws SQLException {
     List<JsonNode> values = new ArrayList<>();
     for (int i = 0; i < columns.size(); i++) {
       byte[] selected = row.getBytes(i + 2);

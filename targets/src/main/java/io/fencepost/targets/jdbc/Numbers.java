@@ -73,10 +73,10 @@ final class Numbers {
         : Math.max(0, Math.abs((long) number.scale()) - field.asText().length() - FREE_ZEROS);
   }
 
-  static BigDecimal require(JsonNode field, String column) throws Unfit {
+  static BigDecimal require(JsonNode field, String column) throws RejectedValue {
     BigDecimal number = valueOf(field);
     if (number == null) {
-      throw new Unfit("The field for " + column + " must be a number.");
+      throw new RejectedValue("The field for " + column + " must be a number.");
     }
     return number;
   }

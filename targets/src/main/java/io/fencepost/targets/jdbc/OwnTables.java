@@ -15,7 +15,7 @@ import java.util.Set;
  * An empty fence would let every update that is offered again take effect again, so it is made only
  * for a new database, or at an operator's word.
  */
-record OwnTables(Dialect dialect, Way way, StampTable stamps, FenceOwner owner) {
+record OwnTables(Dialect dialect, WriteStrategy strategy, StampTable stamps, FenceOwner owner) {
   static final Set<Usage> NEVER_USED = Set.of(Usage.NEW, Usage.PAUSED);
 
   /** Outside a transaction, after a failure for want of some table, perhaps the department's. */
@@ -25,11 +25,11 @@ record OwnTables(Dialect dialect, Way way, StampTable stamps, FenceOwner owner) 
     Usage usage = usageIfMissing(connection).orElse(null);
     if (usage == null) {
       // Not the fence as well, which may be dropped at this very moment.
-      dialect.createTables(connection, besideFence(way.definition()));
+      dialect.createTables(connection, besideFence(strategy.definition()));
     } else if (makesFence.contains(usage)) {
       // The answer may have grown old, but a first use changes the stamp. Where a CREATE cannot be
       // rolled back, an empty fence may slip through. The stamp then keeps updates out of it.
-      dialect.createTables(connection, way.definition(), it -> stamps.slots(it).equals(stamp));
+      dialect.createTables(connection, strategy.definition(), it -> stamps.slots(it).equals(stamp));
       if (!hasFence(connection) && !stamps.slots(connection).equals(stamp)) {
         createMissed(connection, makesFence);
       }
@@ -67,7 +67,7 @@ record OwnTables(Dialect dialect, Way way, StampTable stamps, FenceOwner owner) 
   }
 
   void createAll(Connection connection) throws SQLException {
-    dialect.createTables(connection, way.definition());
+    dialect.createTables(connection, strategy.definition());
   }
 
   /**
@@ -75,7 +75,7 @@ record OwnTables(Dialect dialect, Way way, StampTable stamps, FenceOwner owner) 
    * only the updates that need it are to fail, and their failure names it.
    */
   void prepareFor(Connection connection, List<Write> writes) throws SQLException {
-    Optional<FenceTable> givenUp = way.givenUpTokens();
+    Optional<FenceTable> givenUp = strategy.givenUpTokens();
     if (givenUp.isPresent()
         && writes.stream().anyMatch(write -> write.getKind() == Write.Kind.TOKEN_ONLY)
         && !givenUp.get().isReadable(connection)) {
@@ -95,15 +95,15 @@ record OwnTables(Dialect dialect, Way way, StampTable stamps, FenceOwner owner) 
           case PAUSED -> "It is made once the database is resumed.";
           case NEW, UNKNOWN -> "It is made once every shard has said that it never used it.";
         };
-    return "The fence table %s is missing. %s".formatted(way.fence().name(), why);
+    return "The fence table %s is missing. %s".formatted(strategy.fence().name(), why);
   }
 
   boolean hasFence(Connection connection) throws SQLException {
     try {
-      way.fence().read(connection, List.of(""), false);
+      strategy.fence().read(connection, List.of(""), false);
       return true;
     } catch (SQLException failure) {
-      if (dialect.troubleOf(failure) != Trouble.MISSING_TABLE) {
+      if (dialect.troubleOf(failure) != FailureKind.MISSING_TABLE) {
         throw failure;
       }
       connection.rollback();

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * department's triggers, so the token of an update that was given up goes into a second table, and
  * an entity's token is the higher of the two. That table may be missing until it is needed.
  */
-final class PartsTable implements Way {
+final class PartsTable implements WriteStrategy {
   private final FenceTable fence;
   private final FenceTable givenUp;
 
@@ -54,7 +54,7 @@ final class PartsTable implements Way {
     writes.forEach(write -> wanted.put(write.getEntity(), write.getToken()));
     for (HeldRow row : fence.readEach(connection, List.copyOf(wanted.keySet()), false)) {
       if (row.getToken() < wanted.getOrDefault(row.getEntity(), 0L)) {
-        throw new Unfit(
+        throw new RejectedValue(
             "After the write, %s did not have its token. A trigger or rule kept the old row without an error."
                 .formatted(fence.name()));
       }
@@ -115,7 +115,7 @@ final class PartsTable implements Way {
           .filter(row -> !row.getValue().isEmpty())
           .map(HeldRow::getEntity)
           .collect(Collectors.toSet());
-    } catch (Ration.Exceeded tooMany) {
+    } catch (ReadBudget.Exceeded tooMany) {
       int half = entities.size() / 2;
       return Sets.union(
           withRows(connection, entities.subList(0, half)),

@@ -30,7 +30,7 @@ final class Positions {
   private final NamedStatement statement;
   private final Supplier<List<String>> destinations;
   private final Supplier<List<Boolean>> storedWhole;
-  private final CleanBill bill = new CleanBill();
+  private final CachedCheck bill = new CachedCheck();
   private volatile List<Enumeration> named = List.of();
 
   Positions(Dialect dialect, NamedStatement statement) {
@@ -77,13 +77,13 @@ final class Positions {
       lookAgain(connection);
       Optional<String> fault = faultAmong(arguments);
       if (fault.isPresent()) {
-        throw new Unfit(fault.get());
+        throw new RejectedValue(fault.get());
       }
     }
   }
 
   /** A BIT would take the letters of a number that keeps its spelling. Call this second. */
-  List<JsonNode> withPlainBits(List<JsonNode> arguments) throws Unfit {
+  List<JsonNode> withPlainBits(List<JsonNode> arguments) throws RejectedValue {
     List<JsonNode> plain = new ArrayList<>(arguments);
     for (Enumeration type : named) {
       for (int i = 0; i < plain.size() && type.isBits(); i++) {
@@ -92,7 +92,7 @@ final class Positions {
             && type.mayGet(destinations.get().get(i))) {
           BigDecimal number = plain.get(i).decimalValue();
           if (!MariaDb.fitsDecimal(number)) {
-            throw new Unfit(NO_BITS.formatted(statement.parameters().get(i), type.owner()));
+            throw new RejectedValue(NO_BITS.formatted(statement.parameters().get(i), type.owner()));
           }
           plain.set(i, Fields.parse(number.toPlainString()));
         }

@@ -75,7 +75,7 @@ record Postgres(String url) implements Dialect {
     Properties properties = new Properties();
     properties.setProperty("ApplicationName", "fencepost");
     properties.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS));
-    properties.setProperty("socketTimeout", Integer.toString(Calls.DEADLINE_SECONDS));
+    properties.setProperty("socketTimeout", Integer.toString(DatabaseCalls.DEADLINE_SECONDS));
     properties.setProperty("targetServerType", "primary");
     // Unless the URL names them, the driver would present those in the user's home folder.
     properties.setProperty("sslcert", "");
@@ -117,7 +117,7 @@ record Postgres(String url) implements Dialect {
         .formatted(
             IDLE_SECONDS,
             LOCK_TIMEOUT_MILLIS,
-            Calls.DEADLINE_SECONDS,
+            DatabaseCalls.DEADLINE_SECONDS,
             OWN_SETTING.formatted("timezone"),
             OWN_SETTING.formatted("datestyle"));
   }
@@ -181,7 +181,7 @@ record Postgres(String url) implements Dialect {
         for (int i = 0; i < arguments.size(); i++) {
           String text = Fields.text(arguments.get(i));
           if (text != null && text.indexOf('\0') >= 0) {
-            throw new Unfit("PostgreSQL's text cannot hold character 0.");
+            throw new RejectedValue("PostgreSQL's text cannot hold character 0.");
           }
           statement.setObject(i + 1, text, Types.OTHER);
         }
@@ -196,7 +196,7 @@ record Postgres(String url) implements Dialect {
   }
 
   @Override
-  public Rows rows(
+  public TableSql rows(
       Connection connection, Layout layout, String keyPrefix, ResultSetMetaData columns)
       throws SQLException {
     return new PostgresRows(connection, layout, keyPrefix, columns.getPrecision(1));
@@ -241,7 +241,7 @@ record Postgres(String url) implements Dialect {
   /** IF NOT EXISTS does not see a rival's uncommitted table, so creators take turns. */
   @Override
   public void createTables(
-      Connection connection, List<String> definition, Calls.Work<Boolean> isWanted)
+      Connection connection, List<String> definition, DatabaseCalls.Work<Boolean> isWanted)
       throws SQLException {
     Sql.run(connection, LOCK_FOR_CREATING);
     for (String statement : definition) {
@@ -260,30 +260,30 @@ record Postgres(String url) implements Dialect {
   }
 
   @Override
-  public Trouble troubleOf(SQLException failure) {
+  public FailureKind troubleOf(SQLException failure) {
     ServerErrorMessage said = serverMessageOf(failure);
     String state = Objects.toString(said == null ? failure.getSQLState() : said.getSQLState(), "");
     if (state.startsWith("08") || state.startsWith("57P") || state.equals("25P03")) {
-      return Trouble.LOST_CONNECTION;
+      return FailureKind.LOST_CONNECTION;
     }
     // A row's policy has the same state as a missing right.
     if (said != null && "ExecWithCheckOptions".equals(said.getRoutine())) {
-      return Trouble.REJECTION;
+      return FailureKind.REJECTION;
     }
     if (said != null
         && (state.startsWith("42") || state.equals("XX000"))
         && READS_VALUES.matcher(Objects.toString(said.getFile())).matches()) {
-      return Trouble.REJECTION;
+      return FailureKind.REJECTION;
     }
     return switch (state) {
-      case "23505" -> Trouble.DUPLICATE;
-      case "40001", "40P01" -> Trouble.CONFLICT;
-      case "55P03" -> Trouble.LOCK_TIMEOUT;
-      case "42P01" -> Trouble.MISSING_TABLE;
+      case "23505" -> FailureKind.DUPLICATE;
+      case "40001", "40P01" -> FailureKind.CONFLICT;
+      case "55P03" -> FailureKind.LOCK_TIMEOUT;
+      case "42P01" -> FailureKind.MISSING_TABLE;
       default ->
           said == null || OUTAGE_CLASSES.contains(state.substring(0, 2))
-              ? Trouble.OUTAGE
-              : Trouble.REJECTION;
+              ? FailureKind.OUTAGE
+              : FailureKind.REJECTION;
     };
   }
 

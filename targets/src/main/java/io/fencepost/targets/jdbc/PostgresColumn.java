@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param declared the type as the table has it, with its length
  */
-record PostgresColumn(String name, String declared, PostgresTypes.Type type, Form form)
+record PostgresColumn(String name, String declared, PostgresTypes.Type type, ValueForm form)
     implements Column {
   /** A longer one is not fetched. jsonb's spaces make a value longer than it is in a part. */
   private static final int MAX_CHARS = 2 * Limits.MAX_PART_BYTES;
@@ -62,7 +62,7 @@ record PostgresColumn(String name, String declared, PostgresTypes.Type type, For
         .formatted(MAX_CHARS, json.formatted(name));
   }
 
-  JsonNode fieldOf(@Nullable String json) throws Unfit {
+  JsonNode fieldOf(@Nullable String json) throws RejectedValue {
     if (json == null) {
       return NullNode.getInstance();
     }
@@ -90,7 +90,7 @@ record PostgresColumn(String name, String declared, PostgresTypes.Type type, For
   }
 
   /** JSON travels as a string: nested, an escaped NUL in it would be refused. */
-  String jsonOf(JsonNode field) throws Unfit {
+  String jsonOf(JsonNode field) throws RejectedValue {
     if (field.isNull()) {
       return "null";
     }
@@ -101,10 +101,11 @@ record PostgresColumn(String name, String declared, PostgresTypes.Type type, For
     boolean isJson = type.encoding() == Encoding.JSON;
     boolean isNested = type.encoding() == Encoding.ARRAY || type.encoding() == Encoding.COMPOSITE;
     boolean isNumeric =
-        type.form() == Form.Scalar.NUMBER || form().equals(new Form.ArrayOf(Form.Scalar.NUMBER));
+        type.form() == ValueForm.Scalar.NUMBER
+            || form().equals(new ValueForm.ArrayOf(ValueForm.Scalar.NUMBER));
     if ((isNumeric || isNested || type.base().equals("jsonb"))
         && Numbers.zerosIn(field, isNumeric) > MAX_ZEROS) {
-      throw new Unfit("The exponents in the field for " + name + " are too large.");
+      throw new RejectedValue("The exponents in the field for " + name + " are too large.");
     }
     if (isNested && field.isContainerNode()) {
       return field.toString();

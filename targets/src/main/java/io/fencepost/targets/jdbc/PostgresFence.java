@@ -176,9 +176,9 @@ final class PostgresFence implements FenceTable {
         entity -> keyOf(entity).getBytes(encoding), Arrays::compareUnsigned);
   }
 
-  private void expect(List<Write> writes, int changedRows) throws Unfit {
+  private void expect(List<Write> writes, int changedRows) throws RejectedValue {
     if (changedRows < writes.size()) {
-      throw new Unfit(
+      throw new RejectedValue(
           "A trigger, rule or policy on " + name + " dropped the row without an error.");
     }
   }
@@ -193,7 +193,7 @@ final class PostgresFence implements FenceTable {
   private static List<HeldRow> rows(
       Connection connection, String sql, List<?> parameters, boolean withValues)
       throws SQLException {
-    Ration ration = new Ration(withValues);
+    ReadBudget ration = new ReadBudget(withValues);
     return ration.query(
         connection,
         sql,

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows travel as one JSON array, which the server converts to the columns' types. */
-final class PostgresRows implements Rows {
+final class PostgresRows implements TableSql {
   private final Connection connection;
   private final Layout layout;
   private final KeyColumn key;
@@ -80,7 +80,7 @@ final class PostgresRows implements Rows {
   }
 
   @Override
-  public <T> List<T> read(List<String> keys, Ration ration, Function<Row, T> kept)
+  public <T> List<T> read(List<String> keys, ReadBudget ration, Function<Row, T> kept)
       throws SQLException {
     return ration.query(connection, readSql(), array(keys), row -> kept.apply(rowOf(row, ration)));
   }
@@ -193,7 +193,7 @@ final class PostgresRows implements Rows {
   }
 
   /** Built as text, since a field may be as deep as a tree can be written. */
-  private String json(List<Row> rows, Set<Integer> unchanged) throws Unfit {
+  private String json(List<Row> rows, Set<Integer> unchanged) throws RejectedValue {
     StringBuilder json = new StringBuilder();
     for (Row row : rows) {
       json.append(json.isEmpty() ? "[{\"k\":" : ",{\"k\":").append(TextNode.valueOf(row.key()));
@@ -208,7 +208,7 @@ final class PostgresRows implements Rows {
     return json.append(']').toString();
   }
 
-  private Row rowOf(ResultSet row, Ration ration) throws SQLException {
+  private Row rowOf(ResultSet row, ReadBudget ration) throws SQLException {
     List<JsonNode> values = new ArrayList<>();
     for (int i = 0; i < columns.size(); i++) {
       String selected = row.getString(i + 2);

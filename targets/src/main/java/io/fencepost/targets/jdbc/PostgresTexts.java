@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Forms whose field is the server's text, and which an earlier version adopted as JSON. */
-enum PostgresTexts implements Form {
+enum PostgresTexts implements ValueForm {
   /** It was an object of strings and nulls. */
   HSTORE {
     @Override

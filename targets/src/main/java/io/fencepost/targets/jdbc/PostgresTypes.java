@@ -1,7 +1,7 @@
 package io.fencepost.targets.jdbc;
 
-import io.fencepost.targets.jdbc.Form.Scalar;
 import io.fencepost.targets.jdbc.PostgresColumn.Encoding;
+import io.fencepost.targets.jdbc.ValueForm.Scalar;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -56,7 +56,7 @@ final class PostgresTypes {
    *
    * @param base the name of a built-in type or of an extension's, beneath any domains, or else ""
    */
-  record Type(String base, String bare, Form form, Encoding encoding) {}
+  record Type(String base, String bare, ValueForm form, Encoding encoding) {}
 
   /** A row of pg_type. {@code inner} is a domain's base, an array's element or a row's table. */
   private record Entry(
@@ -93,18 +93,21 @@ final class PostgresTypes {
     if (type == null) {
       throw Column.unknownType(name, column.declared());
     }
-    Form form = type.encoding() == Encoding.MONEY ? money() : type.form();
+    ValueForm form = type.encoding() == Encoding.MONEY ? money() : type.form();
     return new PostgresColumn(name, column.declared(), type, form);
   }
 
   /** The sample has as many digits as any amount, whatever the locale's decimals are. */
-  private Form money() throws SQLException {
+  private ValueForm money() throws SQLException {
     String sql =
         """
         SELECT n::money::text, (-n)::money::text
         FROM (SELECT 10::numeric ^ (18 - scale(0::money::numeric))) AS sample(n)""";
     return Sql.query(
-            connection, sql, List.of(), row -> new Form.Money(row.getString(1), row.getString(2)))
+            connection,
+            sql,
+            List.of(),
+            row -> new ValueForm.Money(row.getString(1), row.getString(2)))
         .get(0);
   }
 
@@ -160,11 +163,11 @@ final class PostgresTypes {
     }
     return element == null
         ? null
-        : container(type, new Form.ArrayOf(element.form()), Encoding.ARRAY, nests(element));
+        : container(type, new ValueForm.ArrayOf(element.form()), Encoding.ARRAY, nests(element));
   }
 
   private @Nullable Type composite(Entry type) throws SQLException {
-    Map<String, Form> forms = new HashMap<>();
+    Map<String, ValueForm> forms = new HashMap<>();
     boolean allNest = true;
     for (Attribute attribute : attributes(type.inner())) {
       Type inner = innerType(attribute.type());
@@ -174,7 +177,7 @@ final class PostgresTypes {
       forms.put(attribute.name(), inner.form());
       allNest &= nests(inner);
     }
-    return container(type, new Form.Composite(forms), Encoding.COMPOSITE, allNest);
+    return container(type, new ValueForm.Composite(forms), Encoding.COMPOSITE, allNest);
   }
 
   private @Nullable Type range(Entry type, String column) throws SQLException {
@@ -190,7 +193,7 @@ final class PostgresTypes {
   }
 
   /** What JSON cannot tell apart travels as the server's own text. */
-  private static Type container(Entry type, Form form, Encoding encoding, boolean fitsJson) {
+  private static Type container(Entry type, ValueForm form, Encoding encoding, boolean fitsJson) {
     return fitsJson
         ? new Type("", type.bare(), form, encoding)
         : new Type("", type.bare(), form.ofText(), Encoding.TEXT);

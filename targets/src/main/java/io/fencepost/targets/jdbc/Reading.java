@@ -9,18 +9,18 @@ import java.util.List;
 import java.util.Optional;
 
 /** Reads rows with their values, so that one that cannot be read keeps no other from it. */
-record Reading(Dialect dialect, Way way) {
+record Reading(Dialect dialect, WriteStrategy strategy) {
   /** It is no JSON, so an import refuses that row, and verify finds it different from any part. */
   static final ByteString UNREADABLE = ByteString.copyFromUtf8("(unreadable)");
 
   /** Within a snapshot. After a failure it goes on in others, each row's token and value in one. */
   List<HeldRow> read(Connection connection, List<String> entities) throws SQLException {
-    Optional<List<HeldRow>> all = attempt(connection, it -> way.read(it, entities, true));
+    Optional<List<HeldRow>> all = attempt(connection, it -> strategy.read(it, entities, true));
     if (all.isPresent()) {
       return all.get();
     }
     if (entities.size() <= 1) {
-      return way.read(connection, entities, false).stream()
+      return strategy.read(connection, entities, false).stream()
           .map(row -> row.toBuilder().setValue(UNREADABLE).build())
           .toList();
     }
@@ -31,21 +31,22 @@ record Reading(Dialect dialect, Way way) {
   }
 
   List<HeldRow> page(Connection connection, String after, int mostRows) throws SQLException {
-    Optional<List<HeldRow>> all = attempt(connection, it -> way.page(it, after, mostRows, true));
+    Optional<List<HeldRow>> all =
+        attempt(connection, it -> strategy.page(it, after, mostRows, true));
     if (all.isPresent()) {
       return all.get();
     }
-    List<HeldRow> keys = way.page(connection, after, mostRows, false);
+    List<HeldRow> keys = strategy.page(connection, after, mostRows, false);
     return read(connection, keys.stream().map(HeldRow::getEntity).toList());
   }
 
   /** Empty if it failed for a reason that may lie with a row. A new snapshot has then begun. */
-  private Optional<List<HeldRow>> attempt(Connection connection, Calls.Work<List<HeldRow>> work)
-      throws SQLException {
+  private Optional<List<HeldRow>> attempt(
+      Connection connection, DatabaseCalls.Work<List<HeldRow>> work) throws SQLException {
     try {
       return Optional.of(work.run(connection));
     } catch (SQLException failure) {
-      if (failure instanceof Unfit || dialect.troubleOf(failure) == Trouble.REJECTION) {
+      if (failure instanceof RejectedValue || dialect.troubleOf(failure) == FailureKind.REJECTION) {
         return beginAgain(connection);
       }
       throw failure;

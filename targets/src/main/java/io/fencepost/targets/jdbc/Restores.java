@@ -15,7 +15,7 @@ import java.util.Map;
  * transaction without restores it reads nothing.
  */
 final class Restores {
-  private final Way way;
+  private final WriteStrategy strategy;
   private final Connection connection;
 
   /** Of the entities to restore, as of the writes that have passed. Empty if it is not known. */
@@ -24,8 +24,8 @@ final class Restores {
   /** What was held by the rows that are written again under the token that they have. */
   private final Map<String, ByteString> repaired = new HashMap<>();
 
-  Restores(Way way, Connection connection, List<Write> writes) throws SQLException {
-    this.way = way;
+  Restores(WriteStrategy strategy, Connection connection, List<Write> writes) throws SQLException {
+    this.strategy = strategy;
     this.connection = connection;
     values = read(writes.stream().filter(Restores::isRestore).map(Write::getEntity).toList());
   }
@@ -33,7 +33,7 @@ final class Restores {
   /** Whether the write is a restore, and the database is known to hold another value. */
   boolean differs(Write write) {
     ByteString held = isRestore(write) ? values.get(write.getEntity()) : null;
-    return held != null && !way.matches(write.getValue(), held);
+    return held != null && !strategy.matches(write.getValue(), held);
   }
 
   /**
@@ -58,7 +58,7 @@ final class Restores {
       return true;
     }
     return write.getValue().isEmpty()
-        ? heldToken > 0 || write.getMayBeHeld() || way.deletesStrangers()
+        ? heldToken > 0 || write.getMayBeHeld() || strategy.deletesStrangers()
         : before == null || differs;
   }
 
@@ -66,15 +66,15 @@ final class Restores {
   void requireRepaired() throws SQLException {
     Map<String, ByteString> now = read(List.copyOf(repaired.keySet()));
     if (repaired.entrySet().stream().anyMatch(now.entrySet()::contains)) {
-      throw new Unfit(
+      throw new RejectedValue(
           "Writing the part again leaves the row as it is. A column or a trigger alters the value.");
     }
   }
 
   /** An earlier version adopted some rows as deletions, under the token that they had. */
   private void requireDeletedBefore(String entity) throws SQLException {
-    if (!way.neverDeleted(connection, List.of(entity)).isEmpty()) {
-      throw new Unfit(
+    if (!strategy.neverDeleted(connection, List.of(entity)).isEmpty()) {
+      throw new RejectedValue(
           "Its part is deleted, but no deletion was ever delivered, so the row is kept. An earlier import may have misread it. Copy the row into the part with an update.");
     }
   }
@@ -82,7 +82,7 @@ final class Restores {
   private Map<String, ByteString> read(List<String> entities) throws SQLException {
     Map<String, ByteString> found = new HashMap<>();
     if (!entities.isEmpty()) {
-      way.read(connection, entities, true).stream()
+      strategy.read(connection, entities, true).stream()
           .filter(HeldRow::hasValue)
           .forEach(row -> found.put(row.getEntity(), row.getValue()));
     }

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import io.fencepost.targets.jdbc.Rows.Row;
+import io.fencepost.targets.jdbc.TableSql.Row;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * if the row is then gone, and neither if it met another row too.
  */
 final class RowWriter {
-  private final Rows table;
+  private final TableSql table;
   private final String name;
   private final List<? extends Column> columns;
 
@@ -36,13 +36,13 @@ final class RowWriter {
    * A row that the collation finds under another spelling is not this key's. Inserting beside it
    * then fails on the table's own key.
    */
-  RowWriter(Rows table, String name, List<String> keys) throws SQLException {
+  RowWriter(TableSql table, String name, List<String> keys) throws SQLException {
     this.table = table;
     this.name = name;
     columns = table.columns();
     if (columns.stream().anyMatch(Column::isIrreplaceable)) {
       table
-          .read(keys, Ration.inPassing(), row -> Map.entry(row.key(), digestsOf(row)))
+          .read(keys, ReadBudget.inPassing(), row -> Map.entry(row.key(), digestsOf(row)))
           .forEach(row -> held.put(row.getKey(), row.getValue()));
     } else {
       table.find(keys).forEach(key -> held.put(key, Map.of()));
@@ -115,7 +115,7 @@ final class RowWriter {
     table
         .read(
             List.copyOf(outdated.keySet()),
-            Ration.inPassing(),
+            ReadBudget.inPassing(),
             found -> respelled(outdated.getOrDefault(found.key(), found), found))
         .forEach(row -> outdated.replace(row.key(), row));
     return rows.stream().map(row -> outdated.getOrDefault(row.key(), row)).toList();
@@ -124,7 +124,7 @@ final class RowWriter {
   private Row respelled(Row row, Row found) {
     List<JsonNode> values = new ArrayList<>(row.values());
     for (int i = 0; i < columns.size(); i++) {
-      Form form = columns.get(i).form();
+      ValueForm form = columns.get(i).form();
       if (form.isOutdated(values.get(i)) && form.same(values.get(i), found.values().get(i))) {
         values.set(i, found.values().get(i));
       }
@@ -134,15 +134,15 @@ final class RowWriter {
 
   private void requireGone(List<String> keys) throws SQLException {
     if (!table.find(keys).isEmpty()) {
-      throw new Unfit(
+      throw new RejectedValue(
           "After the deletion, %s still had the row. A trigger, rule or policy kept it without an error."
               .formatted(name));
     }
   }
 
-  private void requireOneRowEach(int rows, int keys) throws Unfit {
+  private void requireOneRowEach(int rows, int keys) throws RejectedValue {
     if (rows > keys) {
-      throw new Unfit(
+      throw new RejectedValue(
           "Several rows of %s have that key. Leave one, and give the key column a unique index."
               .formatted(name));
     }
@@ -166,7 +166,7 @@ final class RowWriter {
   /** A trigger may skip a row for a good reason: it is right already, or went to a partition. */
   private void readBack(List<Row> rows) throws SQLException {
     List<String> keys = rows.stream().map(Row::key).toList();
-    List<Row> written = table.read(keys, new Ration(/* bounded= */ false));
+    List<Row> written = table.read(keys, new ReadBudget(/* bounded= */ false));
     requireOneRowEach(written.size(), keys.size());
     Map<String, List<JsonNode>> values = new HashMap<>();
     for (Row row : written) {
@@ -176,13 +176,13 @@ final class RowWriter {
     for (Row row : rows) {
       List<JsonNode> found = values.get(row.key());
       if (found == null) {
-        throw new Unfit(
+        throw new RejectedValue(
             "After the write, %s had no row with that key. The server changed the key, or a trigger, rule or policy dropped the row without an error."
                 .formatted(name));
       }
       for (int i = 0; i < columns.size(); i++) {
         if (!columns.get(i).form().same(row.values().get(i), found.get(i))) {
-          throw new Unfit(
+          throw new RejectedValue(
               "The column %s would not keep its field exactly. The server rounds it or spells it otherwise (see docs/column-types.md), or a trigger, rule or policy changes it."
                   .formatted(columns.get(i).name()));
         }

@@ -46,7 +46,7 @@ final class StampTable {
   private static final int HAD_ROWS = -16;
 
   private final Dialect dialect;
-  private final Way way;
+  private final WriteStrategy strategy;
   private final Shape shape;
   private final Optional<FenceStamp> own;
   private final String select;
@@ -54,9 +54,9 @@ final class StampTable {
   private final String update;
   private volatile long passedPause;
 
-  StampTable(Dialect dialect, Way way, String fence, Optional<FenceStamp> own) {
+  StampTable(Dialect dialect, WriteStrategy strategy, String fence, Optional<FenceStamp> own) {
     this.dialect = dialect;
-    this.way = way;
+    this.strategy = strategy;
     this.own = own;
     shape = dialect.stampTable(fence);
     String name = shape.table().name();
@@ -107,16 +107,17 @@ final class StampTable {
 
   /** A stamp precedes the tokens, and rows precede their note. Each is read in the other order. */
   FenceState state(Connection connection) throws SQLException {
-    boolean hasTokens = hasTokens(connection, way.fence());
-    if (!hasTokens && way.givenUpTokens().isPresent()) {
-      hasTokens = hasTokens(connection, way.givenUpTokens().get());
+    boolean hasTokens = hasTokens(connection, strategy.fence());
+    if (!hasTokens && strategy.givenUpTokens().isPresent()) {
+      hasTokens = hasTokens(connection, strategy.givenUpTokens().get());
     }
     Map<Integer, Long> slots = slots(connection);
     FenceState.Builder state = FenceState.newBuilder().setHasTokens(hasTokens);
     stampOf(slots).ifPresent(state::setStamp);
     return state
         .setPause(pauseOf(slots))
-        .setEmptied(hadRows(slots) && !(way.fence().isReadable(connection) && hasRows(connection)))
+        .setEmptied(
+            hadRows(slots) && !(strategy.fence().isReadable(connection) && hasRows(connection)))
         .build();
   }
 
@@ -149,7 +150,7 @@ final class StampTable {
               put(connection, slots, slot, 0);
             }
           }
-          boolean hasRows = way.fence().isReadable(connection) && hasRows(connection);
+          boolean hasRows = strategy.fence().isReadable(connection) && hasRows(connection);
           put(connection, slots, HAD_ROWS, seen.getHasTokens() && hasRows ? 1 : 0);
         });
   }
@@ -175,11 +176,11 @@ final class StampTable {
       }
       return List.of();
     } catch (SQLException failure) {
-      Trouble trouble = dialect.troubleOf(failure);
-      if (trouble == Trouble.LOST_CONNECTION) {
+      FailureKind trouble = dialect.troubleOf(failure);
+      if (trouble == FailureKind.LOST_CONNECTION) {
         throw failure;
       }
-      if (trouble == Trouble.MISSING_TABLE) {
+      if (trouble == FailureKind.MISSING_TABLE) {
         // MariaDB's vetting makes no table, and it tests the right before it looks for one.
         return List.of();
       }
@@ -198,11 +199,12 @@ final class StampTable {
     try {
       Sql.run(connection, shape.lockAlone());
       change.make(read(connection));
-      way.fence().commit(connection);
+      strategy.fence().commit(connection);
       return true;
     } catch (SQLException failure) {
-      Trouble trouble = dialect.troubleOf(failure);
-      if (!List.of(Trouble.LOCK_TIMEOUT, Trouble.DUPLICATE, Trouble.CONFLICT).contains(trouble)) {
+      FailureKind trouble = dialect.troubleOf(failure);
+      if (!List.of(FailureKind.LOCK_TIMEOUT, FailureKind.DUPLICATE, FailureKind.CONFLICT)
+          .contains(trouble)) {
         throw failure;
       }
       connection.rollback();
@@ -242,13 +244,13 @@ final class StampTable {
       }
       slots = read(connection);
     } catch (SQLException failure) {
-      Trouble trouble = dialect.troubleOf(failure);
-      if (trouble != Trouble.MISSING_TABLE && trouble != Trouble.OUTAGE) {
+      FailureKind trouble = dialect.troubleOf(failure);
+      if (trouble != FailureKind.MISSING_TABLE && trouble != FailureKind.OUTAGE) {
         throw failure;
       }
       connection.rollback();
       // Another node may have made the table just now.
-      throw trouble == Trouble.OUTAGE && shape.table().isReadable(connection)
+      throw trouble == FailureKind.OUTAGE && shape.table().isReadable(connection)
           ? failure
           : new NotStamped();
     }
@@ -265,7 +267,7 @@ final class StampTable {
   }
 
   private boolean hasRows(Connection connection) throws SQLException {
-    return !Sql.text(connection, "SELECT 1 FROM " + way.fence().name() + " LIMIT 1").isEmpty();
+    return !Sql.text(connection, "SELECT 1 FROM " + strategy.fence().name() + " LIMIT 1").isEmpty();
   }
 
   private static Optional<FenceStamp> stampOf(Map<Integer, Long> slots) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The department's own SQL does the writing. Only tokens can be read back. */
-final class Statements implements Way {
+final class Statements implements WriteStrategy {
   private static final String UNCAST =
       "%1$s has an ENUM or SET of numbers, which would take a bound number for a position. So a number is rejected unless the statement says CAST(:%2$s AS CHAR) for such a column, and CAST(:%2$s AS SIGNED) or the like for any other.";
 
@@ -47,7 +47,7 @@ final class Statements implements Way {
   @Override
   public List<String> writing() {
     return Stream.concat(
-            Way.super.writing().stream(),
+            WriteStrategy.super.writing().stream(),
             Stream.of(write, delete, restore).filter(Objects::nonNull).map(NamedStatement::sql))
         .toList();
   }
@@ -137,14 +137,14 @@ final class Statements implements Way {
     }
     Optional<String> misreader = guard.misreaderOfNumbers(connection);
     if (misreader.isPresent()) {
-      throw new Unfit(UNCAST.formatted(misreader.get(), uncastField.get()));
+      throw new RejectedValue(UNCAST.formatted(misreader.get(), uncastField.get()));
     }
   }
 
-  private NamedStatement statementFor(Write each) throws Unfit {
+  private NamedStatement statementFor(Write each) throws RejectedValue {
     NamedStatement usual = each.getKind() == Write.Kind.RESTORE ? restore : write;
     if (usual == null) {
-      throw new Unfit("This database has no restore statement. Add one to its options.");
+      throw new RejectedValue("This database has no restore statement. Add one to its options.");
     }
     return each.getValue().isEmpty() && delete != null ? delete : usual;
   }

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.google.protobuf.ByteString;
-import io.fencepost.core.Json;
+import io.fencepost.core.base.Json;
 import io.fencepost.core.patch.PartPatcher;
 import io.fencepost.core.patch.PatchRefused;
 import io.fencepost.protocol.Answer;

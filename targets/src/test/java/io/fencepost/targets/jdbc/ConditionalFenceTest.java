@@ -30,7 +30,7 @@ class ConditionalFenceTest extends OnEachServer {
             : new MariaDb(url, /* hostsAreEqual= */ false);
     FenceTable fence = dialect.fenceTable("fencepost_parts", true);
 
-    try (Connections pool = new Connections(dialect, JdbcOptions.getDefaultInstance(), 1);
+    try (ConnectionPool pool = new ConnectionPool(dialect, JdbcOptions.getDefaultInstance(), 1);
         Connection connection = pool.borrow()) {
       assertThatThrownBy(
               () -> fence.advance(connection, Map.of("a", 1L), List.of(write("a", 2, 1))))

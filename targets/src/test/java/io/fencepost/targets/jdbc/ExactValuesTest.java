@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Splitter;
-import io.fencepost.core.Json;
+import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
@@ -191,8 +191,9 @@ class ExactValuesTest extends OnEachServer {
   }
 
   @Test
-  void moneyOfAnotherLocalePassesOnlyAsThatLocalePrintsIt() throws Unfit {
-    Form euros = new Form.Money("10.000.000.000.000.000,00 €", "-10.000.000.000.000.000,00 €");
+  void moneyOfAnotherLocalePassesOnlyAsThatLocalePrintsIt() throws RejectedValue {
+    ValueForm euros =
+        new ValueForm.Money("10.000.000.000.000.000,00 €", "-10.000.000.000.000.000,00 €");
     Map<String, String> printed =
         Map.of(
             "0.00", "0,00 €",

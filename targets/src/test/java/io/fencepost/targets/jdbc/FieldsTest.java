@@ -12,10 +12,10 @@ import org.junit.jupiter.api.Test;
 
 class FieldsTest {
   @Test
-  void aPartWhoseTreeWouldFillTheHeapIsNotTakenApart() throws Unfit {
+  void aPartWhoseTreeWouldFillTheHeapIsNotTakenApart() throws RejectedValue {
     assertThat(Fields.parse("[" + "[],".repeat(130_000) + "0]")).hasSize(130_001);
     assertThatThrownBy(() -> Fields.parse("[" + "[],".repeat(140_000) + "0]"))
-        .isInstanceOf(Unfit.class);
+        .isInstanceOf(RejectedValue.class);
   }
 
   @Test

@@ -104,7 +104,7 @@ class OutageTest extends OnEachServer {
           new ArrayList<>(
               List.of(write("idle", 2, 1), write("first", 2, 0), write("sending", 2, 1)));
       await()
-          .atMost(Duration.ofSeconds(Calls.DEADLINE_SECONDS))
+          .atMost(Duration.ofSeconds(DatabaseCalls.DEADLINE_SECONDS))
           .until(
               () -> {
                 locked.removeIf(write -> isAppliedUnlessLocked(successor, write));

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.reflect.Reflection;
-import io.fencepost.targets.jdbc.Rows.Row;
+import io.fencepost.targets.jdbc.TableSql.Row;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.sql.SQLException;
@@ -22,9 +22,9 @@ class RowWriterTest {
   @SuppressWarnings("unchecked")
   void keepsNoValueOfTheRowsThatItIsAboutToChange() throws SQLException {
     Column irreplaceable = Reflection.newProxy(Column.class, (proxy, method, arguments) -> true);
-    Rows table =
+    TableSql table =
         Reflection.newProxy(
-            Rows.class,
+            TableSql.class,
             (proxy, method, arguments) ->
                 method.getName().equals("columns")
                     ? List.of(irreplaceable)

@@ -64,7 +64,7 @@ class SeveralHostsTest extends OnEachServer {
   void aPoolOutwaitsAHostThatFallsSilent(@TempDir Path folder) throws SQLException {
     try (DatabaseServer first = DatabaseServer.start(DatabaseServer.Kind.MARIADB, folder)) {
       MariaDb dialect = MariaDb.at(behind(first.port()).url() + "&connectTimeout=5000");
-      try (Connections pool = new Connections(dialect, JdbcOptions.getDefaultInstance(), 2);
+      try (ConnectionPool pool = new ConnectionPool(dialect, JdbcOptions.getDefaultInstance(), 2);
           Connection before = pool.borrow()) {
         assertThat(portOf(before)).isEqualTo(first.port());
         first.freeze();
@@ -80,8 +80,8 @@ class SeveralHostsTest extends OnEachServer {
   @Test
   void aPoolDoesNotTryAFailedHostForEachConnection() throws IOException, SQLException {
     try (BrokenHost broken = new BrokenHost();
-        Connections pool =
-            new Connections(behind(broken.port()), JdbcOptions.getDefaultInstance(), 2);
+        ConnectionPool pool =
+            new ConnectionPool(behind(broken.port()), JdbcOptions.getDefaultInstance(), 2);
         Connection one = pool.borrow();
         Connection another = pool.borrow()) {
       assertThat(one).isNotSameAs(another);
@@ -177,7 +177,7 @@ class SeveralHostsTest extends OnEachServer {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
 
     BrokenHost() throws IOException {
-      Calls.inBackground(this::refuseAll);
+      DatabaseCalls.inBackground(this::refuseAll);
     }
 
     int port() {

@@ -269,13 +269,13 @@ class StuckUpdateTest extends OnEachServer {
         new JdbcTarget(
             Server.database(server.process().url(), "{}"),
             () -> Usage.NEW,
-            way ->
+            strategy ->
                 Reflection.newProxy(
-                    Way.class,
+                    WriteStrategy.class,
                     (proxy, method, arguments) -> {
                       fault.accept(Arrays.toString(arguments));
                       try {
-                        return method.invoke(way, arguments);
+                        return method.invoke(strategy, arguments);
                       } catch (InvocationTargetException thrown) {
                         throw thrown.getCause();
                       }

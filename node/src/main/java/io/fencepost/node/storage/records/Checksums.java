@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Splitter;
-import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.node.base.DamagedDataException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

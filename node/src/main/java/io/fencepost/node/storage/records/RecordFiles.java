@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.core.port.Storage.Visitor;
-import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.storage.records.Memtable.Change;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;

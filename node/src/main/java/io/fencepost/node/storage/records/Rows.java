@@ -1,6 +1,6 @@
 package io.fencepost.node.storage.records;
 
-import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.node.base.DamagedDataException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;

@@ -1,7 +1,7 @@
 package io.fencepost.node.storage.records;
 
 import com.google.common.io.MoreFiles;
-import io.fencepost.node.replication.DamagedDataException;
+import io.fencepost.node.base.DamagedDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;

@@ -1,0 +1,44 @@
+package io.fencepost.client;
+
+import io.fencepost.protocol.Read;
+import io.fencepost.protocol.Request;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+final class ReadOperation extends Operation<EntityRecord> {
+  private final RetryingRequest call;
+
+  ReadOperation(Session session, String entity, Options options, Executor executor) {
+    super(session, entity, options, executor);
+    call =
+        call(session.router(), entity, this::succeed, this::fail).asNewWork(this::remainingNanos);
+  }
+
+  /** Gives a record that was the latest at some moment after the call was dispatched. */
+  static RetryingRequest call(
+      ShardRouter router,
+      String entity,
+      Consumer<EntityRecord> onRecord,
+      Consumer<FencepostException> onFailure) {
+    return new RetryingRequest(
+        router,
+        entity,
+        route -> request(),
+        response -> onRecord.accept(EntityRecord.of(response.getRecord())),
+        onFailure);
+  }
+
+  static Request.Builder request() {
+    return Request.newBuilder().setRead(Read.getDefaultInstance()).setAllowUnknownParts(true);
+  }
+
+  @Override
+  void begin() {
+    call.dispatch();
+  }
+
+  @Override
+  FencepostException withdraw() {
+    return call.abandon();
+  }
+}

@@ -1,0 +1,190 @@
+package io.fencepost.core.courier;
+
+import com.google.common.base.Ascii;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.MemoryQueue;
+import io.fencepost.core.state.QueueEntry;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.QueueControl;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes down what the database confirmed, and logs it now and then, which trims the queue on every
+ * replica.
+ *
+ * <p>It is also the leader, here, that moves old entries from the line to the backlog. So it always
+ * knows in which of the two a confirmed entry will be when its record is replayed, and can name
+ * each exactly once, in a way that a replica can act on without reading.
+ */
+final class DeliveryProgress {
+  private static final long MAX_LINE_BYTES = 8 << 20;
+  private static final int MAX_MESSAGE_CHARS = 500;
+
+  private final ApplyQueue queue;
+  private final Chains chains;
+  private final ProgressLog log;
+  private final RestoreDetector restoreDetector;
+  private final List<Long> positions = new ArrayList<>();
+  private Progress.Builder draft = Progress.newBuilder();
+  private List<Chain> named = new ArrayList<>();
+
+  /** Entries below this position will have left the line before the draft is replayed. */
+  private long shelvedBelow;
+
+  private @Nullable QueueEntry lastConfirmed;
+  private long draftEntries;
+  private long draftBytes;
+  private long untrimmedEntries;
+  private long untrimmedBytes;
+
+  DeliveryProgress(
+      ApplyQueue queue, Chains chains, ProgressLog log, RestoreDetector restoreDetector) {
+    this.queue = queue;
+    this.chains = chains;
+    this.log = log;
+    this.restoreDetector = restoreDetector;
+  }
+
+  /** What the queue holds, less what is confirmed and only waits to be trimmed. */
+  long pendingEntries() {
+    return queue.count() - untrimmedEntries;
+  }
+
+  long pendingBytes() {
+    return queue.bytes() - untrimmedBytes;
+  }
+
+  /** How much a replica will have to delete from disk for the draft. */
+  int draftDeletions() {
+    return draft.getConfirmedBacklogCount();
+  }
+
+  void confirmed(Chain chain, QueueEntry entry) {
+    if (entry.position() >= shelvedBelow) {
+      positions.add(entry.position());
+    } else {
+      draft.addConfirmedBacklog(entry.toId());
+      keepUntilReplayed(chain);
+    }
+    lastConfirmed = entry;
+    draftEntries++;
+    draftBytes += entry.bytes();
+    untrimmedEntries++;
+    untrimmedBytes += entry.bytes();
+  }
+
+  /** All that one batch's answer confirmed has been written down. */
+  void endBatch() {
+    if (lastConfirmed != null) {
+      restoreDetector.confirmed(lastConfirmed);
+      lastConfirmed = null;
+    }
+  }
+
+  /** A deposed leader may get this far, but its record never reaches the log. */
+  void park(Chain chain, QueueEntry entry, ParkedChain.Reason reason, Answer answer) {
+    chains.park(chain);
+    draft.addParked(
+        ParkedChain.newBuilder()
+            .setEntity(chain.entity)
+            .setToken(entry.token())
+            .setReason(reason)
+            .setDatabaseToken(answer.getToken())
+            .setMessage(Ascii.truncate(answer.getMessage(), MAX_MESSAGE_CHARS, "...")));
+    keepUntilReplayed(chain);
+  }
+
+  /** The chain stays parked until that is replayed. */
+  void unpark(Chain chain) {
+    chain.unreplayed++;
+    log.add(
+        QueueControl.newBuilder()
+            .setDatabase(queue.database().getName())
+            .setRetryEntity(chain.entity)
+            .build(),
+        () -> {
+          chain.unreplayed--;
+          chain.parked = false;
+          chains.file(chain);
+        });
+  }
+
+  /** Logs the draft, and with it shelves what was committed before that log time. */
+  void flush(long shelveBeforeMillis, String sweptTo) {
+    Collections.sort(positions);
+    List<QueueEntry> shelving = toShelve(shelveBeforeMillis);
+    if (draftEntries == 0 && named.isEmpty() && shelving.isEmpty()) {
+      return;
+    }
+    if (!shelving.isEmpty()) {
+      shelvedBelow = shelving.get(shelving.size() - 1).position() + 1;
+      draft.setShelveBelow(shelvedBelow);
+    }
+    if (draftDeletions() > 0) {
+      draft.setSweptTo(sweptTo);
+    }
+    addRanges();
+    restoreDetector.addWitnessesTo(draft);
+    List<Chain> kept = named;
+    long entries = draftEntries;
+    long bytes = draftBytes;
+    log.add(
+        draft.setDatabase(queue.database().getId()).build(),
+        () -> replayed(kept, shelving, entries, bytes));
+    draft = Progress.newBuilder();
+    named = new ArrayList<>();
+    positions.clear();
+    draftEntries = 0;
+    draftBytes = 0;
+  }
+
+  private void replayed(List<Chain> kept, List<QueueEntry> shelved, long entries, long bytes) {
+    untrimmedEntries -= entries;
+    untrimmedBytes -= bytes;
+    shelved.forEach(chains::shelved);
+    for (Chain chain : kept) {
+      chain.unreplayed--;
+      chains.file(chain);
+    }
+  }
+
+  private void keepUntilReplayed(Chain chain) {
+    chain.unreplayed++;
+    named.add(chain);
+  }
+
+  private List<QueueEntry> toShelve(long beforeMillis) {
+    MemoryQueue line = queue.line();
+    List<QueueEntry> shelving = new ArrayList<>();
+    long bytesLeft = line.bytes() - untrimmedBytes;
+    for (QueueEntry entry : line.between(0, Math.min(shelvedBelow, line.end()))) {
+      bytesLeft -= entry.bytes();
+    }
+    for (long position = Math.max(shelvedBelow, line.start()); position < line.end(); position++) {
+      QueueEntry entry = line.get(position);
+      if (entry != null && Collections.binarySearch(positions, position) < 0) {
+        if (entry.timeMillis() >= beforeMillis && bytesLeft <= MAX_LINE_BYTES) {
+          break;
+        }
+        shelving.add(entry);
+        bytesLeft -= entry.bytes();
+      }
+    }
+    return shelving;
+  }
+
+  private void addRanges() {
+    int first = 0;
+    for (int i = 0; i < positions.size(); i++) {
+      if (i + 1 == positions.size() || positions.get(i + 1) != positions.get(i) + 1) {
+        draft.addConfirmedRanges(positions.get(first)).addConfirmedRanges(positions.get(i));
+        first = i + 1;
+      }
+    }
+  }
+}

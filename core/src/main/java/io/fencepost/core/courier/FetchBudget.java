@@ -1,0 +1,44 @@
+package io.fencepost.core.courier;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Bounds what all of a reign's couriers have read of their backlogs. Each may always hold a batch,
+ * and more while it holds less than is free, so that slow ones leave as much as each of them has.
+ * Databases that are down get only the first half of that room, and give back what they read before
+ * once it is scarce.
+ */
+public final class FetchBudget {
+  private static final long MOST_OF_ONE_BYTES = 16 << 20;
+  private static final long MOST_OF_ALL_BYTES = 64 << 20;
+  private static final int USUAL_READ_BYTES = 4 << 20;
+  private static final int SMALL_READ_BYTES = Batch.FULL_BYTES / 2;
+
+  private final List<CatchUp> readers = new ArrayList<>();
+
+  void add(CatchUp reader) {
+    readers.add(reader);
+  }
+
+  /** After how many bytes a courier's next read must end, or 0 if it may begin none. */
+  int roomToRead(long queuedBytes, long heldBytes, boolean mayBeDown) {
+    if (heldBytes >= MOST_OF_ONE_BYTES) {
+      return 0;
+    }
+    long mostOfAll = mayBeDown ? MOST_OF_ALL_BYTES / 2 : MOST_OF_ALL_BYTES - heldBytes;
+    if (queuedBytes <= Batch.FULL_BYTES || bytesOfAll() < mostOfAll) {
+      return USUAL_READ_BYTES;
+    }
+    return heldBytes < Batch.FULL_BYTES ? SMALL_READ_BYTES : 0;
+  }
+
+  /** This is well beyond what those that are down may read, so they do not read it again. */
+  boolean isScarce() {
+    return bytesOfAll() > MOST_OF_ALL_BYTES - MOST_OF_ONE_BYTES;
+  }
+
+  private long bytesOfAll() {
+    return readers.stream().mapToLong(CatchUp::bytesInHand).sum();
+  }
+}

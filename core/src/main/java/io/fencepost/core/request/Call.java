@@ -1,0 +1,83 @@
+package io.fencepost.core.request;
+
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.RowWait;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that has passed {@link RequestCheck}, and whom to answer.
+ *
+ * @param digest sums up a commit's or a patch's content; 0 for other requests
+ * @param flaw why a commit must be refused if its grant is still open
+ * @param unseen the importing databases whose rows of the entity this request goes ahead without
+ */
+public record Call(
+    Request request, Caller caller, long digest, @Nullable Failure flaw, List<Database> unseen) {
+  /** Does the hashing and parsing, so call it before the request reaches the shard's thread. */
+  public static Call of(Request request, Caller caller) {
+    Failure flaw = RequestCheck.repeatedNameIn(request.getCommit());
+    return new Call(request, caller, Digest.of(request), flaw, List.of());
+  }
+
+  public Call without(List<Database> databases) {
+    return new Call(request, caller, digest, flaw, databases);
+  }
+
+  /** These replace the waits that it came with. */
+  public Call after(List<RowWait> waits) {
+    if (waits.equals(request.getRowWaitsList())) {
+      return this;
+    }
+    Request waited = request.toBuilder().clearRowWaits().addAllRowWaits(waits).build();
+    return new Call(waited, caller, digest, flaw, unseen);
+  }
+
+  /**
+   * The names of the parts that its answer cannot show. A record that has the part knows it,
+   * whenever it came by it.
+   */
+  public List<String> unknownParts(IntPredicate hasPart) {
+    return unseen.isEmpty()
+        ? List.of()
+        : unseen.stream().filter(it -> !hasPart.test(it.getId())).map(Database::getName).toList();
+  }
+
+  /** All that it takes to answer a write from its receipt, or to refuse it. */
+  public Call withoutParts() {
+    Request.Builder bare = request.toBuilder();
+    if (request.hasCommit()) {
+      bare.getCommitBuilder().clearUpdates();
+    } else if (request.hasPatch()) {
+      bare.getPatchBuilder().clearParts();
+    }
+    return new Call(bare.build(), caller, digest, flaw, unseen);
+  }
+
+  /** What keeping it costs, roughly. */
+  public int bytes() {
+    return request.getSerializedSize();
+  }
+
+  public String entity() {
+    return request.getEntity();
+  }
+
+  public void answer(Response.Builder response) {
+    caller.answer(response.setId(request.getId()).build());
+  }
+
+  /** A caller who is sent to another leader takes along how long it has waited for rows. */
+  public void fail(Failure failure) {
+    Response.Builder response = Response.newBuilder().setFailure(failure);
+    if (failure.getCode() == Code.NOT_LEADER) {
+      response.getFailureBuilder().addAllRowWaits(request.getRowWaitsList());
+    }
+    answer(response);
+  }
+}

@@ -1,329 +1,0 @@
-# The bugs, one by one
-
-Each file says how its bug showed, what caused it, how it was fixed and at what cost, and which test shows it.
-The bugs that are still open are [the README's known issues](../README.md#known-issues).
-
-- [C1. Two patches with one write id stopped a leader](bug-C1-write-id-stops-every-node.md)
-- [C2. Small patches of large parts exhausted the leader's heap](bug-C2-small-patches-exhaust-the-heap.md)
-- [C3. Costly patches hung every read and lock, long after their client had left](bug-C3-patches-hang-reads-and-locks.md)
-- [C4. Field names stayed in the heap for good](bug-C4-field-names-exhaust-the-heap.md)
-- [C5, G16. One mistyped store address stopped every node, for good](bug-C5-store-address-stops-every-node.md)
-- [C6. One parked entity ended up refusing all updates of a healthy database](bug-C6-one-parked-entity-refuses-all.md)
-- [C7. Waiting patches pass the backlog's budget](bug-C7-waiting-patches-pass-the-budget.md)
-- [C8. Copies of a waiting patch were kept outside every budget](bug-C8-abandoned-copies-exhaust-the-heap.md)
-- [C9. A backlog's age forgets a pause of the nodes](bug-C9-lag-forgets-a-pause.md)
-- [C10. A capped catch-up starved live updates, and overran its cap](bug-C10-capped-catch-up-starves-live-updates.md)
-- [D1. An import took rows for deleted, and resync then deleted them](bug-D1-import-whole-part-deletes-rows.md)
-- [D2. Mapping one more column erased it in every row](bug-D2-new-mapped-column-is-erased.md)
-- [D3. A SELECT ran only as far as its first row](bug-D3-select-statement-runs-for-one-row.md)
-- [D5=G6, D4 and D7. A fence had no owner](bug-D5-a-fence-has-an-owner.md)
-- [D6. A driver that replayed a transaction turned the fence back](bug-D6-fence-advances-conditionally.md)
-- [D8. Importing large rows ran a node out of memory](bug-D8-import-of-large-rows-stops-nodes.md)
-- [D9. One entity's key made verify and resync fail for ever](bug-D9-one-key-blocks-resync.md)
-- [D10. An import changed times and nulls](bug-D10-import-changes-times.md)
-- [D11. A paused database was still written to, and its tables were made](bug-D11-paused-database-is-touched.md)
-- [D12. After the way back, a second import could not end](bug-D12-second-migration-never-ends.md)
-- [D13. Verify agreed although mapped columns differed](bug-D13-verify-agrees-wrongly.md)
-- [D14. A deletion that PostgreSQL dropped counted as delivered](bug-D14-dropped-deletion-counts-as-delivered.md)
-- [D15. The check missed an unlogged partition](bug-D15-check-misses-unlogged-partition.md)
-- [D16. Two databases could be mapped to one table](bug-D16-two-databases-share-a-row.md)
-- [D17. A plain INSERT into a table without transactions repeated updates](bug-D17-statement-on-table-without-transactions.md)
-- [D18. A missing fence table was made anew, and one that was just being made was called missing](bug-D18-first-use-of-the-fence.md)
-- [D19. Twenty rejections hid the alarm for a database that was behind](bug-D19-rejections-hide-the-alarm.md)
-- [D20. Verify said "agrees" of a table that lacked every row](bug-D20-verify-agrees-while-parked.md)
-- [D21. Resync reported agreement for a database that was ahead](bug-D21-resync-agrees-while-ahead.md)
-- [D22. A delivery changed a value's meaning](bug-D22-delivery-changes-values.md)
-- [D23. An invalid unique index passed the check, and one row overwrote another](bug-D23-invalid-unique-index-passes.md)
-- [F1. Unfinished gRPC calls used up a node's direct memory](bug-F1-unfinished-grpc-calls-exhaust-memory.md)
-- [F2, PR2. One start could end another's, if they shared the temporary folder](bug-F2-neighbour-stops-a-starting-node.md)
-- [F3. A failure did not explain itself, and hid all later modules](bug-F3-a-failure-does-not-explain-itself.md)
-- [F4. `DeliveryTest` counted another test's deadlock](bug-F4-a-test-counted-anothers-deadlock.md)
-- [F5. The benchmark's tests took 12 to 16 GB each, and an added node met its fault before it had joined](bug-F5-an-added-node-met-its-fault-too-early.md)
-- [F6. One unplanned election failed many tests](bug-F6-an-unplanned-election-fails-tests.md)
-- [F7. The test of gigabytes could time out, and a shard read records for callers that had gone](bug-F7-the-test-of-gigabytes.md)
-- [F8. `bench` was clean when a node died by itself](bug-F8-bench-clean-with-a-dead-node.md)
-- [F9. Torture excused later crashes](bug-F9-torture-excuses-later-crashes.md)
-- [F10. Torture did not judge promise 5, the reported lag, or its own clients](bug-F10-torture-skips-promises.md)
-- [G1. One mistyped replication address stopped every node, for good](bug-G1-mistyped-address-stops-all.md)
-- [G2. An override reached a node of another cluster at a dead member's address](bug-G2-override-reaches-other-cluster.md)
-- [G5. Status called a node `up` that got no entries at all](bug-G5-cut-off-replica-is-up.md)
-- [G7. Two clusters with one id mixed their logs](bug-G7-two-foundings-one-id.md)
-- [G8. A drain filled a voter's disk and stopped it](bug-G8-drain-fills-a-voters-disk.md)
-- [G9. The guard took one node's answer for another's](bug-G9-wrong-node-answers-the-guard.md)
-- [G10. A repeated `shards split` splits again](bug-G10-repeated-split.md)
-- [G11. Two lost disks passed for "never held", and the shard went on by itself](bug-G11-lost-disks-pass-for-new.md)
-- [G12, G3. A silent node's charter and shards won over what was done after an override](bug-G12-silent-nodes-charter-wins.md)
-- [G14. An override threw away the last copy of half a shard](bug-G14-override-drops-the-last-copy.md)
-- [G15. Bridging a gap put values out of order, and two more dead ends for an operator](bug-G15-bridging-reorders-values.md)
-- [H1. A node sent any file to any host](bug-H1-any-file-to-any-host.md)
-- [J1, J2. The answers of HTTP and of single gRPC calls filled the heap](bug-J1-answers-exhaust-the-heap.md)
-- [J3. Without a locale, the command saves damaged text](bug-J3-command-mangles-text.md)
-- [J4. A value given to a Java patch can inject operations](bug-J4-patch-value-injects-operations.md)
-- [J5. The Java client turns half a surrogate pair into a question mark](bug-J5-lone-surrogates-merge-keys.md)
-- [J6. The Java client crashed beside Netty 4.1, and beside protobuf 3](bug-J6-client-beside-spring-boot-3.md)
-- [J7. Committing nothing succeeds on a dead grant](bug-J7-empty-commit-on-a-dead-grant.md)
-- [J8. An update inherits a grant that is older than its call](bug-J8-stale-update-after-a-late-grant.md)
-- [J9. A repeated JSON name is accepted from Java](bug-J9-repeated-json-names.md)
-- [J10. Conditions in a request are silently ignored](bug-J10-conditions-silently-ignored.md)
-- [J11. gRPC does not forward](bug-J11-grpc-does-not-forward.md)
-- [J12. One idempotency key, from Java and over HTTP, runs twice](bug-J12-one-key-runs-twice.md)
-- [J13. "Never written" may be cached](bug-J13-not-found-may-be-cached.md)
-- [J14. `edit` misjudges what differs](bug-J14-edit-misjudges-what-differs.md)
-- [J15. One bad update and one broken connection make a whole turn unknown](bug-J15-bad-sibling-makes-all-unknown.md)
-- [J16. The repeat of a saved patch is reported as refused](bug-J16-saved-patch-reported-refused.md)
-- [J17. A patch that only tests a part writes it again](bug-J17-a-test-writes-its-part.md)
-- [J18. The 504's own advice doubles a patch](bug-J18-read-does-not-settle-a-patch.md)
-- [J20. One stall stops a busy entity for good](bug-J20-hung-up-waiters-stall-an-entity.md)
-- [N1. After a split, `BACKLOG_FULL` for a backlog that did not fill its budget](bug-N1-budget-after-a-split.md)
-- [N20. The independent checker healed a cut early](bug-N20-checker-heals-a-cut-early.md)
-- [N70. A script cannot tell a refusal from an unknown outcome](bug-N70-exit-code-hides-unknown.md)
-- [N71. A new client's first patch is too old](bug-N71-first-patch-too-old.md)
-- [N72. A repeated name leaves a shared commit unknown](bug-N72-repeated-name-makes-siblings-unknown.md)
-- [N80. A node from an earlier override could win over a later one](bug-N80-earlier-override-wins.md)
-- [N100. A node that refuses an alias passes for silent](bug-N100-refused-alias-passes-for-silence.md)
-- [N101. `edit` cannot change a part that has an escape of half a surrogate pair](bug-N101-edit-refuses-an-escaped-half-pair.md)
-- [N110. `database check` failed while another node was slow to make the tables](bug-N110-slow-turn-fails-the-check.md)
-- [N111. During a rolling upgrade, a shard's first update for a real database waited for the last old leader](bug-N111-upgrade-holds-first-updates.md)
-- [N112. `check` passed an account that could not use the stamp's table](bug-N112-check-passes-an-unusable-stamp.md)
-- [N120. A procedure that writes a table without transactions repeats updates](bug-N120-procedure-writes-a-table-without-transactions.md)
-- [N121. A procedure that writes an unlogged table loses updates in a crash](bug-N121-procedure-writes-an-unlogged-table.md)
-- [N122. A department's statement gives an `ENUM` a number](bug-N122-statement-gives-an-enum-a-number.md)
-- [N124. Resync deletes a row that an earlier version adopted as a deletion, if it had a token](bug-N124-adopted-deletion-with-a-token.md)
-- [N125. An adopted part whose replaced value was cleaned away passed for a blank one](bug-N125-cleaned-part-passes-for-blank.md)
-- [N126. The nodes that a replica waits for were named in any order](bug-N126-awaited-nodes-in-any-order.md)
-- [N130. A process with a fast clock deleted another's copy of RocksDB](bug-N130-fast-clock-deletes-a-live-library.md)
-- [N140. A fast clock let an earlier override win](bug-N140-fast-clock-lets-earlier-override-win.md)
-- [N141. Tokens went back if a database was down during an override](bug-N141-tokens-go-back-while-a-database-is-down.md)
-- [N142. A silent node that returned during an override took keys out of service](bug-N142-silent-node-returns-during-an-override.md)
-- [N150. A node that had missed a split counted as a lost disk if it started slowly](bug-N150-missed-split-counts-as-lost-disk.md)
-- [N151. `fencepost store` gave up on a running store after five seconds](bug-N151-store-command-gives-up-early.md)
-- [N160. Padded messages on the replication port filled the heap](bug-N160-padded-frame-on-the-replication-port.md)
-- [N161. A damaged stamp counted as a lost disk](bug-N161-damaged-stamp.md)
-- [N162. An outdated copy could be taken back in place of a lost replica](bug-N162-outdated-copy-taken-back.md)
-- [N180. An empty fence that was made by hand lets an update take effect twice](bug-N180-hand-made-fence-repeats-an-update.md)
-- [N181. A fence that cannot be stamped still passes one database's tokens for another's](bug-N181-unstamped-fence-is-shared.md)
-- [N182. A deposed leader writes after `database pause` has returned](bug-N182-deposed-leader-writes-after-pause.md)
-- [N183. The old owner's commit lands after `database take-over`](bug-N183-old-owner-commits-after-take-over.md)
-- [N184. A slow node makes a used fence anew](bug-N184-slow-node-remakes-a-fence.md)
-- [N190. An outdated copy could still be taken back until the next start](bug-N190-outdated-copy-outlives-a-rebuild.md)
-- [N191. A message on the replication port could still hold an endless list](bug-N191-closed-enum-keeps-unknown-numbers.md)
-- [N200, N201. Ended streams and the replication port held unread answers outside every budget](bug-N200-unread-bytes-outside-the-budget.md)
-- [N220. A restored cluster of one node lets its tokens go back](bug-N220-restored-sole-node-repeats-tokens.md)
-- [N222. A crash could lose the note that a node had never held a child](bug-N222-crash-before-the-never-held-note.md)
-- [N230. After the disks went back in time, a repeated token could still pass for delivered](bug-N230-repeated-token-passes-for-delivered.md)
-- [N231. A restore took the mark of a pause away, and a deposed leader then wrote](bug-N231-restore-takes-the-pauses-mark-away.md)
-- [N240. A table without transactions that the account cannot see repeats updates](bug-N240-unseen-table-without-transactions.md)
-- [N241. An update replaces a row that an earlier version adopted as a deletion, if it had a token](bug-N241-update-of-an-adopted-deletion-with-a-token.md)
-- [N242. Whoever could check a database could have another's password sent to any host](bug-N242-password-goes-to-any-host.md)
-- [N243. `database check` still ran SQL of the caller's](bug-N243-check-runs-hidden-sql.md)
-- [N244. `--force` and `init` let two databases share a table](bug-N244-shared-table-by-force-or-init.md)
-- [N245. An import and a patch took a blank part for a part](bug-N245-blank-part-counts-as-present.md)
-- [N260. A log that was cut during a read made the node open its replicas anew](bug-N260-log-cut-under-a-read.md)
-- [N261. A step's outcome outlived the reign that heard it](bug-N261-outcome-outlives-its-reign.md)
-- [N262. From 256 shards on a node, some replicas could never connect](bug-N262-too-few-wires-for-many-shards.md)
-- [N263. An import of very large rows ran out of time](bug-N263-import-of-large-rows-times-out.md)
-- [N270. After an override of two lost disks, the child of every split waited](bug-N270-split-after-two-lost-disks.md)
-- [N271. The slower of two imports said that the import had not ended](bug-N271-two-imports-at-once.md)
-- [N300. A trigger that defers another hides a write to an unlogged table](bug-N300-trigger-defers-another.md)
-- [N301. An `ENUM` takes digits that are no member for a position](bug-N301-text-that-is-no-member.md)
-- [N310. A batch that a freeze had interrupted went on after a pause and a restore](bug-N310-frozen-batch-goes-on-after-a-restore.md)
-- [N320. Refused gRPC calls were kept at their parsed size, uncounted](bug-N320-refused-calls-kept-uncounted.md)
-- [N330, N331. An application could pose as a node, and a certificate could name two roles](bug-N330-an-application-poses-as-a-node.md)
-- [N340. A deposed leader showed a deleted part](bug-N340-deposed-leader-shows-a-deleted-part.md)
-- [N341. A delivery kept all the rows that it was about to change in memory](bug-N341-delivery-keeps-large-rows.md)
-- [N350. Two tails that are damaged in one power cut lose an update](bug-N350-two-tails-damaged-in-a-power-cut.md)
-- [N360. Overrides in the middle of an upgrade rested on the clock](bug-N360-overrides-in-mid-upgrade.md)
-- [N370. A restarted node took its shards back before anyone could call it](bug-N370-node-leads-before-it-answers.md)
-- [N390. One late heartbeat makes a snapshot's copy begin again](bug-N390-late-heartbeat-restarts-a-copy.md)
-- [N391. A pause of seconds makes a snapshot's copy begin again](bug-N391-long-pause-restarts-a-copy.md)
-- [N420. `database pause` rested on a deposed leader's clock](bug-N420-pause-rested-on-a-clock.md)
-- [N440. An update that drew a lost token left a wrong value with no alarm](bug-N440-lost-token-is-drawn-again.md)
-- [N441. Two old disks at once lose updates](bug-N441-two-old-disks.md)
-- [N442. A lost token that is drawn again can skip a department's statement](bug-N442-lost-token-meets-a-statement.md)
-- [N443. The alarm for another value hid that a database went back in time](bug-N443-one-alarm-hides-another.md)
-- [N460. A procedure turns the sync of PostgreSQL's commit off](bug-N460-procedure-turns-the-sync-off.md)
-- [N461. `database set` can share the table of a database that is silent](bug-N461-set-beside-a-silent-database.md)
-- [N462. Under MariaDB's `sql_mode=ORACLE`, a NULL timestamp was misread](bug-N462-null-in-oracles-mode.md)
-- [N480. A busy peer is taken for a silent one](bug-N480-busy-peer-taken-for-silent.md)
-- [N481. A node that sends a snapshot stalls, because JRaft loads before its settings](bug-N481-engine-loads-before-its-settings.md)
-- [N500. Abandoned requests added up over a node's shards](bug-N500-abandoned-requests-add-up-over-shards.md)
-- [N501, N502, N503. Long lists, and the work of cancelled calls, were outside the memory account](bug-N501-operators-calls-outside-the-account.md)
-- [N504. A budget that shrank below a parked chain refused all of a healthy database's updates](bug-N504-budget-shrinks-below-a-parked-chain.md)
-- [N520. A row's key could steer the operator's terminal](bug-N520-row-steers-the-terminal.md)
-- [N521. One message on the replication port took half a minute to parse](bug-N521-one-message-costs-half-a-minute.md)
-- [N540. A long number in a mapped field's name stopped every node](bug-N540-number-in-a-pointer-stops-nodes.md)
-- [N541. The Java client mixed two clusters with one id](bug-N541-client-mixes-two-clusters-with-one-id.md)
-- [N542. A row with an empty key was listed for ever](bug-N542-empty-key-is-listed-for-ever.md)
-- [N551. An import skipped rows whose key had a collation without padding](bug-N551-keys-without-padding-are-skipped.md)
-- [N552. A command whose output was lost exited with 0](bug-N552-lost-output-passes-for-success.md)
-- [N553. An upgrade to HTTP/2 hung if the request had `Expect: 100-continue`](bug-N553-upgrade-hangs-with-expect.md)
-- [N555. The guide had no whole way back from a backup older than a take-over](bug-N555-restore-from-before-a-take-over.md)
-- [N570. After an override that lowered a floor, a split still waited for the dead node](bug-N570-split-after-a-lowered-floor.md)
-- [N571. A listing still began again if a key sorted before the empty one](bug-N571-page-ends-with-the-empty-key.md)
-- [N572. A hidden row still passed for absent behind a view, and in the ready-made table](bug-N572-policy-behind-a-view-or-on-the-ready-made-table.md)
-- [N573. More than eight pauses at once blamed healthy nodes](bug-N573-many-pauses-at-once.md)
-- [N590. An old write id that waited long lost its receipt early](bug-N590-old-write-id-waits-long.md)
-- [N600. An outage of many databases filled the leader's heap](bug-N600-outage-of-many-databases-exhausts-the-heap.md)
-- [N601. Waiting for the lock used up a patch's receipt](bug-N601-waiting-uses-up-a-receipt.md)
-- [N620. A reload turned the sync of PostgreSQL's commits off](bug-N620-reload-turns-synchronous-commit-off.md)
-- [N621. A row that a policy hides passed for absent](bug-N621-policy-hides-a-row.md)
-- [N622. MariaDB's statements got a fraction as text](bug-N622-fraction-is-bound-as-text.md)
-- [N623. A deferred trigger changed a row after it was read back](bug-N623-deferred-trigger-changes-the-row.md)
-- [N624. Day and month were swapped](bug-N624-date-order-of-the-database-is-lost.md)
-- [N625. One key that the encoding lacks stopped every resync](bug-N625-one-key-beyond-the-encoding.md)
-- [N626. An update that a trigger undid counted as delivered](bug-N626-trigger-returns-the-old-row.md)
-- [N627. Deletions parked after the key column was widened](bug-N627-key-column-is-altered.md)
-- [N640. Resync skipped a deletion, and said that the database agreed](bug-N640-resync-skips-a-deletion.md)
-- [N641. Rows passed for absent while an importing database was restored](bug-N641-restore-of-an-importing-database.md)
-- [N642. `database remove` dropped the only copy of updates after a restore](bug-N642-remove-after-a-restore.md)
-- [N643. After a lost fence, Fencepost's own rows passed for unadopted](bug-N643-lost-fence-makes-own-rows-unadopted.md)
-- [N644. A key column could not be renamed](bug-N644-renamed-key-column.md)
-- [N645. Resync of a slow database left entities behind](bug-N645-slow-resync-leaves-entities-behind.md)
-- [N646. Long after an override, a split beside a dead node stopped half of the shard](bug-N646-split-after-an-override.md)
-- [N670. A number with an exponent was taken for an ENUM's position](bug-N670-exponent-is-taken-for-a-position.md)
-- [N671. Deferred triggers ran early for the rest of a batch](bug-N671-deferred-triggers-stay-immediate.md)
-- [N672. Mapping one more column raised a false alarm](bug-N672-new-column-raises-the-alarm.md)
-- [N673. A repeat did not wait for the synchronous standby](bug-N673-repeat-does-not-wait-for-the-standby.md)
-- [N680. The pause of a hung, importing database blamed healthy nodes](bug-N680-pause-of-a-hung-importing-database.md)
-- [N681. Nodes made a table in a paused database that was importing](bug-N681-paused-database-gets-tables.md)
-- [N690. Databases that failed while they caught up starved a healthy one](bug-N690-down-databases-starve-a-catch-up.md)
-- [N691. Two entities that are parked one after the other can stop the others (open)](bug-N691-parked-entities-stop-the-others.md)
-- [N700. Mapping another table raised a false alarm](bug-N700-new-table-raises-the-alarm.md)
-- [N701. MariaDB cut a number off at its exponent](bug-N701-exponent-is-cut-off.md)
-- [N702. A parameter of the URL could lead to another database's table](bug-N702-parameter-leads-to-anothers-table.md)
-- [N710. Deleted keys could not follow a key column from text to UUIDs](bug-N710-key-column-becomes-uuid.md)
-- [N711. Every batch with a deletion waited behind a backup](bug-N711-alter-waits-behind-a-backup.md)
-- [N712. A backup can keep the note that only the fence was lost](bug-N712-backup-keeps-the-note-of-a-lost-fence.md)
-- [N720. A policy on the ready-made table parked entities after a failover](bug-N720-policy-parks-after-a-failover.md)
-- [N721. A number with an exponent was taken for bits, or lost its spelling](bug-N721-exponent-into-bit-or-select.md)
-- [N722. The same policy turned the alarm for a restore off](bug-N722-policy-silences-the-restore-alarm.md)
-- [N730. A repeat parked after the key column had changed its type](bug-N730-repeat-meets-unaligned-deleted-keys.md)
-- [N731. A BIT column parked a number that was meant for another](bug-N731-bit-flag-parks-a-double.md)
-- [N740. A read waited 3.7 s for an importing database that was away](bug-N740-change-of-leader-doubles-the-wait-for-a-row.md)
-- [N750. Closed streams kept their unfinished frames, and filled the heap](bug-N750-closed-streams-keep-their-frames.md)
-- [N760. After a split, patches with an idempotency key were refused for a day or two](bug-N760-split-doubles-the-receipts.md)
-- [N761. While a slow database caught up, some fresh updates waited for the whole backlog](bug-N761-slow-catch-up-starves-live-updates.md)
-- [N770. A PostgreSQL statement cut values to a column's old type](bug-N770-altered-column-keeps-its-old-type.md)
-- [N771. Under a fail-over URL, a new session lacked Fencepost's settings](bug-N771-driver-reconnects-without-settings.md)
-- [N772. `database check` missed a sequence that the account may not use](bug-N772-check-misses-a-sequence.md)
-- [N773. Under a fail-over URL, a reset lost an update](bug-N773-reset-loses-a-transaction-silently.md)
-- [N774. A trigger saw a time of the other season an hour off](bug-N774-trigger-sees-another-season.md)
-- [N775 and N776. A dead PostgreSQL session was not always ended](bug-N775-dead-session-is-never-ended.md)
-- [N777. `database check` missed a binary log of statements](bug-N777-check-misses-a-log-of-statements.md)
-- [N778. Two minus signs cut off a statement's WHERE](bug-N778-two-signs-taken-for-a-comment.md)
-- [N779. A fast clock made a locked table pass for a locked row](bug-N779-fast-clock-hides-a-locked-table.md)
-- [N780. After an upgrade, imported rows with money or a BLOB took no update](bug-N780-upgrade-parks-money-and-blobs.md)
-- [N781. An import kept its place over a restore](bug-N781-import-keeps-its-place-over-a-restore.md)
-- [N782. An update that was given up hid a lost row](bug-N782-given-up-hides-a-lost-row.md)
-- [N783. A deletion that was given up under cffc0f2 makes the next update park](bug-N783-deletion-given-up-before-the-upgrade.md)
-- [N784. A backup from before a second `add` cannot be resynced (open)](bug-N784-restore-from-before-a-second-add.md)
-- [N785. A decision to keep the row never arrived](bug-N785-keeping-the-row-never-arrives.md)
-- [N787. `verify` could not read a MariaDB that chains its transactions](bug-N787-server-chains-its-transactions.md)
-- [N788. After an upgrade, imported rows with a `jsonb[]` took no update](bug-N788-upgrade-parks-an-imported-array.md)
-- [N789. An update that an earlier version gave up can hide a lost row (open)](bug-N789-earlier-give-up-hides-a-lost-row.md)
-- [N790. A table with another type of key failed the check](bug-N790-another-key-type-fails-the-check.md)
-- [N792. The lists of refused calls stayed in memory](bug-N792-refused-lists-stay-in-memory.md)
-- [N820. A repeat without a row was stuck after the key column had changed its type](bug-N820-repeat-without-a-row.md)
-- [N821. Deleted keys could not follow a key column to a domain](bug-N821-key-column-becomes-a-domain.md)
-- [N822. An import skipped rows, and said that it had adopted every one](bug-N822-deleted-keys-in-another-order.md)
-- [N823. A MariaDB column that had just become a BIT or an ENUM took another value](bug-N823-column-has-just-become-bits.md)
-- [N824. `verify` made Fencepost's tables in a paused database](bug-N824-verify-makes-tables-while-paused.md)
-- [N825. `database remove` dropped the only copy of a row that was ahead](bug-N825-remove-ignores-a-higher-token.md)
-- [N830. An import passed over a ready-made row whose key is empty](bug-N830-import-passes-an-empty-key.md)
-- [N831. `reconcile` printed a row's control characters](bug-N831-reconcile-prints-control-characters.md)
-- [N850. A URL's own `connectTimeout` kept a node from the second host](bug-N850-silent-first-host-with-a-longer-timeout.md)
-- [N851. `database check` refused a database that the binary log leaves out](bug-N851-check-refuses-an-unlogged-database.md)
-- [N852. `database check` demanded a right that a function has for itself](bug-N852-check-refuses-a-sequence-behind-a-function.md)
-- [N860. A repeated `nodes replace` did not declare a dead node gone](bug-N860-repeated-replace-leaves-a-dead-node.md)
-- [N861. A leader's freeze used up the receipts of late commits](bug-N861-freeze-uses-up-a-receipt.md)
-- [N870. After an upgrade, imported rows with some composites take no update (open)](bug-N870-upgrade-parks-an-imported-composite.md)
-- [N880. A deletion that was given up still hid a lost row](bug-N880-given-up-deletion-hides-a-lost-row.md)
-- [N881. A node ended a department's own PostgreSQL sessions](bug-N881-departments-sessions-are-ended.md)
-- [N882. `database remove` dropped a part that a given-up update had left unchecked](bug-N882-remove-drops-a-given-up-part.md)
-- [N883. An update that was given up can hide a row that has gone back (open)](bug-N883-given-up-hides-an-old-row.md)
-- [N884. After an upgrade, what cffc0f2 had written to MariaDB was parked or respelled](bug-N884-upgrade-parks-what-was-written-to-mariadb.md)
-- [N885. An import passed over rows when its keys got another order](bug-N885-import-goes-on-in-another-order.md)
-- [N886. Resync runs `delete` for an entity that the backup has deleted already (open)](bug-N886-resync-deletes-what-the-backup-lacks.md)
-- [N887. `database check` misses a sequence behind a function or a domain (open)](bug-N887-check-misses-a-sequence-behind-a-function.md)
-- [N888. An import passes over a row whose key is `NULL` (open)](bug-N888-import-passes-a-null-key.md)
-- [N889. Without a network card, a refused start said more than one line](bug-N889-warning-without-a-network-card.md)
-- [N890. A backlog did not drain through MariaDB's second host](bug-N890-backlog-behind-a-silent-host.md)
-- [N891. After a fail-over, a few failing entities stopped all others](bug-N891-failing-entities-behind-a-silent-host.md)
-- [N892. A read-only first host was never passed over](bug-N892-read-only-first-host.md)
-- [N893. A waiting request kept its dropped stream's unfinished frame](bug-N893-waiting-request-keeps-a-dropped-frame.md)
-- [N894. `database check` did not look for the table that giving up needs](bug-N894-check-misses-the-table-for-giving-up.md)
-- [N895. `database add` of a mapped MariaDB table failed at random](bug-N895-add-fails-while-a-table-is-made.md)
-- [N896. After an upgrade, a value that looks like an escape gets that meaning (open)](bug-N896-upgrade-takes-a-text-for-an-escape.md)
-- [N897. A primary's short spell of `read_only` diverted updates to its replica](bug-N897-maintenance-diverts-updates.md)
-- [N898. Updates were written into a read-only replica](bug-N898-replica-takes-updates.md)
-- [N899. A key column that was widened under traffic parked later deletions](bug-N899-altered-key-is-missed.md)
-- [N900. `database add` again took a MariaDB that refuses every write](bug-N900-add-misses-a-log-of-statements-again.md)
-- [N910. `reconcile` passed over updates that were acknowledged after its decision](bug-N910-reconcile-passes-later-updates.md)
-- [N911. A refused `reconcile` had committed all the same](bug-N911-refused-reconcile-has-committed.md)
-- [N912. An import passed over the row that it had listed for repair](bug-N912-import-passes-a-repaired-row.md)
-- [N920. A few fresh updates still waited for their shard's whole backlog](bug-N920-fresh-updates-wait-behind-a-burst.md)
-- [N930. `reconcile` could succeed and leave its entity parked](bug-N930-reconcile-leaves-its-entity-parked.md)
-- [N931. The guide to replacing a machine left out the step for `peers`](bug-N931-replaced-sole-node-stays-a-peer.md)
-- [N932. Single updates waited for minutes behind a bulk job](bug-N932-bulk-job-keeps-the-front.md)
-- [N933. A key column that was widened under `read_only` parked a later deletion](bug-N933-read-only-server-delays-an-alteration.md)
-- [N934. During a slow catch-up, an entity's second update can wait behind the backlog (open)](bug-N934-second-update-waits-for-the-backlog.md)
-- [N935. On PostgreSQL, a spell of read-only still parks the deletion of a longer key (open)](bug-N935-read-only-postgres-delays-an-alteration.md)
-- [PR1. A leader that nobody could connect to kept its shard](bug-PR1-unreachable-leader.md)
-- [R1. An old disk beside a lost one lost updates with no alarm](bug-R1-old-disk-and-lost-disk.md)
-- [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](bug-R1-stale-with-a-taken-token.md)
-- [R2, G4. After an override, the returning node acknowledged entries that it did not store](bug-R2-silent-node-returns-ahead.md)
-- [R3. The override did nothing for a replica that had its floor, and could go on without a node that answers](bug-R3-override-does-nothing.md)
-- [R4, G13, R7. An override could give tokens again, or make them go back](bug-R4-second-override-repeats-tokens.md)
-- [R5. A disk from the one-node time served alone, and could displace two good disks](bug-R5-one-node-disk-serves-alone.md)
-- [R6. A damaged last record passed for a torn write](bug-R6-damaged-tail-passes-for-torn.md)
-- [R8. A restart while another node is down stops their shards](bug-R8-restart-while-another-is-down.md)
-- [R9. One flipped bit in a border note deleted keys on all replicas](bug-R9-flipped-bit-in-border-note.md)
-- [R10. Damage in `state/` condemned a sound log](bug-R10-rot-in-state-condemns-sound-log.md)
-- [R11. A failed sync of a received snapshot was ignored](bug-R11-failed-sync-of-received-snapshot.md)
-- [R12. A node that caught up overflowed its disk, and died at every start](bug-R12-catching-up-overflows-the-disk.md)
-- [R13. After one flipped bit, a stand-in store started without writes that it had confirmed](bug-R13-store-drops-confirmed-writes.md)
-- [R14. With an IPv6 replication address, no snapshot could be fetched](bug-R14-no-rebuild-over-ipv6.md)
-- [R15. A machine that is reverted with its memory can lose updates](bug-R15-machine-reverted-with-its-memory.md)
-- [R16. A record file with an earlier file's content passed every check](bug-R16-old-record-file-passes-for-sound.md)
-- [S1. A leader whose disk hung never handed over](bug-S1-hung-disk-keeps-leading.md)
-- [S2. One full disk stopped all writes](bug-S2-one-full-disk-stops-all-writes.md)
-- [S3. The backlog's budget was fixed at a node's start](bug-S3-backlog-budget-fixed-at-start.md)
-- [S4. One update stopped a whole database](bug-S4-one-update-stops-a-database.md)
-- [S5. Four stuck rows stopped a whole database](bug-S5-stuck-rows-stop-a-database.md)
-- [S6. A down database kept a dead node from being replaced](bug-S6-down-database-blocks-a-replacement.md)
-- [S7. An importing database that was away blocked the others](bug-S7-importing-database-blocks-others.md)
-- [S8. A read stopped a node](bug-S8-a-read-stops-a-node.md)
-- [S9. A command in the middle of an upgrade stopped the old nodes](bug-S9-command-in-mid-upgrade.md)
-- [S10. Keyed patches filled the disk outside any budget](bug-S10-receipts-fill-the-disk.md)
-- [S11. Overrides across splits left keys out of service, and a slow copy never ended](bug-S11-overrides-across-splits-and-slow-copies.md)
-- [T1. A benchmark with any fault was clean, whatever failed](bug-T1-any-fault-excuses-failures.md)
-- [T2. The checker's rule for updates that a restore lost was looser than the promise](bug-T2-loose-rule-for-restores.md)
-- [T3. MariaDB's simulated power loss had been softened](bug-T3-softened-power-loss.md)
-- [T4. Two tests of moves could wait in vain](bug-T4-two-tests-of-moves-time-out.md)
-- [T5. `unavailable_ms` could far exceed what a report's windows showed](bug-T5-unavailable-ms-disagrees.md)
-- [W1. `update` returned a stale record after a pause](bug-W1-stale-record-after-a-pause.md)
-- [W2. Import corrupted binary columns on MariaDB](bug-W2-import-corrupts-binary-columns.md)
-- [W3. Key 0 of an `AUTO_INCREMENT` column inserted other rows](bug-W3-key-zero-inserts-other-rows.md)
-- [W4. An override after an import erased a row](bug-W4-override-after-import-erases-a-row.md)
-- [W5. Repairs took effect twice](bug-W5-repairs-take-effect-twice.md)
-- [X1. One patch of 274 bytes stopped every replica, and its shard was lost](bug-X1-one-patch-destroys-a-shard.md)
-- [X2. A page from any site overwrites a record](bug-X2-web-page-overwrites-a-record.md)
-- [X3. With DNS rebinding, a page reads records and gives orders](bug-X3-web-page-reads-records-by-rebinding.md)
-- [X4, J19. Requests that were padded with unknown fields filled the heap](bug-X4-unknown-fields-exhaust-the-heap.md)
-- [X5, X14. Calls that nothing counted filled the heap](bug-X5-calls-that-nothing-counted.md)
-- [X6. Eighteen bytes on the replication port reserved 64 MiB](bug-X6-replication-port-allocates-on-a-header.md)
-- [X7. No port asked who was there](bug-X7-no-port-asks-who-is-there.md)
-- [X8. `database check` ran any SQL](bug-X8-database-check-runs-any-sql.md)
-- [X9. `database check` read an endless file](bug-X9-database-check-reads-an-endless-file.md)
-- [X10. Any local user could read the records](bug-X10-any-local-user-reads-the-records.md)
-- [X11. The README's command ran what another local user had planted](bug-X11-planted-cluster-folder-runs-code.md)
-- [X12. A password with a slash in it passed the refusal](bug-X12-password-in-url-reaches-logs.md)
-- [X13. A deleted part came back from a receipt](bug-X13-deleted-part-comes-back-from-a-receipt.md)
-- [X15. A patient's value showed in status](bug-X15-a-value-shows-in-status.md)
-- [Races in tests that were found by reading](bug-races-in-tests.md)
-
-## What they cost together in speed
-
-`./fencepost bench workloads/peak-short.json` ran three times on each of two commits, in turn, on one machine with 32 cores. All six verdicts were clean.
-The nodes spent 284 to 286 µs of processor time on an operation at `ceda6a0`, and 275 to 287 µs at `804b5d4`, which is no measurable change. The callers' waits were not compared.
-The fixes of the W, S, H and T bugs are in both commits. [The table of costs](../docs/costs.md#measured) has later figures.

@@ -1,0 +1,13 @@
+# N934. During a slow catch-up, an entity's second update can wait behind the backlog (open)
+
+**How it showed.** Under the load of the case N920, each fresh entity got four updates, 3 s apart. A fifth of the later ones waited over 20 s, and the longest 52 s. At commit 4063861 the longest was 62 s. Nothing was lost or out of order.
+
+**Who found it.** Found by an independent tester, who attacked the fix of [N932](N932-bulk-job-keeps-the-front.md).
+
+**Cause.** By reading: the second update is shelved while the first is in a slow batch. When the first is confirmed, its entity gives up the front, as one of a bulk job must.
+
+**Still open.** Without the fix of N932 these updates wait 14 s at most, but those behind a bulk job wait for up to 151 s, which is worse.
+The tester tried letting only an entity with a long backlog give up the front. The longest waits were then 12 and 21 s here, but 20 and 48 s behind the bulk job, so that was not kept.
+A new leader also leaves all shelved updates to the sweep, however fresh.
+
+**Test.** The case N934, which is expected to fail.

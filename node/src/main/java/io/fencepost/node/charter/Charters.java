@@ -1,0 +1,302 @@
+package io.fencepost.node.charter;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fencepost.core.state.Formats;
+import io.fencepost.node.replication.Replication;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.Split;
+import io.fencepost.protocol.wire.Messages;
+import io.fencepost.targets.DatabaseSpec;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Draws up and checks charters. What is wrong is thrown as {@link IllegalArgumentException}. */
+public final class Charters {
+  public static final int REPLICAS = 3;
+
+  /** The placement group's id, among those of the shards. */
+  public static final int PLACEMENT_GROUP = Integer.MAX_VALUE;
+
+  public static final int MAX_SHARDS = 1024;
+  public static final int MAX_DATABASES = 128;
+  public static final long FOUNDING_VERSION = 1;
+
+  private static final int MAX_SPLIT_BYTES = 16 << 10;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+
+  private Charters() {}
+
+  /** Equal hash ranges, which the members take turns to lead. */
+  public static Charter draft(
+      String clusterId, List<Member> members, int shards, Map<String, String> databaseAddresses) {
+    List<Database> databases =
+        databaseAddresses.entrySet().stream()
+            .map(it -> Database.newBuilder().setName(it.getKey()).setAddress(it.getValue()).build())
+            .toList();
+    return draft(clusterId, members, shards, databases);
+  }
+
+  /** The same, for databases with options. They get their ids here. */
+  public static Charter draft(
+      String clusterId, List<Member> members, int shards, List<Database> databases) {
+    require(!members.isEmpty(), "A cluster needs at least one node.");
+    require(shards >= 1 && shards <= MAX_SHARDS, "A cluster has 1 to " + MAX_SHARDS + " shards.");
+    Charter.Builder charter = Charter.newBuilder().setClusterId(clusterId).addAllMembers(members);
+    Founders founders = new Founders(members);
+    for (int id = 0; id < shards; id++) {
+      ShardLayout.Builder shard = charter.addShardsBuilder().setId(id);
+      shard.setRange(
+          HashRange.newBuilder()
+              .setFrom(KeyHash.SPACE * id / shards)
+              .setUntil(KeyHash.SPACE * (id + 1) / shards));
+      shard.addAllReplicas(founders.pick(id));
+    }
+    charter.setVersion(FOUNDING_VERSION).setFormat(Formats.NEWEST);
+    charter.getPlacementBuilder().setId(PLACEMENT_GROUP).addAllReplicas(founders.pick(shards));
+    databases.forEach(
+        it -> charter.addDatabases(it.toBuilder().setId(charter.getDatabasesCount() + 1)));
+    return checked(charter.build());
+  }
+
+  /** Whether the charter is that founding one, or a later version of it. */
+  public static boolean stemsFrom(Charter charter, Charter founding) {
+    return charter.equals(founding)
+        || (charter.getVersion() > FOUNDING_VERSION
+            && isSameFounding(charter, founding)
+            && (charter.getDatabasesVersion() > 0
+                || charter.getDatabasesList().equals(founding.getDatabasesList())));
+  }
+
+  /** An operator may give two clusters one id, by running {@code init} twice. */
+  public static boolean isSameFounding(Charter one, Charter other) {
+    return one.getClusterId().equals(other.getClusterId())
+        && one.getFoundingId() == other.getFoundingId();
+  }
+
+  /** Also of the child of a split that is under way. Empty if the charter has no such shard. */
+  public static Optional<Long> firstHashOf(Charter charter, int shard) {
+    Stream<Long> planned =
+        charter.getStepsList().stream()
+            .filter(step -> step.hasSplit() && step.getSplit().getChild() == shard)
+            .map(step -> step.getSplit().getAt());
+    Stream<Long> listed =
+        charter.getShardsList().stream()
+            .filter(layout -> layout.getId() == shard)
+            .map(layout -> layout.getRange().getFrom());
+    return Stream.concat(planned, listed).findFirst();
+  }
+
+  /** Whether only a split that an override gave up can have made that shard. */
+  public static boolean hasForgotten(Charter charter, int shard) {
+    return charter.getForgottenShards() > 0
+        && shard <= charter.getForgottenShards()
+        && firstHashOf(charter, shard).isEmpty();
+  }
+
+  /** For a charter that has no past. */
+  public static Charter checked(Charter charter) {
+    return checkedAfter(Charter.getDefaultInstance(), charter);
+  }
+
+  /**
+   * What it adds must be fit for the code that will use it. What it keeps need not be: an earlier
+   * version may have let that in, and it must not block the change that takes it out.
+   */
+  public static Charter checkedAfter(Charter before, Charter charter) {
+    checkShape(charter);
+    for (Member member : charter.getMembersList()) {
+      if (!before.getMembersList().contains(member)) {
+        checkMember(member);
+      }
+    }
+    checkDatabasesAfter(before.getDatabasesList(), charter.getDatabasesList());
+    byte[] bytes = charter.toByteArray();
+    try {
+      return Messages.parseReceived(charter, bytes, 0, bytes.length);
+    } catch (InvalidProtocolBufferException tooMany) {
+      throw new IllegalArgumentException("The charter is too long to be passed on.", tooMany);
+    }
+  }
+
+  /** For one that is about to join. */
+  public static void checkMember(Member member) {
+    checkDialable("The node address", member.getAddress());
+    checkReplicationAddress("The replication address", member.getReplicationAddress());
+  }
+
+  /** All that a node needs of a charter to go by it. It can do without any one address. */
+  public static void checkShape(Charter charter) {
+    checkName("The cluster id", charter.getClusterId());
+    require(
+        Integer.compareUnsigned(charter.getFormat(), Formats.NEWEST) <= 0,
+        "The cluster has reached a format that this version does not read. Upgrade this node.");
+    Set<String> members = checkMembers(charter.getMembersList());
+    checkShards(charter.getShardsList(), members);
+    require(
+        charter.getPlacement().getId() == PLACEMENT_GROUP, "A cluster needs a placement group.");
+    checkReplicas(charter.getPlacement(), members);
+    checkListing(charter.getDatabasesList());
+  }
+
+  /** Every replica of a shard replays its split, so one that is malformed would stop them all. */
+  public static void checkSplit(Split split) {
+    require(
+        split.getChild() >= 0 && split.getChild() != PLACEMENT_GROUP, "No shard can have that id.");
+    require(split.getSerializedSize() <= MAX_SPLIT_BYTES, "The split's description is too long.");
+    checkMembers(split.getVotersList());
+  }
+
+  public static String checkName(String what, String name) {
+    require(
+        NAME.matcher(name).matches(),
+        "%s '%s' is not allowed. Use 1 to 64 letters, digits, '-', '_' or '.', starting with a letter or digit."
+            .formatted(what, name));
+    return name;
+  }
+
+  public static String checkAddress(String what, String address) {
+    require(
+        isAddress(address),
+        "%s '%s' is not an address. Write host:port, such as 127.0.0.1:7400."
+            .formatted(what, address));
+    return address;
+  }
+
+  /** For the address of a node's API, which commands and clients put into a URL. */
+  public static String checkDialable(String what, String address) {
+    require(
+        isDialable(checkAddress(what, address)),
+        "%s '%s' cannot be used. Give an IP address, or a name of letters, digits, '-' and '.'."
+            .formatted(what, address));
+    return address;
+  }
+
+  public static String checkReplicationAddress(String what, String address) {
+    require(
+        Replication.canUse(checkAddress(what, address)),
+        "%s '%s' cannot be used. Write host:port as the other nodes reach it."
+            .formatted(what, address));
+    return address;
+  }
+
+  private static boolean isDialable(String address) {
+    try {
+      return new URI("//" + address).getHost() != null;
+    } catch (URISyntaxException malformed) {
+      return false;
+    }
+  }
+
+  private static boolean isAddress(String address) {
+    try {
+      HostAndPort parsed = HostAndPort.fromString(address);
+      return parsed.getPortOrDefault(0) > 0 && parsed.getHost().matches("[\\w.:%-]+");
+    } catch (IllegalArgumentException malformed) {
+      return false;
+    }
+  }
+
+  private static Set<String> checkMembers(List<Member> members) {
+    Set<String> names = new HashSet<>();
+    Set<String> addresses = new HashSet<>();
+    for (Member member : members) {
+      require(
+          names.add(checkName("The node name", member.getName())),
+          "Two nodes are called %s. Give each its own name.".formatted(member.getName()));
+      for (String address : List.of(member.getAddress(), member.getReplicationAddress())) {
+        require(
+            addresses.add(checkAddress("The node address", address)),
+            "The address %s is used twice. Give each node two of its own.".formatted(address));
+      }
+    }
+    return names;
+  }
+
+  private static void checkShards(List<ShardLayout> shards, Set<String> members) {
+    Set<Integer> ids = new HashSet<>();
+    long covered = 0;
+    for (ShardLayout shard : shards) {
+      require(ids.add(shard.getId()), "Two shards have the same id.");
+      checkReplicas(shard, members);
+      require(
+          shard.getRange().getFrom() == covered && shard.getRange().getUntil() > covered,
+          "Each shard's range must begin where the one before ends.");
+      covered = shard.getRange().getUntil();
+    }
+    require(covered == KeyHash.SPACE, "The shards must cover every key.");
+  }
+
+  private static void checkReplicas(ShardLayout group, Set<String> members) {
+    Set<String> nodes = new HashSet<>(group.getReplicasList());
+    nodes.addAll(group.getLearnersList());
+    require(
+        group.getReplicasCount() > 0
+            && nodes.size() == group.getReplicasCount() + group.getLearnersCount()
+            && members.containsAll(nodes),
+        "A group's replicas must be different members of the cluster.");
+  }
+
+  private static void checkListing(List<Database> databases) {
+    require(!databases.isEmpty(), "A cluster needs at least one database.");
+    require(
+        databases.size() <= MAX_DATABASES,
+        "A cluster has " + MAX_DATABASES + " databases at most.");
+    Set<Integer> ids = new HashSet<>();
+    Set<String> names = new HashSet<>();
+    for (Database database : databases) {
+      String name = DatabaseSpec.checkName(database.getName());
+      require(names.add(name), "Two databases are called %s.".formatted(name));
+      require(
+          database.getId() > 0 && ids.add(database.getId()),
+          "Each database needs its own id above 0.");
+    }
+  }
+
+  public static void checkDatabases(List<Database> databases) {
+    checkDatabasesAfter(List.of(), databases);
+  }
+
+  /** As in {@link #checkedAfter}. Closing a database is a step of taking it out. */
+  public static void checkDatabasesAfter(List<Database> before, List<Database> databases) {
+    checkListing(databases);
+    List<Database> kept = before.stream().map(Charters::withoutStanding).toList();
+    Map<String, String> fences = new HashMap<>();
+    for (Database database : databases) {
+      String name = database.getName();
+      if (!kept.contains(withoutStanding(database))) {
+        DatabaseSpec.checked(database);
+      }
+      for (String fence : DatabaseSpec.fences(database)) {
+        String other = fences.put(fence, name);
+        require(
+            other == null,
+            "Two databases are at %s: %s and %s would take each other's tokens for their own. Give each its own address or fence_table."
+                .formatted(fence, other, name));
+      }
+    }
+  }
+
+  private static Database withoutStanding(Database database) {
+    return database.toBuilder().clearClosed().clearChangedIn().build();
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.fencepost.node.placement;
+
+import io.fencepost.node.replication.LogListener;
+import io.fencepost.node.replication.ReplicatedLog;
+import io.fencepost.node.replication.Replication;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.PlacementState;
+import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.wire.Messages;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** This node's replica of the placement group. Any thread may call it. */
+final class PlacementReplica implements LogListener {
+  private static final int ENTRIES_PER_SNAPSHOT = 64;
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** From one {@code beganLeading} to the next {@code stoppedLeading}. */
+  private static final class Reign {
+    final long term;
+
+    Reign(long term) {
+      this.term = term;
+    }
+  }
+
+  private static final Reign NONE = new Reign(0);
+
+  private final CharterState ledger = new CharterState();
+  private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
+  private final Consumer<Charter> onCommitted;
+  private final Runnable onLeading;
+  private volatile Reign reign = NONE;
+  private volatile boolean removed;
+
+  /** Neither listener may block. */
+  PlacementReplica(Consumer<Charter> onCommitted, Runnable onLeading) {
+    this.onCommitted = onCommitted;
+    this.onLeading = onLeading;
+  }
+
+  void open(Replication replication, ShardLayout layout, Path folder, boolean founding) {
+    log.complete(replication.open(layout, folder, founding, this));
+  }
+
+  ReplicatedLog log() {
+    return log.join();
+  }
+
+  Charter charter() {
+    return ledger.charter();
+  }
+
+  boolean leads() {
+    return reign != NONE;
+  }
+
+  /** 0 unless it leads. */
+  long term() {
+    return reign.term;
+  }
+
+  boolean isRemoved() {
+    return removed;
+  }
+
+  /** Returns once the charter is committed. Otherwise it throws, and the outcome is unknown. */
+  void commit(Charter next) {
+    Reign proposing = reign;
+    log().propose(proposing.term, CharterState.entryOf(next));
+    await(proposing, () -> charter().getVersion() >= next.getVersion());
+    if (!charter().equals(next)) {
+      throw notLeading();
+    }
+  }
+
+  /** Returns once a majority has confirmed this leader, so that its charter is the latest. */
+  void confirm() {
+    Reign asking = reign;
+    CompletableFuture<Void> confirmed = new CompletableFuture<>();
+    log().confirm(asking.term, () -> confirmed.complete(null));
+    confirmed.thenRun(this::wake);
+    await(asking, confirmed::isDone);
+  }
+
+  private synchronized void await(Reign during, BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + PATIENCE_NANOS;
+    try {
+      while (!condition.getAsBoolean()) {
+        long leftNanos = deadlineNanos - System.nanoTime();
+        if (during == NONE || during != reign || leftNanos <= 0) {
+          throw notLeading();
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
+      }
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+      throw notLeading();
+    }
+  }
+
+  private synchronized void wake() {
+    notifyAll();
+  }
+
+  static StatusRuntimeException notLeading() {
+    return Status.UNAVAILABLE
+        .withDescription(
+            "The placement group has no leader just now. Shards serve all the same. Try again, or see `fencepost status`.")
+        .asRuntimeException();
+  }
+
+  @Override
+  public void committed(long index, ByteBuffer entry) {
+    ledger.replay(entry);
+    onCommitted.accept(charter());
+    wake();
+    if (index % ENTRIES_PER_SNAPSHOT == 0) {
+      log.thenAccept(ReplicatedLog::snapshot);
+    }
+  }
+
+  @Override
+  public boolean stoppedEarlierVersions(byte[] entry) {
+    return Messages.nestsTooDeeply(PlacementState.parser(), entry);
+  }
+
+  @Override
+  public void beganLeading(long term) {
+    reign = new Reign(term);
+    onLeading.run();
+  }
+
+  @Override
+  public void stoppedLeading() {
+    reign = NONE;
+    wake();
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path folder) {
+    ledger.save(folder);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void loadSnapshot(Path folder) {
+    ledger.load(folder);
+    onCommitted.accept(charter());
+  }
+
+  /** The log checks every small file of a snapshot itself. */
+  @Override
+  public void checkSnapshot(Path folder) {}
+
+  @Override
+  public boolean isReadyToLead() {
+    return true;
+  }
+
+  @Override
+  public void removed() {
+    stoppedLeading();
+    removed = true;
+  }
+}

@@ -1,0 +1,132 @@
+package io.fencepost.node.placement;
+
+import io.fencepost.node.charter.Charters;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.MoveStep;
+import io.fencepost.protocol.PlacementStep;
+import io.fencepost.protocol.ShardLayout;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The cluster as it will be once the moves under way have finished, and which nodes those keep
+ * busy. Loads are sums of the widths of ranges, so the placement group weighs nothing.
+ */
+final class ProjectedLayout {
+  /** A group with the replicas that it will have. The first should lead. */
+  record Group(int id, long width, List<String> replicas, boolean isBusy) {
+    String leader() {
+      return replicas.get(0);
+    }
+  }
+
+  private record Copy(String sender, String receiver, boolean isOverdue) {}
+
+  private final List<Group> groups = new ArrayList<>();
+  private final List<String> active;
+  private final Set<String> activeSet;
+  private final Map<String, String> zones = new HashMap<>();
+  private final Map<String, Long> held = new HashMap<>();
+  private final Map<String, Long> led = new HashMap<>();
+  private final List<Copy> copies = new ArrayList<>();
+  private final Set<String> splitting = new HashSet<>();
+
+  ProjectedLayout(Charter charter, Set<PlacementStep> overdue) {
+    active = Layouts.activeNodes(charter);
+    activeSet = Set.copyOf(active);
+    for (Member member : charter.getMembersList()) {
+      zones.put(member.getName(), member.getZone());
+    }
+    for (ShardLayout layout : Layouts.groups(charter)) {
+      Optional<PlacementStep> step = Layouts.stepOf(charter, layout.getId());
+      step.ifPresent(it -> occupy(layout, it, overdue.contains(it)));
+      List<String> replicas =
+          Steps.replicasAfter(
+              layout.getReplicasList(),
+              step.map(PlacementStep::getMove).orElse(MoveStep.getDefaultInstance()));
+      Group group = new Group(layout.getId(), Layouts.width(layout), replicas, step.isPresent());
+      groups.add(group);
+      replicas.forEach(node -> held.merge(node, group.width(), Long::sum));
+      led.merge(group.leader(), group.width(), Long::sum);
+    }
+  }
+
+  private void occupy(ShardLayout layout, PlacementStep step, boolean isOverdue) {
+    if (step.hasSplit()) {
+      splitting.addAll(layout.getReplicasList());
+    } else if (isCopy(layout.getId(), step.getMove())) {
+      copies.add(new Copy(layout.getReplicas(0), step.getMove().getTo(), isOverdue));
+    }
+  }
+
+  private static boolean isCopy(int group, MoveStep move) {
+    return group != Placement.GROUP && !move.getTo().isEmpty() && !move.getCalledOff();
+  }
+
+  List<Group> groups() {
+    return groups;
+  }
+
+  List<String> active() {
+    return active;
+  }
+
+  boolean isActive(String node) {
+    return activeSet.contains(node);
+  }
+
+  long held(String node) {
+    return held.getOrDefault(node, 0L);
+  }
+
+  long led(String node) {
+    return led.getOrDefault(node, 0L);
+  }
+
+  /** How many more replicas of the group would share a zone with another. It may be negative. */
+  int addedClashes(Group group, MoveStep move) {
+    int added = 0;
+    for (String other : group.replicas()) {
+      if (!other.equals(move.getFrom())) {
+        added +=
+            (shareZone(other, move.getTo()) ? 1 : 0) - (shareZone(other, move.getFrom()) ? 1 : 0);
+      }
+    }
+    return added;
+  }
+
+  private boolean shareZone(String one, String other) {
+    String zone = zones.getOrDefault(one, "");
+    return !zone.isEmpty() && zone.equals(zones.get(other));
+  }
+
+  /**
+   * A node sends one copy at a time, and receives one. The leader is the one that sends. But a
+   * group that lacks a replica waits for no overdue copy, since that may never finish.
+   */
+  boolean canBegin(Group group, MoveStep move) {
+    boolean lacksReplica = group.replicas().size() < Charters.REPLICAS;
+    boolean crowded =
+        copies.stream()
+            .filter(copy -> !(lacksReplica && copy.isOverdue()))
+            .anyMatch(
+                it -> it.sender().equals(group.leader()) || it.receiver().equals(move.getTo()));
+    return !group.isBusy() && !(crowded && isCopy(group.id(), move));
+  }
+
+  /** A split costs each replica a snapshot, so a node takes part in one at a time. */
+  boolean canSplit(Group group) {
+    return !group.isBusy() && Collections.disjoint(splitting, group.replicas());
+  }
+
+  boolean isSplitting() {
+    return !splitting.isEmpty();
+  }
+}

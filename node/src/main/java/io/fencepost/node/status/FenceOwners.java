@@ -1,0 +1,256 @@
+package io.fencepost.node.status;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.routing.Router;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.FenceStamp;
+import io.fencepost.protocol.NodeReport;
+import io.fencepost.protocol.QueueReport;
+import io.fencepost.targets.FenceOwner;
+import io.fencepost.targets.Usage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a new database from one that has lost its fence table, by asking every shard's leader. They
+ * answer from replicated state, so it does not matter what this node has seen. Thread-safe.
+ */
+public final class FenceOwners {
+  private static final Logger LOG = LoggerFactory.getLogger(FenceOwners.class);
+
+  /** Enough for a new cluster's first elections, and well within a call to a database. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  /** Couriers read their witnesses back more often, and so miss the table again. */
+  private static final Duration ALARM_LASTS = Duration.ofSeconds(5);
+
+  private final Supplier<Optional<Router>> router;
+  private final Supplier<Charter> charter;
+  private final Set<Integer> usedIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> missedNanos = new ConcurrentHashMap<>();
+  private final Map<String, Long> foreignNanos = new ConcurrentHashMap<>();
+
+  public FenceOwners(Supplier<Optional<Router>> router, Supplier<Charter> charter) {
+    this.charter = charter;
+    this.router = router;
+  }
+
+  /** Blocks for a few seconds at most. */
+  private Usage of(Database database) {
+    if (usedIds.contains(database.getId())) {
+      return Usage.USED;
+    }
+    Usage usage = askUntilKnown((known, answers) -> judge(database, known, answers));
+    if (usage == Usage.USED) {
+      usedIds.add(database.getId());
+    }
+    return usage;
+  }
+
+  private Usage askUntilKnown(BiFunction<Charter, List<NodeReport>, Usage> judge) {
+    long giveUpAtNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      Usage usage = router.get().map(it -> ask(it, judge)).orElse(Usage.UNKNOWN);
+      if (usage != Usage.UNKNOWN || System.nanoTime() - giveUpAtNanos > 0) {
+        return usage;
+      }
+      Uninterruptibles.sleepUninterruptibly(PAUSE);
+    }
+  }
+
+  /** For deliveries, which raise an alarm if the fence is lost or another's, and for checks. */
+  public FenceOwner ownerOf(Database database) {
+    return new Owner(database);
+  }
+
+  public List<String> missingFences() {
+    return recent(missedNanos);
+  }
+
+  public List<String> foreignFences() {
+    return recent(foreignNanos);
+  }
+
+  private static List<String> recent(Map<String, Long> alarms) {
+    alarms.values().removeIf(nanos -> System.nanoTime() - nanos > ALARM_LASTS.toNanos());
+    return List.copyOf(alarms.keySet());
+  }
+
+  /** Only a listed database has an id. */
+  private final class Owner implements FenceOwner {
+    private final Database database;
+
+    Owner(Database database) {
+      this.database = database;
+    }
+
+    @Override
+    public Usage usage() {
+      return database.getId() == 0 ? Usage.NEW : of(database);
+    }
+
+    @Override
+    public Usage usageByUpdates() {
+      return askUntilKnown((known, answers) -> judgeByUpdates(database, known, answers));
+    }
+
+    @Override
+    public boolean isResumed() {
+      return askUntilKnown((known, answers) -> judgePause(database, known, answers)) == Usage.USED;
+    }
+
+    @Override
+    public Optional<FenceStamp> stamp() {
+      Charter now = charter.get();
+      long founding =
+          now.getFoundingId() != 0
+              ? now.getFoundingId()
+              : Hashing.sha256().hashString(now.getClusterId(), UTF_8).asLong();
+      return Optional.of(
+          FenceStamp.newBuilder().setFounding(founding).setDatabase(database.getId()).build());
+    }
+
+    @Override
+    public boolean predatesStamps() {
+      return database.getId() != 0 && charter.get().getFoundingId() == 0;
+    }
+
+    @Override
+    public boolean hasRemoved(int id) {
+      Charter now = charter.get();
+      return id <= now.getLastRemovedDatabase() && listed(now, id).isEmpty();
+    }
+
+    /** An update that is queued already has its token, and follows none of the fence's. */
+    @Override
+    public boolean adoptsTokens() {
+      if (database.getId() == 0) {
+        return database.getImporting();
+      }
+      if (!listed(charter.get(), database.getId()).orElse(database).getImporting()) {
+        return false;
+      }
+      return allQueuesOf(database)
+          .filter(queues -> queues.stream().allMatch(queue -> queue.getPending() == 0))
+          .isPresent();
+    }
+
+    @Override
+    public void fenceIsMissing() {
+      raise(missedNanos, "is missing");
+    }
+
+    @Override
+    public void fenceIsForeign() {
+      raise(foreignNanos, "is another's");
+    }
+
+    private void raise(Map<String, Long> alarms, String what) {
+      if (hasRemoved(database.getId())) {
+        return;
+      }
+      if (!recent(alarms).contains(database.getName())) {
+        LOG.warn("The fence of {} {}. See `fencepost status`.", database.getName(), what);
+      }
+      alarms.put(database.getName(), System.nanoTime());
+    }
+  }
+
+  private static Optional<Database> listed(Charter charter, int id) {
+    return charter.getDatabasesList().stream().filter(it -> it.getId() == id).findAny();
+  }
+
+  /** Every shard's queue for it, unless some shard stays silent for a few seconds. */
+  private Optional<List<QueueReport>> allQueuesOf(Database database) {
+    long giveUpAtNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (System.nanoTime() - giveUpAtNanos < 0) {
+      Router now = router.get().orElse(null);
+      if (now != null) {
+        Charter known = now.charter();
+        ShardReports shards = new ShardReports(known, StatusGatherer.reports(now, known).join());
+        List<QueueReport> queues = queuesOf(database, shards);
+        if (shards.isComplete() && queues.size() == shards.counted().size()) {
+          return Optional.of(queues);
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(PAUSE);
+    }
+    return Optional.empty();
+  }
+
+  private static List<QueueReport> queuesOf(Database database, ShardReports shards) {
+    return shards.counted().stream()
+        .flatMap(leader -> leader.report().getQueuesList().stream())
+        .filter(queue -> queue.getDatabaseId() == database.getId())
+        .toList();
+  }
+
+  static Usage judge(Database database, Charter charter, List<NodeReport> answers) {
+    ShardReports shards = new ShardReports(charter, answers);
+    return judge(shards, queuesOf(database, shards), QueueReport::getUsed);
+  }
+
+  static Usage judgeByUpdates(Database database, Charter charter, List<NodeReport> answers) {
+    ShardReports shards = new ShardReports(charter, answers);
+    List<QueueReport> queues = queuesOfAnyVersion(database, shards.counted());
+    return judge(shards, queues, QueueReport::getOffered);
+  }
+
+  /** One leader's word is enough, since a fence is marked only when every shard has paused. */
+  static Usage judgePause(Database database, Charter charter, List<NodeReport> answers) {
+    ShardReports shards = new ShardReports(charter, answers);
+    List<QueueReport> queues =
+        queuesOfAnyVersion(
+            database, shards.counted().stream().filter(shards::isConfirmed).toList());
+    if (!queues.stream().allMatch(FenceOwners::isPaused)) {
+      return Usage.USED;
+    }
+    return queues.size() == shards.shards().size() ? Usage.PAUSED : Usage.UNKNOWN;
+  }
+
+  private static Usage judge(
+      ShardReports shards, List<QueueReport> queues, Predicate<QueueReport> isUsed) {
+    if (queues.stream().anyMatch(isUsed)) {
+      return Usage.USED;
+    }
+    boolean allSaidSo = shards.isComplete() && queues.size() == shards.counted().size();
+    if (!allSaidSo) {
+      return Usage.UNKNOWN;
+    }
+    return queues.stream().anyMatch(FenceOwners::isPaused) ? Usage.PAUSED : Usage.NEW;
+  }
+
+  /** Older leaders give only the name. */
+  private static List<QueueReport> queuesOfAnyVersion(
+      Database database, List<ShardReports.Leader> leaders) {
+    return leaders.stream()
+        .flatMap(leader -> leader.report().getQueuesList().stream())
+        .filter(queue -> queue.getDatabase().equals(database.getName()))
+        .filter(queue -> queue.getDatabaseId() == 0 || queue.getDatabaseId() == database.getId())
+        .toList();
+  }
+
+  private static boolean isPaused(QueueReport queue) {
+    return queue.getState() == QueueReport.State.PAUSED;
+  }
+
+  private static Usage ask(Router router, BiFunction<Charter, List<NodeReport>, Usage> judge) {
+    Charter charter = router.charter();
+    return judge.apply(charter, StatusGatherer.reports(router, charter).join());
+  }
+}

@@ -1,0 +1,168 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.protocol.Database;
+import io.fencepost.targets.NotStamped;
+import java.sql.BatchUpdateException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Runs each call on one of the database's own threads, with a connection and a deadline. */
+final class DatabaseCalls implements AutoCloseable {
+  static final int DEADLINE_SECONDS = 10;
+  private static final int DEFAULT_CONNECTIONS = 8;
+  private static final int MAX_WAITING = 1_024;
+
+  /** It is run again if its connection is lost, so it must be safe to repeat. */
+  interface Work<T> {
+    T run(Connection connection) throws SQLException;
+  }
+
+  /** Work throws this to be run again on another connection. The one that it had is closed. */
+  static final class Reconnect extends SQLException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final Dialect dialect;
+  private final ConnectionPool connections;
+  private final ThreadPoolExecutor threads;
+
+  DatabaseCalls(Dialect dialect, Database database) {
+    this.dialect = dialect;
+    int wanted = database.getJdbc().getConnections();
+    int size = wanted == 0 ? DEFAULT_CONNECTIONS : wanted;
+    connections = new ConnectionPool(dialect, database.getJdbc(), size);
+    threads =
+        new ThreadPoolExecutor(
+            size,
+            size,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(MAX_WAITING),
+            new ThreadFactoryBuilder()
+                .setNameFormat("jdbc-" + database.getName() + "-%d")
+                .setDaemon(true)
+                .build());
+    threads.allowCoreThreadTimeOut(true);
+  }
+
+  /** A failure has no cause attached, and a message that is safe to log. */
+  <T> CompletableFuture<T> submit(Work<T> work) {
+    CompletableFuture<T> call =
+        new CompletableFuture<T>().orTimeout(DEADLINE_SECONDS, TimeUnit.SECONDS);
+    try {
+      threads.execute(() -> run(work, call));
+    } catch (RejectedExecutionException full) {
+      call.completeExceptionally(new SQLException("Too many calls are waiting for the database."));
+    }
+    return call.exceptionallyCompose(
+        failure ->
+            CompletableFuture.failedFuture(
+                failure instanceof NotStamped ? failure : new SQLException(describe(failure))));
+  }
+
+  /** The first line alone, since the others may quote data. */
+  String describe(Throwable failure) {
+    if (failure instanceof TimeoutException) {
+      return "The database did not answer within " + DEADLINE_SECONDS + " s.";
+    }
+    if (!(failure instanceof SQLException sql)) {
+      return failure.getClass().getName()
+          + " at "
+          + Arrays.stream(failure.getStackTrace())
+              .findFirst()
+              .map(String::valueOf)
+              .orElse("an unknown place");
+    }
+    if (failure instanceof BatchUpdateException && failure.getCause() != null) {
+      return describe(failure.getCause());
+    }
+    String line = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+    line = dialect.withoutData(sql, line);
+    return connections.withoutPassword(line.replaceFirst("^\\(conn=\\d+\\) ", ""));
+  }
+
+  /** Does not wait. The calls that are left fail. */
+  @Override
+  public void close() {
+    threads.shutdown();
+    inBackground(connections::close);
+  }
+
+  /** For rare work that a frozen server can hold up. */
+  static void inBackground(Runnable work) {
+    Thread thread = new Thread(work, "jdbc-closer");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private <T> void run(Work<T> work, CompletableFuture<T> call) {
+    boolean mayRetry = true;
+    while (!call.isDone()) {
+      boolean wasConnected = false;
+      T result;
+      try (Connection connection = connections.borrow()) {
+        if (call.isDone()) {
+          // Aborting a sound session can make MariaDB keep the next one waiting for seconds.
+          return;
+        }
+        wasConnected = true;
+        result = runOn(connection, work, call);
+      } catch (Reconnect wanted) {
+        continue;
+      } catch (SQLException | RuntimeException | Error failure) {
+        if (wasConnected) {
+          connections.distrust();
+        }
+        if (!(wasConnected && mayRetry && isLostConnection(failure))) {
+          call.completeExceptionally(failure);
+        }
+        mayRetry = false;
+        continue;
+      }
+      call.complete(result);
+    }
+  }
+
+  private <T> T runOn(Connection connection, Work<T> work, CompletableFuture<T> call)
+      throws SQLException {
+    abortIfLate(connection, call);
+    try {
+      return work.run(connection);
+    } catch (Reconnect wanted) {
+      abort(connection);
+      connections.evict(connection);
+      throw wanted;
+    }
+  }
+
+  private boolean isLostConnection(Throwable failure) {
+    return failure instanceof SQLException sql
+        && dialect.troubleOf(sql) == FailureKind.LOST_CONNECTION;
+  }
+
+  /** A socket's time-out bounds only reads. Nothing else frees a thread that is stuck sending. */
+  private static void abortIfLate(Connection connection, CompletableFuture<?> call) {
+    call.whenComplete(
+        (result, failure) -> {
+          if (failure instanceof TimeoutException) {
+            inBackground(() -> abort(connection));
+          }
+        });
+  }
+
+  private static void abort(Connection connection) {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException alreadyClosed) {
+      // Then its thread is free.
+    }
+  }
+}

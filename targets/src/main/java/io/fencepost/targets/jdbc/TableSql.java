@@ -1,0 +1,57 @@
+package io.fencepost.targets.jdbc;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL for a mapped table, as its columns are now. It lasts for one transaction. */
+interface TableSql {
+  /** Has a value for each mapped column. One that was too large to be read is a missing node. */
+  record Row(String key, List<JsonNode> values) {}
+
+  KeyColumn key();
+
+  List<? extends Column> columns();
+
+  /** Finds by the server's collation, so a key may come back spelled differently. */
+  List<String> find(List<String> keys) throws SQLException;
+
+  /** Those that {@link #noteDeleted} was told of, whether or not they have a row again. */
+  List<String> findDeleted(List<String> keys) throws SQLException;
+
+  default List<Row> read(List<String> keys, ReadBudget ration) throws SQLException {
+    return read(keys, ration, row -> row);
+  }
+
+  /** Of each row, only what the function makes of it stays in memory. */
+  <T> List<T> read(List<String> keys, ReadBudget ration, Function<Row, T> kept) throws SQLException;
+
+  /** False if the key column has got another order, and its copy has not followed yet. */
+  boolean sortsLikeDeleted() throws SQLException;
+
+  /** Those of deleted rows too. Some are skipped unless {@link #sortsLikeDeleted}. */
+  List<String> keysAfter(@Nullable String key, int most) throws SQLException;
+
+  void insert(List<Row> rows) throws SQLException;
+
+  /** The columns with those indexes keep what they hold. Returns how many rows it met. */
+  int update(List<Row> rows, Set<Integer> unchanged) throws SQLException;
+
+  /** Returns how many rows it met. */
+  int delete(List<String> keys) throws SQLException;
+
+  void noteDeleted(List<String> keys) throws SQLException;
+
+  /**
+   * Runs the triggers that would otherwise change rows at the commit. False if there can be none.
+   */
+  default boolean runDeferredTriggers() throws SQLException {
+    return false;
+  }
+
+  /** The statements on the department's table that a delivery needs the rights for. */
+  List<String> statements();
+}
