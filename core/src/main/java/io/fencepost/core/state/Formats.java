@@ -67,8 +67,11 @@ public final class Formats {
   /** A charter whose founding id is part of its groups' names. */
   public static final int FOUNDING_IDS = 5;
 
+  /** A charter that records that an operator has split a shard. */
+  public static final int SPLITS_BY_HAND = 5;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
-  public static final int NEWEST = 5;
+  public static final int NEWEST = 6;
 
   /** Only a node can add which of its peers are old. */
   public static final Failure NOT_REACHED =

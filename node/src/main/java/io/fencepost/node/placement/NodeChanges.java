@@ -233,7 +233,7 @@ final class NodeChanges {
     }
     Charter.Builder next = Steps.beginSplit(charter, shard).toBuilder();
     next.getShardsBuilder(Layouts.indexOf(charter, shard.getId()))
-        .setSplitByHand(Formats.reachedBy(charter) >= Formats.NEWEST);
+        .setSplitByHand(Formats.reachedBy(charter) >= Formats.SPLITS_BY_HAND);
     return next.build();
   }
 
