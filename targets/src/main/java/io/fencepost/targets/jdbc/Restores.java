@@ -59,7 +59,7 @@ final class Restores {
     }
     return write.getValue().isEmpty()
         ? heldToken > 0 || write.getMayBeHeld() || strategy.deletesStrangers()
-        : before == null || differs;
+        : before == null || differs || write.getQueued();
   }
 
   /** Otherwise every resync would fire the triggers of a row whose column rounds its value. */
