@@ -36,6 +36,7 @@ inline hearMembers(n, other, snapshot) {
   fi
 }
 
+#define LEAVES_OUT(n, other) (review_skips_idle_logs && IS_IDLE(other) && (HAS(idleBefore[n], other) || !idle_before_the_round))
 #define HELD(n) (!lost[n] -> 0 : (recalled[n] == 0 -> ANYTHING : (recalled_log_must_exist -> recalled[n] : 0)))
 
 /* n hears the answer of other, whose snapshot ends at that entry. */
@@ -48,11 +49,12 @@ inline hear(n, other, snapshot) {
   told = (state[other] == ABSENT && tombstone_has_a_mark -> buriedAt[other] : told);
   round[n].term = MAX(round[n].term, MAX(term[other], TERM_OF(told)));
   round[n].term = MAX(round[n].term, floorTerm[other]);
-  round[n].best = MAX(round[n].best, told);
-  round[n].owed[other] = (state[other] != RUNNING -> NO_FLOOR + HELD(other) : (told_floor_must_exist -> floorLog[other] : 0));
+  round[n].best = MAX(round[n].best, (LEAVES_OUT(n, other) && left_out_log_ends_no_doubt -> 0 : told));
+  round[n].owed[other] = (told_floor_must_exist && (told < floorLog[other] || !own_log_ends_doubt) -> floorLog[other] : 0);
+  round[n].owed[other] = (state[other] != RUNNING -> NO_FLOOR + HELD(other) : round[n].owed[other]);
   for (y : 0 .. 3) { round[n].owed[y] = (round[n].owed[y] % NO_FLOOR > round[n].best -> round[n].owed[y] : round[n].owed[y] & NO_FLOOR) }
   printf("%d hears that %d has term %d and entry %d\n", n, other, term[other], told);
-  told = (review_skips_idle_logs && IS_IDLE(other) && (HAS(idleBefore[n], other) || !idle_before_the_round) -> 0 : told);
+  told = (LEAVES_OUT(n, other) -> 0 : told);
   round[n].heard = round[n].heard | BIT(other);
   round[n].log = MAX(round[n].log, told);
   round[n].lostDisks = round[n].lostDisks & ~BIT(other) | (lost[other] -> BIT(other) : 0);

@@ -28,6 +28,9 @@ inline readWithout() {
 #define review_floor                  (without != 50)  /* fixed */
 #define kept_disks_go_on              (without != 56)  /* fixed */
 
+#define note_shows_old_disk           (without != 16)  /* notes */
+#define note_keeps_the_floor          (without != 17)  /* notes */
+
 #define answers_name_members          (without != 20)  /* move */
 #define ask_learners                  (without != 21)  /* move */
 #define learner_first                 (without != 22)  /* move */
@@ -41,6 +44,9 @@ inline readWithout() {
 #define settled_ends_asking           (without != 51)  /* move */
 #define review_skips_idle_logs        (without != 52)  /* move */
 #define pre_vote_for_strangers        (without != 53)  /* move */
+#define own_log_ends_doubt            (without != 57)  /* move */
+
+#define left_out_log_ends_no_doubt    (without != 33)  /* idle */
 
 #define only_committed_settles        (without != 30)  /* leaving */
 #define leaving_leader_serves_nothing (without != 31)  /* leaving */

@@ -3,6 +3,7 @@
  *   STEPS                     0 for fixed members, 3 for a move, 6 for a move there and back
  *   DROP                      with STEPS=5: the leaving voter goes first, though it may be well and come back
  *   LEAVING                   begin with the joint configuration committed, and review floors answer by answer
+ *   NOTES                     a machine may keep running while its node restarts, and so keep the replica's note
  *   VICTIMS                   the set of nodes that may restart */
 
 #include "rules.pml"
@@ -185,6 +186,31 @@ proctype node(byte me) {
        crash(me); recalled[me] = choice; floorTerm[me] = m; choice = 0; restart(me) }
   :: d_step { !over && MAY_RESTART(me) && !lost[me] ->
        crash(me); recalled[me] = last[me]; floorTerm[me] = term[me]; erase(me); restart(me) }
+#endif
+#ifdef NOTES
+  /* The disk holds what the note says, so the replica goes on with its floor, as after a pause. */
+  :: d_step { !over && MAY_RESTART(me) && state[me] == RUNNING && !lost[me] ->
+       restarts++; choice = floorLog[me]; m = floorTerm[me]; crash(me);
+       printf("%d restarts, and its note vouches for term %d and entry %d\n", me, term[me], last[me]);
+       state[me] = RUNNING;
+       floorLog[me] = (note_keeps_the_floor -> choice : 0); floorTerm[me] = (note_keeps_the_floor -> m : 0);
+       choice = 0; conclude() }
+  /* The disk is behind the note, and counts as a lost one that recalls it. Any number may be old in this way. */
+  :: atomic { !over && MAY_RESTART(me) && state[me] == RUNNING && last[me] > 0 ->
+       select (choice : 1 .. last[me]);
+       d_step {
+         if
+         :: entry[choice].index > 0 ->
+            able = floorLog[me]; m = MAX(floorTerm[me], term[me]); crash(me);
+            printf("%d finds its disk behind its note\n", me);
+            lost[me] = note_shows_old_disk; floorTerm[me] = (lost[me] -> m : 0);
+            recalled[me] = (lost[me] -> MAX(last[me], able) : 0);
+            last[me] = choice; term[me] = TERM_OF(choice); voted[me] = false;
+            restart(me)
+         :: else
+         fi;
+         choice = 0
+       } }
 #endif
   /* A disk may be emptied at any time, but come back old only while no other is old. */
   :: d_step { !over && MAY_RESTART(me) && state[me] != ABSENT -> crash(me); erase(me); restart(me) }

@@ -63,7 +63,7 @@ byte buriedAt[4];               /* Its tombstone: the committed entry that showe
 
 /* What the answers have said so far. namedAt and voterAt hold the highest index at which a node was named.
  * owed holds a node's own floor, or NO_FLOOR plus what a lost disk may have held, each until the best log
- * reaches it. Unlike log, best counts idle logs too. */
+ * reaches it. best differs from log only without the rule left_out_log_ends_no_doubt. */
 #define NO_FLOOR 128
 #define ANYTHING 127
 typedef Round { byte heard, lostDisks, idle, term, log, best, settled; byte owed[4], namedAt[4], voterAt[4] }
