@@ -17,10 +17,15 @@ final class Doubts {
   private final Map<String, ReplicaMark> latest = new TreeMap<>();
   private Mark best = Mark.ORIGIN;
 
-  void add(String node, ReplicaMark answer) {
+  /**
+   * Rule left_out_log_ends_no_doubt.
+   *
+   * @param counted as much of the answer's mark as the floor will cover
+   */
+  void add(String node, ReplicaMark answer, Mark counted) {
     latest.put(node, answer);
     long term = Math.max(answer.getFloor().getTerm(), answer.getRecalled().getTerm());
-    best = best.merge(Mark.of(answer)).merge(new Mark(term, 0, 0));
+    best = best.merge(counted).merge(new Mark(term, 0, 0));
   }
 
   /** Also of those that a replica once had, and does not hold on its disk. */
@@ -33,16 +38,26 @@ final class Doubts {
    * doubt, if two or more are in doubt. They may have been the majority of an update.
    */
   List<String> lostBesideAnother(Set<String> voters) {
-    List<String> doubted =
-        latest.keySet().stream().filter(voters::contains).filter(this::isInDoubt).toList();
+    List<String> doubted = doubtedAmong(voters);
     return doubted.size() < 2 ? List.of() : doubted.stream().filter(this::isLost).toList();
   }
 
-  /** Rule told_floor_must_exist. An older version tells only of a lost disk. */
+  /** Whether all who hold some update may have forgotten it. */
+  boolean coverMajorityOf(Set<String> voters) {
+    return 2 * doubtedAmong(voters).size() > voters.size();
+  }
+
+  private List<String> doubtedAmong(Set<String> voters) {
+    return latest.keySet().stream().filter(voters::contains).filter(this::isInDoubt).toList();
+  }
+
+  /**
+   * Rules told_floor_must_exist and own_log_ends_doubt. An older version tells only of a lost disk.
+   */
   private boolean isInDoubt(String node) {
     ReplicaMark answer = answerOf(node);
     return answer.hasFloor()
-        ? isMissing(answer.getFloor())
+        ? isMissing(answer.getFloor()) && Mark.of(answer).logIsBehind(Mark.of(answer.getFloor()))
         : answer.getRestarted() || answer.getLostDisk();
   }
 

@@ -51,6 +51,9 @@ final class Inquiry {
   }
 
   void seekFloor(long nowNanos) {
+    if (guard.named().equals(Set.of(group.self()))) {
+      guard.hear(group.self(), answers.fromDisk()); // No other answer would make it think again.
+    }
     ask(first, nowNanos);
     if (nowNanos - remindedNanos > REMINDER.toNanos()) {
       remindedNanos = nowNanos;
@@ -179,6 +182,10 @@ final class Inquiry {
           "Shard {} waits, because the disks of {} are lost, and the rest may not have all that was acknowledged. `fencepost status` says what to do.",
           group.shard(),
           lostDisks);
+    } else if (guard.awaitsDatabases()) {
+      LOG.warn(
+          "Shard {} waits, because most of its disks may be old, and the databases have not shown that they are not. `fencepost status` says what to do.",
+          group.shard());
     } else if (waitingFor().isEmpty()) {
       LOG.info("Shard {} waits for its leader to add this node.", group.shard());
     } else {

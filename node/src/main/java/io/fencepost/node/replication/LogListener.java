@@ -54,6 +54,15 @@ public interface LogListener {
    */
   boolean isReadyToLead();
 
+  /**
+   * Whether a log that ends there holds all that the databases know to have been committed. It is
+   * asked when a majority of the voters may have old disks, again and again until it says yes or an
+   * operator overrides it. Meanwhile the replica takes no part. It must not block.
+   */
+  default boolean databasesAllow(long logTerm, long logIndex) {
+    return true;
+  }
+
   /** Asked while a leader lets its log grow for a follower's sake. It must not block. */
   default boolean hasRoomForLog() {
     return true;

@@ -95,6 +95,7 @@ final class Replica implements ReplicatedLog {
               Tombstone.clear(folder);
               folder.noteFloorIfRebuilding(floor);
             });
+    guard.consult(best -> listener.databasesAllow(best.logTerm(), best.logIndex()));
     leadership = new Leadership(listener);
     node = new GuardedNode(group, guard, folder, storage, participation);
     Quorums quorums = new Quorums(group.self(), () -> Lineup.of(node.getCurrentConf()).voters());

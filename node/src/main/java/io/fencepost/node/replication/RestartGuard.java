@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,12 +45,14 @@ final class RestartGuard {
   private Set<String> wished = Set.of();
   private Set<String> idleBefore = Set.of();
   private Set<String> idleInLastRound = Set.of();
+  private Predicate<Mark> databasesAllow = best -> true;
   private List<String> lostBesideDoubted = List.of();
   private @Nullable Mark markBeforeLoss;
   private long firstFloorIndex = Long.MAX_VALUE;
   private long firstUnusedTerm;
   private Mark heard = Mark.ORIGIN;
   private long overrideTerm;
+  private boolean awaitsDatabases;
   private boolean founding;
   private boolean closed;
   private boolean shardExists;
@@ -66,6 +69,11 @@ final class RestartGuard {
   /** The voters that the charter has. They must be heard if the answers name nobody else. */
   synchronized void askIfAlone(List<String> voters) {
     wished = new TreeSet<>(voters);
+  }
+
+  /** While a majority is in doubt, the best log must pass that test too. */
+  synchronized void consult(Predicate<Mark> databasesAllow) {
+    this.databasesAllow = databasesAllow;
   }
 
   /** This start founds the cluster, so there is no earlier one whose disk could have come back. */
@@ -91,7 +99,7 @@ final class RestartGuard {
     }
     answered.add(node);
     survey.add(answer);
-    doubts.add(node, answer);
+    doubts.add(node, answer, markThatCounts(node, answer));
     heard = heard.merge(markThatCounts(node, answer));
     heard = heard.merge(new Mark(doubts.highestTerm(), 0, 0));
     latestMarks.put(node, markThatCounts(node, answer));
@@ -102,7 +110,7 @@ final class RestartGuard {
       return;
     }
     lostBesideDoubted = doubts.lostBesideAnother(survey.voters());
-    if (shardExists && !tooManyDisksAreLost() && lostBesideDoubted.isEmpty()) {
+    if (shardExists && !tooManyDisksAreLost() && lostBesideDoubted.isEmpty() && passesDatabases()) {
       firstFloorIndex = heard.logIndex();
       idleInLastRound = Set.copyOf(idle);
       take(heard);
@@ -110,6 +118,15 @@ final class RestartGuard {
       // An unmounted disk may yet come back, and a replica that has its floor may catch up.
       answered.retainAll(Set.of(self));
     }
+  }
+
+  private boolean passesDatabases() {
+    awaitsDatabases = doubts.coverMajorityOf(survey.voters()) && !databasesAllow.test(heard);
+    return !awaitsDatabases;
+  }
+
+  synchronized boolean awaitsDatabases() {
+    return floor == null && awaitsDatabases;
   }
 
   /** Rules review_skips_idle_logs and idle_before_the_round. */
@@ -244,6 +261,7 @@ final class RestartGuard {
   /** A guard that has heard nobody yet, with which to learn the floor again. */
   synchronized RestartGuard forReview() {
     RestartGuard review = new RestartGuard(self, unused -> {});
+    review.databasesAllow = databasesAllow;
     review.idleBefore = idleInLastRound;
     review.markBeforeLoss = markBeforeLoss;
     return review;

@@ -184,6 +184,49 @@ class RestartGuardTest {
     }
   }
 
+  /**
+   * a and b saved an update, and began to remove c. b came back on an old disk and a on an empty
+   * one, so only c has the update, and it can no longer stand.
+   */
+  @Test
+  void aLogThatAReviewLeavesOutEndsNoDoubt() {
+    Mark withUpdate = new Mark(2, 2, 8);
+    ReplicaMark idle = answer(withUpdate, Disk.KEPT).toBuilder().setIdle(true).build();
+    ReplicaMark emptied = withFloor(answer(Mark.ORIGIN, Disk.LOST), withUpdate);
+    hearOldDiskBeside(guard, emptied, idle);
+    assertThat(guard.floor()).isEqualTo(withUpdate);
+
+    RestartGuard review = guard.forReview();
+    hearOldDiskBeside(review, emptied, idle);
+    guard.lowerTo(review.floor());
+    assertThat(guard.mayVoteFor(new Mark(3, 2, 5))).as("a vote for a log without it").isFalse();
+    assertThat(review.lostDisks()).containsExactly("a");
+  }
+
+  @Test
+  void aReplicaWhoseOwnLogReachesItsFloorIsNotInDoubtThoughThatLogIsLeftOut() {
+    Mark uncommitted = new Mark(2, 2, 8);
+    ReplicaMark idle = withFloor(answer(uncommitted, Disk.KEPT), uncommitted);
+    idle = idle.toBuilder().setIdle(true).build();
+    ReplicaMark running = answer(LEVEL, Disk.KEPT);
+    guard.hear("b", answer(Mark.ORIGIN, Disk.LOST));
+    guard.hear("c", idle);
+    hear(LEVEL, "a", "d", "e");
+
+    RestartGuard review = guard.forReview();
+    review.hear("b", withFloor(answer(Mark.ORIGIN, Disk.LOST), uncommitted));
+    review.hear("c", idle);
+    Stream.of("a", "d", "e").forEach(node -> review.hear(node, running));
+    assertThat(review.floor()).isEqualTo(LEVEL);
+  }
+
+  private void hearOldDiskBeside(RestartGuard round, ReplicaMark fromA, ReplicaMark fromC) {
+    round.hear("b", guard.describeIn(answer(LEVEL, Disk.KEPT).toBuilder()).build());
+    round.hear("a", fromA);
+    round.hear("c", fromC);
+    Stream.of("d", "e").forEach(node -> round.hear(node, answer(LEVEL, Disk.KEPT)));
+  }
+
   @Test
   void anOverrideDropsTheLogOfANodeThatHasSinceFallenSilent() {
     hear(new Mark(3, 3, 8), "b", "a");

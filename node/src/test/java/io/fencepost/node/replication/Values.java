@@ -34,6 +34,7 @@ final class Values implements LogListener {
 
   volatile boolean readyToLead = true;
   volatile boolean roomForLog = true;
+  volatile boolean databasesAllow = true;
   volatile boolean removed;
   volatile BiConsumer<Long, String> onValue = (index, value) -> {};
 
@@ -52,6 +53,11 @@ final class Values implements LogListener {
   @Override
   public void removed() {
     removed = true;
+  }
+
+  @Override
+  public boolean databasesAllow(long logTerm, long logIndex) {
+    return databasesAllow;
   }
 
   @Override
