@@ -73,6 +73,8 @@ public final class Shard {
   private Consumer<Optional<Failure>> whenClaimEnds = failure -> {};
   private @Nullable Reign reign;
   private @Nullable Long leaderSeenNanos;
+  private long lastOwnTerm;
+  private long lastOwnEntryNanos;
 
   /** Starts empty, on empty storage. */
   public Shard(HashRange range, List<Database> foundingDatabases, Settings settings, Ports ports) {
@@ -329,6 +331,7 @@ public final class Shard {
 
   private void claim(BeginReign.Builder begin) {
     stoppedLeading();
+    long wallMillis = ports.wallClock().getAsLong();
     begin
         .setAttempt(++attempts)
         .setReserveTokens(settings.tokenBlock())
@@ -338,18 +341,23 @@ public final class Shard {
     if (leaderSeenNanos != null) {
       // After a stall, a leader may have been heard from long after its last entry.
       long sinceSeenMillis = (ports.nanoClock().getAsLong() - leaderSeenNanos) / 1_000_000;
-      begin.setSinceLastLeaderMs(
-          Math.max(sinceSeenMillis, leaderClock.millisSince(state.timeMillis(), nowMillis())));
+      long sinceMillis =
+          Math.max(sinceSeenMillis, leaderClock.millisSince(state.timeMillis(), nowMillis()));
+      if (begin.getTerm() == lastOwnTerm) {
+        // Its own last entries come first in the log, though it may not have replayed them yet.
+        long sinceOwnMillis = (ports.nanoClock().getAsLong() - lastOwnEntryNanos) / 1_000_000;
+        sinceMillis = Math.max(0, sinceOwnMillis - 1);
+      }
+      begin.setSinceLastLeaderMs(state.fitGap(sinceMillis, wallMillis));
     }
+    lastOwnTerm = begin.getTerm();
+    lastOwnEntryNanos = ports.nanoClock().getAsLong();
     claim = begin.build();
     ports
         .log()
         .propose(
             claim.getTerm(),
-            Formats.stamp(
-                LogEntry.newBuilder()
-                    .setWallMs(ports.wallClock().getAsLong())
-                    .setBeginReign(claim)));
+            Formats.stamp(LogEntry.newBuilder().setWallMs(wallMillis).setBeginReign(claim)));
   }
 
   private long nowMillis() {
@@ -367,6 +375,7 @@ public final class Shard {
     Reign ending = reign;
     reign = null;
     if (ending != null) {
+      lastOwnEntryNanos = ports.nanoClock().getAsLong() - ending.nanosSinceLastEntry();
       ending.end();
     }
   }

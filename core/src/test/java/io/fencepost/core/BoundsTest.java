@@ -156,6 +156,48 @@ class BoundsTest {
   }
 
   @Test
+  void aWallClockThatIsAFewMillisecondsBehindAddsNothingToIt() {
+    LoneShard shard = new LoneShard(Map.of());
+    update(shard, part("pharmacy", "1"));
+    shard.pass(ofSeconds(5));
+
+    shard.interruptReign(ofSeconds(10), Duration.ofMillis(-3));
+
+    assertThat(shard.pharmacyQueue().getOldestMs()).isBetween(14_997L, 15_000L);
+  }
+
+  @Test
+  void norDoReignsThatBeginWhileEntriesAreOnTheirWay() {
+    LoneShard shard = new LoneShard(Map.of());
+    update(shard, part("pharmacy", "1"));
+    for (int reign = 0; reign < 9; reign++) {
+      shard.pass(ofSeconds(1));
+      shard.stallSyncs();
+      shard.pass(Duration.ofMillis(500));
+      shard.send(patch("late-" + reign, increment("records")));
+      shard.pass(Duration.ofMillis(500));
+      shard.beginAnotherReign();
+      shard.resume();
+    }
+
+    assertThat(shard.pharmacyQueue().getOldestMs()).isEqualTo(18_000);
+  }
+
+  @Test
+  void aLeaderSaysHowLongTheFirstInALocksQueueHasWaited() {
+    LoneShard shard = new LoneShard(Map.of());
+    shard.ask(Requests.lock(Requests.PATIENT));
+    shard.send(patch("first", increment("records")));
+    shard.pass(ofSeconds(1));
+    shard.send(patch("second", increment("records")));
+    shard.pass(Duration.ofMillis(500));
+    assertThat(shard.report().getLongestWaitMs()).isEqualTo(1_500);
+
+    shard.pass(ofSeconds(1));
+    assertThat(shard.report().getLongestWaitMs()).as("after the lease").isZero();
+  }
+
+  @Test
   void aCommitToAnUnknownDatabaseLeavesTheGrantStanding() {
     LoneShard shard = new LoneShard(Map.of());
     long token = shard.ask(lock(PATIENT)).getGranted().getToken();

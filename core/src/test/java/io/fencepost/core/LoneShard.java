@@ -308,6 +308,12 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     settle();
   }
 
+  /** As after a confirmation that came too late. The term and the log go on. */
+  void beginAnotherReign() {
+    shard.stoppedLeading();
+    shard.beganLeading(1, 0);
+  }
+
   /** Its node has heard of that list. */
   void relist(long version, Database.Builder... databases) {
     shard.adoptDatabases(version, Stream.of(databases).map(Database.Builder::build).toList());

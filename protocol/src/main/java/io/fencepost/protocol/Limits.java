@@ -32,4 +32,12 @@ public final class Limits {
   public static final int MAX_WAIT_MILLIS = 600_000;
 
   private Limits() {}
+
+  /** How long a lock or a patch is willing to wait for its turn. */
+  public static int waitMillisOf(Request request) {
+    if (request.getPatch().hasWaitMs()) {
+      return request.getPatch().getWaitMs();
+    }
+    return request.getLock().hasWaitMs() ? request.getLock().getWaitMs() : DEFAULT_WAIT_MILLIS;
+  }
 }

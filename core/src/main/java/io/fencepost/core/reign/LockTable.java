@@ -191,6 +191,17 @@ final class LockTable {
     return waiters;
   }
 
+  long longestWaitMillis() {
+    long longest = 0;
+    for (EntityLock lock : contended()) {
+      Waiter first = lock.firstWaiter();
+      if (first != null && first.patience != null) {
+        longest = Math.max(longest, first.waitMillis() - timers.millisUntil(first.patience));
+      }
+    }
+    return longest;
+  }
+
   List<BusyEntity> busiest() {
     Comparator<EntityLock> byWaiters = Comparator.comparingInt(lock -> lock.waiters.size());
     return contended().stream().collect(Comparators.greatest(BUSIEST_SHOWN, byWaiters)).stream()

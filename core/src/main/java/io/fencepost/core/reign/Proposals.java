@@ -98,6 +98,10 @@ final class Proposals implements ProgressLog {
     return nextSequence;
   }
 
+  long nanosSinceLastEntry() {
+    return ports.nanoClock().getAsLong() - Math.max(0, lastProposedNanos);
+  }
+
   /** Whether new writes should be turned away until the log has caught up, or has room again. */
   boolean isFull() {
     return isBehind() || isShortOfDisk();

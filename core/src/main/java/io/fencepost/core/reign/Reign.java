@@ -112,6 +112,11 @@ public final class Reign {
     return term;
   }
 
+  /** Since it proposed an entry, or else since it began. */
+  public long nanosSinceLastEntry() {
+    return context.proposals().nanosSinceLastEntry();
+  }
+
   public Expectations expectations() {
     return expectations;
   }
@@ -180,6 +185,7 @@ public final class Reign {
             .clone()
             .setLockedEntities(context.locks().lockedEntities())
             .setWaiters(context.locks().waiters())
+            .setLongestWaitMs(context.locks().longestWaitMillis())
             .setReceipts(patches.receiptsReport())
             .addAllBusiest(context.locks().busiest());
     for (Courier courier : couriers) {

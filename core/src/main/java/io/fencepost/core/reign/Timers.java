@@ -27,6 +27,10 @@ final class Timers {
     return timer;
   }
 
+  long millisUntil(Timer timer) {
+    return (timer.dueNanos() - nanoClock.getAsLong()) / 1_000_000;
+  }
+
   void cancel(Timer timer) {
     timers.remove(timer);
   }

@@ -2,8 +2,6 @@ package io.fencepost.core.reign;
 
 import io.fencepost.core.request.Call;
 import io.fencepost.protocol.Limits;
-import io.fencepost.protocol.Lock;
-import io.fencepost.protocol.Patch;
 import org.jspecify.annotations.Nullable;
 
 /** A request for a lock, or a patch, on its way to its turn. */
@@ -30,11 +28,6 @@ final class Waiter {
   }
 
   int waitMillis() {
-    Lock lock = call.request().getLock();
-    Patch patch = call.request().getPatch();
-    if (patch.hasWaitMs()) {
-      return patch.getWaitMs();
-    }
-    return lock.hasWaitMs() ? lock.getWaitMs() : Limits.DEFAULT_WAIT_MILLIS;
+    return Limits.waitMillisOf(call.request());
   }
 }

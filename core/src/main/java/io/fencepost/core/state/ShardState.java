@@ -27,6 +27,9 @@ public final class ShardState {
   /** How long after a leader's last entry a replica may still take it for the leader. */
   private static final long LEADER_MISSED_WITHIN_MILLIS = 2_000;
 
+  /** Between wall clocks that are kept in time. */
+  private static final long USUAL_SKEW_MILLIS = 20;
+
   /** What replay made of an entry. */
   public enum Replayed {
     BEGAN_REIGN,
@@ -199,6 +202,17 @@ public final class ShardState {
             .setReceipts(receipts.image());
     List<Supplier<QueueImage>> queueImages = queues.all().stream().map(ApplyQueue::image).toList();
     return () -> image.addAllQueues(queueImages.stream().map(Supplier::get).toList()).build();
+  }
+
+  /**
+   * What a new leader should log as the time since the last one. Replay takes a wall clock that is
+   * even a millisecond behind that figure for a wrong one, and would then add seconds to each age.
+   */
+  public long fitGap(long leastMillis, long wallNowMillis) {
+    long byWallClocks = Math.max(0, wallNowMillis - wallMillis);
+    return leastMillis - byWallClocks <= USUAL_SKEW_MILLIS
+        ? Math.min(leastMillis, byWallClocks)
+        : leastMillis;
   }
 
   /** Two nodes' wall clocks may be hours apart, so they decide only what nothing else can. */

@@ -160,7 +160,7 @@ final class RealPorts {
     };
   }
 
-  private static String describe(Throwable failure) {
+  static String describe(Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
     return cause.getMessage() == null ? cause.toString() : cause.getMessage();
   }

@@ -212,7 +212,12 @@ public final class Shards implements AutoCloseable {
     List<CompletableFuture<ReplicaReport>> reports =
         holdings.all().stream().filter(Replica::isOpen).map(Replica::report).toList();
     return CompletableFuture.allOf(reports.toArray(CompletableFuture[]::new))
-        .thenApply(all -> reports.stream().map(CompletableFuture::join).toList());
+        .thenApply(
+            all ->
+                reports.stream()
+                    .map(CompletableFuture::join)
+                    .map(node.probes::withOutages)
+                    .toList());
   }
 
   /**
@@ -220,12 +225,8 @@ public final class Shards implements AutoCloseable {
    * none has left a call open. If so, this node delivers nothing until the database is resumed.
    */
   public CompletableFuture<Boolean> isAtRest(Database database) {
-    List<CompletableFuture<Boolean>> answers =
-        holdings.all().stream().map(replica -> replica.askIfItMayDeliverTo(database)).toList();
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-        .thenApply(
-            all ->
-                answers.stream().noneMatch(CompletableFuture::join) && !node.isCalling(database));
+    return node.isAnyReplicaDeliveringTo(database)
+        .thenApply(delivering -> !delivering && !node.isCalling(database));
   }
 
   /** Completes with why it failed, if it did. */

@@ -43,6 +43,7 @@ final class Surroundings implements AutoCloseable {
   final Holdings holdings = new Holdings();
   final Borders borders;
   final Gaps gaps = new Gaps();
+  final DatabaseProbes probes = new DatabaseProbes(System::nanoTime);
   final Consumer<ShardLeader> onServing;
 
   final Health health;
@@ -140,7 +141,35 @@ final class Surroundings implements AutoCloseable {
   <T> CompletableFuture<T> call(Database database, Function<Target, CompletableFuture<T>> call) {
     CompletableFuture<T> made = call.apply(target(database));
     openCalls.add(database.getId());
-    return made.whenComplete((answer, failure) -> openCalls.remove(database.getId()));
+    return made.whenComplete(
+        (answer, failure) -> {
+          openCalls.remove(database.getId());
+          if (failure == null) {
+            probes.answered(database);
+          }
+        });
+  }
+
+  /** One thread calls it, every second or so. */
+  void probeQuietDatabases() {
+    probes.probeQuiet(databasesOfLeaders().toList(), this::probe);
+  }
+
+  /** A paused database may be in the middle of a restore, and is left in peace. */
+  private CompletableFuture<?> probe(Database database) {
+    return isAnyReplicaDeliveringTo(database)
+        .thenCompose(
+            delivering ->
+                delivering
+                    ? call(database, target -> target.apply(List.of()))
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  CompletableFuture<Boolean> isAnyReplicaDeliveringTo(Database database) {
+    List<CompletableFuture<Boolean>> answers =
+        holdings.all().stream().map(replica -> replica.askIfItMayDeliverTo(database)).toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+        .thenApply(all -> answers.stream().anyMatch(CompletableFuture::join));
   }
 
   boolean isCalling(Database database) {
@@ -157,8 +186,11 @@ final class Surroundings implements AutoCloseable {
 
   /** A shard that this node leads goes by its log, which may be ahead of the charter or behind. */
   void disconnectAllBut(List<Database> listed) {
-    Stream<Database> led = holdings.all().stream().flatMap(it -> it.databasesInUse().stream());
-    connections.keepOnly(Stream.concat(listed.stream(), led));
+    connections.keepOnly(Stream.concat(listed.stream(), databasesOfLeaders()));
+  }
+
+  private Stream<Database> databasesOfLeaders() {
+    return holdings.all().stream().flatMap(it -> it.databasesInUse().stream());
   }
 
   /**

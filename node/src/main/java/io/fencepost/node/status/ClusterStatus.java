@@ -79,6 +79,7 @@ public record ClusterStatus(
    * @param replicas where the charter has it, starting with the node that should lead
    * @param voters by the shard's own log. During a move they are four for a moment
    * @param databasesVersion of the list of databases that its leader goes by
+   * @param longestWaitMs of those who wait for a lock now
    * @param receipts absent unless a leader has told of them
    */
   public record Shard(
@@ -92,6 +93,7 @@ public record ClusterStatus(
       long databasesVersion,
       long lockedEntities,
       long waiters,
+      long longestWaitMs,
       @Nullable Receipts receipts) {}
 
   /**
@@ -186,14 +188,16 @@ public record ClusterStatus(
    * The last five seconds on the nodes that answered, estimated from a sample of the requests.
    *
    * @param turnedAwayPerSecond with BUSY or BACKLOG_FULL
+   * @param lockTimeoutsPerSecond locks and patches that waited for their turn in vain
    * @param lockWait until a grant or a preview. Absent if there was none
-   * @param saveWait until the answer to a commit, or to a patch with its wait for the lock
+   * @param saveWait until a commit was saved, or a patch with its wait for the lock
    * @param frequent the entities with the most updates
    */
   public record Traffic(
       double updatesPerSecond,
       double readsPerSecond,
       double turnedAwayPerSecond,
+      double lockTimeoutsPerSecond,
       @Nullable Wait lockWait,
       @Nullable Wait saveWait,
       List<FrequentEntity> frequent) {}

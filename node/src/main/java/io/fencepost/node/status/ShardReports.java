@@ -132,6 +132,7 @@ final class ShardReports {
         report.getDatabasesVersion(),
         report.getLockedEntities(),
         report.getWaiters(),
+        report.getLongestWaitMs(),
         report.hasReceipts() ? receipts(report.getReceipts()) : null);
   }
 

@@ -19,6 +19,10 @@ final class StatusAdvice {
   private static final double BUDGET_ALARM = 0.9;
   private static final double CAPACITY_WARNING = 0.8;
   private static final int ENTITIES_NAMED = 3;
+
+  /** Longer than one frozen holder can cause under the default lease. */
+  private static final long LONG_WAIT_MILLIS = 3_000;
+
   private static final int RESERVES_WORTH_A_WARNING = 3;
 
   private static final String TWO_LOST_DISKS =
@@ -38,6 +42,7 @@ final class StatusAdvice {
     nodes.forEach(this::checkNode);
     checkShards(shards);
     shards.forEach(this::checkReceipts);
+    checkLockQueues(shards);
     checkLostDisks(nodes, shards, lost -> lost.size() > 1, TWO_LOST_DISKS);
     checkLostDisks(nodes, shards, lost -> lost.size() == 1, LOST_BESIDE_RESTARTED);
     checkPlacement(placement);
@@ -163,6 +168,16 @@ final class StatusAdvice {
       alarms.add(
           "No leader answered for shards %s. Without one, their entities can be neither read nor updated, so bring their nodes back. Their updates are not counted here, so the true lag may be higher."
               .formatted(leaderless));
+    }
+  }
+
+  private void checkLockQueues(List<ClusterStatus.Shard> shards) {
+    long longestMillis =
+        shards.stream().mapToLong(ClusterStatus.Shard::longestWaitMs).max().orElse(0);
+    if (longestMillis >= LONG_WAIT_MILLIS) {
+      warnings.add(
+          "Callers have been waiting for a lock for up to %d s. See who holds it among the busiest entities, and make that application commit or release sooner."
+              .formatted(longestMillis / 1_000));
     }
   }
 

@@ -1,14 +1,15 @@
 package io.fencepost.node.status;
 
-import io.fencepost.node.traffic.Buckets;
 import io.fencepost.node.traffic.Sampler;
+import io.fencepost.node.traffic.Waits;
 import io.fencepost.protocol.FrequentEntity;
 import io.fencepost.protocol.NodeReport;
-import io.fencepost.protocol.Request.OperationCase;
 import io.fencepost.protocol.TrafficReport;
+import io.fencepost.protocol.WaitCounts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,26 +24,16 @@ record TrafficSum(List<TrafficReport> reports) {
   ClusterStatus.Traffic status() {
     return new ClusterStatus.Traffic(
         updatesPerSecond(),
-        perSecond(waits(OperationCase.READ).count()),
+        perSecond(sum(TrafficReport::getReads)),
         perSecond(sum(TrafficReport::getTurnedAway)),
-        percentiles(waits(OperationCase.LOCK)),
-        percentiles(waits(OperationCase.COMMIT, OperationCase.PATCH)),
+        perSecond(sum(TrafficReport::getLockTimeouts)),
+        percentiles(TrafficReport::getLockWaits),
+        percentiles(TrafficReport::getSaveWaits),
         frequent());
   }
 
   double updatesPerSecond() {
     return perSecond(sum(TrafficReport::getSavedUpdates));
-  }
-
-  private Buckets waits(OperationCase... operations) {
-    Buckets all = new Buckets();
-    for (OperationCase operation : operations) {
-      reports.stream()
-          .flatMap(report -> report.getWaitsList().stream())
-          .filter(waits -> waits.getOperation() == operation.getNumber())
-          .forEach(waits -> all.addCounts(waits.getCountsList()));
-    }
-    return all;
   }
 
   /** An entity whose shard has just changed its leader is in two nodes' reports. */
@@ -60,11 +51,13 @@ record TrafficSum(List<TrafficReport> reports) {
         .toList();
   }
 
-  private static ClusterStatus.@Nullable Wait percentiles(Buckets waits) {
-    return waits.count() == 0
+  private ClusterStatus.@Nullable Wait percentiles(Function<TrafficReport, WaitCounts> kind) {
+    Waits all = new Waits();
+    reports.stream().map(kind).forEach(all::addAll);
+    return all.isEmpty()
         ? null
         : new ClusterStatus.Wait(
-            millis(waits.quantileMicros(0.5)), millis(waits.quantileMicros(0.99)));
+            millis(all.percentileMicros(50)), millis(all.percentileMicros(99)));
   }
 
   private static double millis(double micros) {

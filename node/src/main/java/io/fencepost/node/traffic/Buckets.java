@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * Counts of durations. The bounds are the same on every node, and part of {@code TrafficReport}, so
- * that nodes' counts add up where their percentiles would not. Thread-safe.
+ * Counts of durations, for the metrics. The bounds are the same on every node, so that nodes'
+ * counts add up. Thread-safe.
  */
 public final class Buckets {
   private static final long[] BOUNDS_MICROS = {
@@ -54,13 +54,6 @@ public final class Buckets {
     sumMicros += micros * times;
   }
 
-  /** Adds another node's {@link #counts}, but nothing to the sum. */
-  public synchronized void addCounts(List<Long> others) {
-    for (int i = 0; i < Math.min(counts.length, others.size()); i++) {
-      counts[i] += others.get(i);
-    }
-  }
-
   public synchronized List<Long> counts() {
     return LongStream.of(counts).boxed().toList();
   }
@@ -71,18 +64,5 @@ public final class Buckets {
 
   public synchronized long sumMicros() {
     return sumMicros;
-  }
-
-  /** As Prometheus works it out: evenly spread within a bucket. It is 0 if nothing was counted. */
-  public synchronized double quantileMicros(double quantile) {
-    double rank = quantile * count();
-    for (int i = 0; i < counts.length; i++) {
-      if (counts[i] > 0 && rank <= counts[i]) {
-        long from = i == 0 ? 0 : BOUNDS_MICROS[i - 1];
-        return from + (BOUNDS_MICROS[i] - from) * rank / counts[i];
-      }
-      rank -= counts[i];
-    }
-    return 0;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.FrequentEntity;
+import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Request.OperationCase;
 import io.fencepost.protocol.Response;
@@ -46,6 +47,10 @@ public final class Sampler {
     private final String entity;
     private final int updates;
     private final int weight;
+
+    /** One that only tries the lock expects to be refused. */
+    private final boolean willingToWait;
+
     private final long startNanos = nanoClock.getAsLong();
 
     private Sample(Request request, int weight) {
@@ -53,21 +58,43 @@ public final class Sampler {
       entity = request.getEntity();
       updates = request.hasCommit() ? request.getCommit().getUpdatesCount() : 1;
       this.weight = weight;
+      willingToWait = Limits.waitMillisOf(request) > 0;
     }
 
     /** A request that is sent on to the leader is counted there. */
     public void answered(Response answer) {
-      Code code = answer.getFailure().getCode();
-      if (code != Code.NOT_LEADER) {
+      if (answer.getFailure().getCode() != Code.NOT_LEADER) {
         long nowNanos = nanoClock.getAsLong();
-        boolean turnedAway = code == Code.BUSY || code == Code.BACKLOG_FULL;
-        int saved = answer.hasSaved() ? updates : 0;
-        keep(new Answered(this, nowNanos, (nowNanos - startNanos) / 1_000, saved, turnedAway));
+        keep(new Answered(this, nowNanos, (nowNanos - startNanos) / 1_000, outcomeOf(answer)));
       }
+    }
+
+    private Outcome outcomeOf(Response answer) {
+      if (answer.hasFailure()) {
+        return switch (answer.getFailure().getCode()) {
+          case BUSY, BACKLOG_FULL -> Outcome.TURNED_AWAY;
+          case LOCK_TIMEOUT -> willingToWait ? Outcome.TIMED_OUT : Outcome.FAILED;
+          default -> Outcome.FAILED;
+        };
+      }
+      return switch (operation) {
+        case LOCK -> Outcome.GRANTED;
+        case READ -> Outcome.READ;
+        default -> Outcome.SAVED;
+      };
     }
   }
 
-  private record Answered(Sample of, long atNanos, long micros, int saved, boolean turnedAway) {}
+  private enum Outcome {
+    GRANTED,
+    SAVED,
+    READ,
+    TURNED_AWAY,
+    TIMED_OUT,
+    FAILED
+  }
+
+  private record Answered(Sample of, long atNanos, long micros, Outcome outcome) {}
 
   private record Tally(String entity, int picks, long updates) {
     Tally plus(Tally more) {
@@ -114,32 +141,31 @@ public final class Sampler {
   /** Of the last {@link #WINDOW_SECONDS}. */
   public TrafficReport report() {
     adjustStride(0);
-    Map<OperationCase, Buckets> waits = bucketsForEach();
+    Waits lockWaits = new Waits();
+    Waits saveWaits = new Waits();
     Map<String, Tally> tallies = new HashMap<>();
-    long saved = 0;
-    long turnedAway = 0;
+    TrafficReport.Builder report = TrafficReport.newBuilder();
     for (Answered it : recentAnswers()) {
       Sample sample = it.of;
-      if (it.turnedAway) {
-        turnedAway += sample.weight;
-        continue;
-      }
-      waits.computeIfAbsent(sample.operation, none -> new Buckets()).add(it.micros, sample.weight);
-      if (it.saved > 0) {
-        long updates = (long) it.saved * sample.weight;
-        saved += updates;
-        tallies.merge(sample.entity, new Tally(sample.entity, 1, updates), Tally::plus);
+      switch (it.outcome) {
+        case TURNED_AWAY -> report.setTurnedAway(report.getTurnedAway() + sample.weight);
+        case TIMED_OUT -> report.setLockTimeouts(report.getLockTimeouts() + sample.weight);
+        case READ -> report.setReads(report.getReads() + sample.weight);
+        case GRANTED -> lockWaits.add(it.micros, sample.weight);
+        case SAVED -> {
+          long updates = (long) sample.updates * sample.weight;
+          saveWaits.add(it.micros, sample.weight);
+          report.setSavedUpdates(report.getSavedUpdates() + updates);
+          tallies.merge(sample.entity, new Tally(sample.entity, 1, updates), Tally::plus);
+        }
+        case FAILED -> {}
       }
     }
-    TrafficReport.Builder report =
-        TrafficReport.newBuilder().setSavedUpdates(saved).setTurnedAway(turnedAway);
-    waits.forEach(
-        (operation, buckets) ->
-            report
-                .addWaitsBuilder()
-                .setOperation(operation.getNumber())
-                .addAllCounts(buckets.counts()));
-    return report.addAllFrequent(mostFrequent(tallies)).build();
+    return report
+        .setLockWaits(lockWaits.encode())
+        .setSaveWaits(saveWaits.encode())
+        .addAllFrequent(mostFrequent(tallies))
+        .build();
   }
 
   private static List<FrequentEntity> mostFrequent(Map<String, Tally> tallies) {
@@ -172,7 +198,7 @@ public final class Sampler {
   }
 
   private synchronized void keep(Answered answer) {
-    if (answer.turnedAway) {
+    if (answer.outcome == Outcome.TURNED_AWAY) {
       turnedAwayEver += answer.of.weight;
     } else {
       waitsOf(answer.of.operation).add(answer.micros, answer.of.weight);

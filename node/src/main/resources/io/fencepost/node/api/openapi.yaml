@@ -371,7 +371,7 @@ components:
         snapshot_bytes: { $ref: "#/components/schemas/Count" }
     Shard:
       type: object
-      required: [id, leader, replicas, voters, learners, range, term, databases_version, locked_entities, waiters, receipts]
+      required: [id, leader, replicas, voters, learners, range, term, databases_version, locked_entities, waiters, longest_wait_ms, receipts]
       properties:
         id: { type: integer }
         leader: { type: [string, "null"] }
@@ -383,6 +383,7 @@ components:
         databases_version: { $ref: "#/components/schemas/Count" }
         locked_entities: { $ref: "#/components/schemas/Count" }
         waiters: { $ref: "#/components/schemas/Count" }
+        longest_wait_ms: { $ref: "#/components/schemas/Count" }
         receipts: { oneOf: [$ref: "#/components/schemas/Receipts", type: "null"] }
     Range:
       type: object
@@ -464,11 +465,12 @@ components:
         waiters: { $ref: "#/components/schemas/Count" }
     Traffic:
       type: object
-      required: [updates_per_second, reads_per_second, turned_away_per_second, lock_wait, save_wait, frequent]
+      required: [updates_per_second, reads_per_second, turned_away_per_second, lock_timeouts_per_second, lock_wait, save_wait, frequent]
       properties:
         updates_per_second: { type: number }
         reads_per_second: { type: number }
         turned_away_per_second: { type: number }
+        lock_timeouts_per_second: { type: number }
         lock_wait: { oneOf: [$ref: "#/components/schemas/Wait", type: "null"] }
         save_wait: { oneOf: [$ref: "#/components/schemas/Wait", type: "null"] }
         frequent: { type: array, items: { $ref: "#/components/schemas/FrequentEntity" } }

@@ -82,6 +82,7 @@ function findingsOf(status) {
       ...status.warnings.map(withoutKeys),
       ...nothingToSpare(status),
       ...refusals(status),
+      ...timeouts(status),
       ...slowness(status),
     ]),
     ...toned("busy", underWay(status)),
@@ -115,6 +116,14 @@ function refusals({ traffic }) {
   return traffic.turned_away_per_second > 0
     ? [
         `About ${rate(traffic.turned_away_per_second)} requests a second are turned away. Unless a disk or a budget is named above, there is more work than the leaders can take: look at the busiest entities.`,
+      ]
+    : [];
+}
+
+function timeouts({ traffic }) {
+  return traffic.lock_timeouts_per_second > 0
+    ? [
+        `About ${rate(traffic.lock_timeouts_per_second)} requests a second time out while they wait for a lock. See who holds it among the busiest entities.`,
       ]
     : [];
 }

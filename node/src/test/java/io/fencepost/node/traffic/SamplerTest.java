@@ -1,5 +1,6 @@
 package io.fencepost.node.traffic;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -7,6 +8,7 @@ import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.FrequentEntity;
+import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Saved;
@@ -14,6 +16,8 @@ import io.fencepost.protocol.TrafficReport;
 import io.fencepost.protocol.Update;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The margins are at least eight standard deviations of the sample. */
 class SamplerTest {
@@ -78,14 +82,48 @@ class SamplerTest {
 
   @Test
   void aPercentileOfSeveralNodesIsThatOfAllTheirRequests() {
-    Buckets fast = new Buckets();
-    Buckets slow = new Buckets();
+    Waits fast = new Waits();
+    Waits slow = new Waits();
     fast.add(1_800, 980);
     slow.add(400_000, 20);
-    fast.addCounts(slow.counts());
+    fast.addAll(slow.encode());
 
-    assertThat(fast.quantileMicros(0.5)).isBetween(1_500.0, 2_000.0);
-    assertThat(fast.quantileMicros(0.99)).isBetween(250_000.0, 500_000.0);
+    assertThat(fast.percentileMicros(50)).isEqualTo(1_800);
+    assertThat(fast.percentileMicros(99)).isCloseTo(400_000, withinPercentage(0.1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_200, 5_500, 11_000, 590_000})
+  void aLongWaitIsGivenAsItWas(long millis) {
+    answerAfter(millis, patch(30_000), SAVED);
+
+    assertThat(saveWaits().percentileMicros(99)).isCloseTo(millis * 1_000, withinPercentage(0.1));
+  }
+
+  @Test
+  void aPatchThatTimedOutIsCountedAsSuchAndNotAsSlowlySaved() {
+    answerAfter(30_000, patch(30_000), failure(Code.LOCK_TIMEOUT));
+    answerAfter(0, patch(0), failure(Code.LOCK_TIMEOUT));
+    answerAfter(1, commit("patient/1", 1), failure(Code.FENCED));
+
+    assertThat(sampler.report().getLockTimeouts()).isEqualTo(1);
+    assertThat(saveWaits().isEmpty()).isTrue();
+  }
+
+  private void answerAfter(long millis, Request request, Response answer) {
+    Sampler.Sample sample = requireNonNull(sampler.pick(request));
+    nowNanos += millis * 1_000_000;
+    sample.answered(answer);
+  }
+
+  private Waits saveWaits() {
+    Waits waits = new Waits();
+    waits.addAll(sampler.report().getSaveWaits());
+    return waits;
+  }
+
+  private static Request patch(int waitMillis) {
+    return Request.newBuilder().setPatch(Patch.newBuilder().setWaitMs(waitMillis)).build();
   }
 
   /** Returns how many were picked. */

@@ -1,0 +1,111 @@
+package io.fencepost.node.shard;
+
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.QueueReport;
+import io.fencepost.protocol.ReplicaReport;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices a database that is down while it gets no updates. A courier learns of an outage only from
+ * a delivery, so the node itself asks each database that has been quiet for a while. Thread-safe.
+ */
+final class DatabaseProbes {
+  static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A single failure may be that of a connection which the server had closed. */
+  static final long FAILING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final class Contact {
+    private long answeredNanos = nanoClock.getAsLong();
+    private boolean probing;
+    private @Nullable Long failingSinceNanos;
+    private String outage = "";
+
+    synchronized void answered() {
+      answeredNanos = nanoClock.getAsLong();
+      failingSinceNanos = null;
+      outage = "";
+    }
+
+    synchronized boolean beginProbe() {
+      boolean due = !probing && nanoClock.getAsLong() - answeredNanos >= QUIET_NANOS;
+      probing |= due;
+      return due;
+    }
+
+    synchronized void endProbe(long sentNanos, @Nullable Throwable failure) {
+      probing = false;
+      if (failure == null) {
+        answered();
+      } else if (answeredNanos - sentNanos < 0) {
+        long sinceNanos = failingSinceNanos == null ? sentNanos : failingSinceNanos;
+        failingSinceNanos = sinceNanos;
+        if (nanoClock.getAsLong() - sinceNanos >= FAILING_NANOS) {
+          outage = RealPorts.describe(failure);
+        }
+      }
+    }
+
+    synchronized String outage() {
+      return outage;
+    }
+  }
+
+  private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
+  private final LongSupplier nanoClock;
+
+  DatabaseProbes(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  /** The database has answered some call, which spares it a probe. */
+  void answered(Database database) {
+    Contact contact = contacts.get(database.getId());
+    if (contact != null) {
+      contact.answered();
+    }
+  }
+
+  /**
+   * To be called every second or so. It forgets all other databases.
+   *
+   * @param probe fails if the database cannot take updates
+   */
+  void probeQuiet(Collection<Database> led, Function<Database, CompletableFuture<?>> probe) {
+    contacts.keySet().retainAll(led.stream().map(Database::getId).collect(Collectors.toSet()));
+    for (Database database : led) {
+      Contact contact = contacts.computeIfAbsent(database.getId(), id -> new Contact());
+      if (contact.beginProbe()) {
+        long sentNanos = nanoClock.getAsLong();
+        probe.apply(database).whenComplete((none, failure) -> contact.endProbe(sentNanos, failure));
+      }
+    }
+  }
+
+  /** Shows as down each queue that seems up, although its database fails the probes. */
+  ReplicaReport withOutages(ReplicaReport report) {
+    if (!report.hasLeading()) {
+      return report;
+    }
+    ReplicaReport.Builder amended = report.toBuilder();
+    for (QueueReport.Builder queue : amended.getLeadingBuilder().getQueuesBuilderList()) {
+      Contact contact = contacts.get(queue.getDatabaseId());
+      String outage = contact == null ? "" : contact.outage();
+      boolean seemsUp =
+          queue.getState() == QueueReport.State.UP
+              || queue.getState() == QueueReport.State.CATCHING_UP;
+      if (seemsUp && !outage.isEmpty()) {
+        queue.setState(QueueReport.State.DOWN).setLastError(outage);
+      }
+    }
+    return amended.build();
+  }
+}
