@@ -53,10 +53,8 @@ final class ComparisonCalls implements AutoCloseable {
   }
 
   /** Inside {@link #persist}. Any node would do, and a leader is known to be up. */
-  List<HeldRow> rowsAfter(String entity, String database, boolean asOnlooker) {
+  List<HeldRow> rowsAfter(ListRowsRequest.Builder request, String database) {
     String address = addressOfLeader(0);
-    ListRowsRequest.Builder request =
-        ListRowsRequest.newBuilder().setAfter(entity).setAsOnlooker(asOnlooker);
     Identity node = links.admin(address).identify(IdentifyRequest.getDefaultInstance());
     described(database, node.getCharter()).ifPresent(request::setDatabase);
     return links.rows(address).listRows(request.build()).getRowsList();
@@ -104,9 +102,17 @@ final class ComparisonCalls implements AutoCloseable {
         QueueControls.indexOf(database, all.stream().map(ClusterStatus.Database::name).toList()));
   }
 
-  boolean isImporting(String database) {
+  List<Listing> listingsOf(String database) {
+    return described(database).map(Listing::allOf).orElse(List.of(Listing.ROWS));
+  }
+
+  private Optional<Database> described(String database) {
     List<String> addresses = status.nodes().stream().map(ClusterStatus.Node::address).toList();
-    return described(database, links.charter(addresses)).filter(Database::getImporting).isPresent();
+    return described(database, links.charter(addresses));
+  }
+
+  boolean isImporting(String database) {
+    return described(database).filter(Database::getImporting).isPresent();
   }
 
   @Override

@@ -35,6 +35,7 @@ final class DatabaseSetCommand implements Callable<Integer> {
   @Mixin private Endpoints endpoints;
   @Mixin private DatabaseOptions options;
   @Mixin private DatabaseChecks checks;
+  @Mixin private FenceMove move;
 
   @Parameters(index = "0", paramLabel = "NAME")
   private String name;
@@ -91,6 +92,7 @@ final class DatabaseSetCommand implements Callable<Integer> {
           !after.getAddress().equals(before.getAddress())
               || !after.getJdbc().equals(before.getJdbc());
       if (connectsAnew) {
+        move.requireNothingHidden(charter, before, after);
         check(charter, before, after);
       }
       list.change(wish);

@@ -14,9 +14,9 @@ import picocli.CommandLine.Parameters;
     description = {
       "Makes another database's or cluster's fence this database's own, and checks it."
           + " Stop the other one first: it can never write there again.",
-      "A fence that holds tokens is taken over only for a database that was added with --import and"
+      "A fence that holds tokens is taken over only for a database that is importing and"
           + " has no backlog. Each entity's tokens then go on above the one in the fence.",
-      "Otherwise empty the fence and its data first, or give the database another."
+      "Afterwards run `fencepost import`. See \"A fence is another's\" in docs/recovery.md."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {

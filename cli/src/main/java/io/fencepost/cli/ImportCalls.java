@@ -60,9 +60,8 @@ final class ImportCalls implements AutoCloseable {
   }
 
   /** Empty only at the end. */
-  List<String> keysAfter(String after) throws InterruptedException {
-    ListRowsRequest request =
-        ListRowsRequest.newBuilder().setDatabase(database).setAfter(after).build();
+  List<String> keysAfter(String after, Listing listing) throws InterruptedException {
+    ListRowsRequest request = listing.after(after).setDatabase(database).build();
     long sinceNanos = System.nanoTime();
     for (int tries = 0; ; tries++) {
       List<Leader> known = leaders(sinceNanos);

@@ -3,6 +3,7 @@ package io.fencepost.cli;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.PlacementChange;
+import io.fencepost.targets.DatabaseSpec;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -54,6 +55,10 @@ final class ImportCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--rate must be at least 1, and --wait at least 0.");
     }
     try (DatabaseList list = new DatabaseList(endpoints)) {
+      Database listed = DatabaseList.named(name, list.charter());
+      if (DatabaseSpec.givesOnlyTokens(listed) && !listed.getImporting()) {
+        throw new IllegalArgumentException(DatabaseSpec.whyNotImportable(listed));
+      }
       Database database = list.update(name, it -> it.setImporting(true));
       try {
         return run(list, database);
@@ -81,13 +86,17 @@ final class ImportCommand implements Callable<Integer> {
     try (ImportCalls calls =
             new ImportCalls(endpoints, list, database, Duration.ofSeconds(waitSeconds), progress);
         progress) {
-      new ImportRun(calls, progress, rowsPerSecond).toTheEnd();
+      new ImportRun(calls, Listing.allOf(database), progress, rowsPerSecond).toTheEnd();
     }
     if (progress.unfit() > 0) {
       System.err.printf(
           "The import of %s has not ended: %,d rows cannot be adopted. Requests for those entities"
-              + " are refused. Repair or delete the rows in the database, and run this again.%n",
-          name, progress.unfit());
+              + " are refused. %s, and run this again.%n",
+          name,
+          progress.unfit(),
+          DatabaseSpec.givesOnlyTokens(database)
+              ? "Add the statements read and keys with `fencepost database set`"
+              : "Repair or delete the rows in the database");
       return ExitCode.SOFTWARE;
     }
     // Refused if the database was described anew meanwhile, since its rows may then be others.

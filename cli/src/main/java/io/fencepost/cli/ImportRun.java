@@ -24,13 +24,16 @@ final class ImportRun {
   private record Page(List<String> keys, Future<AdoptResponse> outcome) {}
 
   private final ImportCalls calls;
+  private final List<Listing> listings;
   private final ImportProgress progress;
   private final RateLimiter rate;
   private final int mostPageKeys;
   private final ArrayDeque<Page> inFlight = new ArrayDeque<>();
   private ImportBookmark bookmark = ImportBookmark.getDefaultInstance();
 
-  ImportRun(ImportCalls calls, ImportProgress progress, double rowsPerSecond) {
+  ImportRun(
+      ImportCalls calls, List<Listing> listings, ImportProgress progress, double rowsPerSecond) {
+    this.listings = listings;
     this.calls = calls;
     this.progress = progress;
     rate = RateLimiter.create(rowsPerSecond);
@@ -43,8 +46,9 @@ final class ImportRun {
     ExecutorService senders =
         Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).build());
     try {
-      List<String> keys = calls.keysAfter(bookmark.getAfter());
-      for (; !keys.isEmpty(); keys = calls.keysAfter(keys.get(keys.size() - 1))) {
+      Listing first = listings.get(0);
+      List<String> keys = calls.keysAfter(bookmark.getAfter(), first);
+      for (; !keys.isEmpty(); keys = calls.keysAfter(keys.get(keys.size() - 1), first)) {
         for (List<String> page : Lists.partition(keys, Math.min(mostPageKeys, keys.size()))) {
           send(page, senders);
         }
@@ -52,7 +56,9 @@ final class ImportRun {
       while (!inFlight.isEmpty()) {
         finishOldest();
       }
-      adoptWhatWasPassedOver();
+      for (Listing listing : listings) {
+        adoptWhatWasPassedOver(listing);
+      }
       calls.confirm(bookmark);
     } finally {
       senders.shutdownNow();
@@ -63,9 +69,9 @@ final class ImportRun {
    * A repair may have given a row an earlier key, or a new collation all keys another order. So
    * they are listed once more. No row is read for an entity that has its part.
    */
-  private void adoptWhatWasPassedOver() throws InterruptedException {
-    List<String> keys = progress.unfit() == 0 ? calls.keysAfter("") : List.of();
-    for (; !keys.isEmpty(); keys = calls.keysAfter(keys.get(keys.size() - 1))) {
+  private void adoptWhatWasPassedOver(Listing listing) throws InterruptedException {
+    List<String> keys = progress.unfit() == 0 ? calls.keysAfter("", listing) : List.of();
+    for (; !keys.isEmpty(); keys = calls.keysAfter(keys.get(keys.size() - 1), listing)) {
       for (List<String> page : Lists.partition(keys, KEYS_CHECKED_AT_ONCE)) {
         AdoptResponse outcome = calls.adopt(page, bookmark);
         int found = outcome.getAdopted() + outcome.getUnfitCount();

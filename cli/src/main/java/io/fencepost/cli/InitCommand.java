@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,6 +32,7 @@ import picocli.CommandLine.Option;
     name = "init",
     description = {
       "Founds a cluster on nodes that belong to none.",
+      "A database that holds rows or tokens, or cannot be reached, begins as importing.",
       "It waits for the nodes to be up. If it is cut short, run it again with the same arguments."
     },
     footerHeading = "%nExample:%n",
@@ -73,6 +76,16 @@ final class InitCommand implements Callable<Integer> {
       description = "These hold rows already. Adopt them with `fencepost import` afterwards.")
   private List<String> importing = new ArrayList<>();
 
+  // It lets a cluster take updates for a new database that is not up yet. It is off because only an
+  // operator can know what a silent database holds. Give it if you do. No gain was measured. See
+  // journal/reading-statements.md.
+  @Option(
+      names = "--empty",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Vouches that these hold nothing. If they do, their parts pass for absent.")
+  private List<String> empty = new ArrayList<>();
+
   @Option(names = "--shards", paramLabel = "N", description = "Default: one for each node.")
   private @Nullable Integer shards;
 
@@ -87,12 +100,12 @@ final class InitCommand implements Callable<Integer> {
   private int waitSeconds;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     nodes.forEach(address -> Charters.checkDialable("The node", address));
     List<Database> described = describedDatabases();
     try (NodeLinks links = new NodeLinks()) {
       List<Identity> identities = awaitAll(links, identity -> true, "does not answer. Start it");
-      Charter charter = draft(identities, described);
+      Charter charter = draft(identities, marked(described, identities, links));
       refuseOtherClusters(identities, charter);
       // In a founded cluster, a node without the charter has lost its disk and is no founder.
       boolean alreadyFounded = identities.stream().anyMatch(Identity::getFounded);
@@ -135,7 +148,47 @@ final class InitCommand implements Callable<Integer> {
     List<String> names = described.stream().map(Database::getName).toList();
     optionFiles.keySet().forEach(name -> QueueControls.indexOf(name, names));
     importing.forEach(name -> QueueControls.indexOf(name, names));
+    empty.forEach(name -> QueueControls.indexOf(name, names));
+    if (!Collections.disjoint(importing, empty)) {
+      throw new IllegalArgumentException("Give a database either --import or --empty.");
+    }
     return described;
+  }
+
+  /** A founding that was cut short keeps what it found, since the nodes may have written since. */
+  private List<Database> marked(
+      List<Database> described, List<Identity> identities, NodeLinks links)
+      throws InterruptedException, ExecutionException {
+    Optional<Charter> earlier = earliestCharter(identities);
+    if (earlier.isPresent()) {
+      return described.stream()
+          .map(
+              database -> {
+                Database marked = database.toBuilder().setImporting(true).build();
+                return earlier.get().getDatabasesList().contains(marked) ? marked : database;
+              })
+          .toList();
+    }
+    int readByAll = formatOf(identities);
+    if (described.stream()
+        .anyMatch(it -> Formats.neededBy(it) > Math.max(readByAll, Formats.USUAL))) {
+      throw new IllegalStateException(
+          "Some node is too old to read or import a database with its own statements. Upgrade it, and run init again.");
+    }
+    return readByAll < Formats.READING_STATEMENTS
+        ? described
+        : new FirstLook(links, nodes.get(0), empty).marked(described);
+  }
+
+  private static Optional<Charter> earliestCharter(List<Identity> identities) {
+    return identities.stream()
+        .filter(Identity::hasCharter)
+        .map(Identity::getCharter)
+        .min(Comparator.comparingLong(Charter::getVersion));
+  }
+
+  private static int formatOf(List<Identity> identities) {
+    return identities.stream().mapToInt(Identity::getFormat).min().orElseThrow();
   }
 
   /** No server is asked here, and two addresses may lead to one table. */
@@ -151,13 +204,9 @@ final class InitCommand implements Callable<Integer> {
 
   /** Takes after a founding that was cut short, so that the charter comes out the same. */
   private Charter draft(List<Identity> identities, List<Database> described) {
-    Optional<Charter> earlier =
-        identities.stream()
-            .filter(Identity::hasCharter)
-            .map(Identity::getCharter)
-            .min(Comparator.comparingLong(Charter::getVersion));
+    Optional<Charter> earlier = earliestCharter(identities);
     Optional<String> earlierId = earlier.map(Charter::getClusterId);
-    int readByAll = identities.stream().mapToInt(Identity::getFormat).min().orElseThrow();
+    int readByAll = formatOf(identities);
     long drawn =
         readByAll < Formats.FOUNDING_IDS ? 0 : new SecureRandom().nextLong(1, Long.MAX_VALUE);
     return Charters.draft(

@@ -7,6 +7,7 @@ import io.fencepost.protocol.ComparedPage;
 import io.fencepost.protocol.FindUnknownRequest;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ListRowsRequest;
 import io.fencepost.protocol.RecordCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -94,18 +95,25 @@ final class Sweep implements AutoCloseable {
 
   /** The database lists its rows in one sequence, and their shards look at them meanwhile. */
   void rows(boolean asOnlooker, Tally tally) throws InterruptedException, ExecutionException {
+    for (Listing listing : calls.listingsOf(database)) {
+      rows(listing, asOnlooker, tally);
+    }
+  }
+
+  private void rows(Listing listing, boolean asOnlooker, Tally tally)
+      throws InterruptedException, ExecutionException {
     double expectedRows = Math.max(1, tally.total());
     Queue<Future<Tally>> looking = new ArrayDeque<>();
     try (ProgressBar bar = new ProgressBar("Rows")) {
-      for (List<HeldRow> rows = list("", asOnlooker, bar); !rows.isEmpty(); ) {
+      for (List<HeldRow> rows = list(listing.after(""), asOnlooker, bar); !rows.isEmpty(); ) {
         List<HeldRow> page = rows;
-        looking.add(threads.submit(() -> findUnknown(page, tally, bar)));
+        looking.add(threads.submit(() -> findUnknown(listing.onlyHere(page), tally, bar)));
         if (looking.size() == LANES - 1) {
           looking.remove().get();
         }
         bar.advance(page.size() / expectedRows, page.size());
         rate.acquire(page.size());
-        rows = list(page.get(page.size() - 1).getEntity(), asOnlooker, bar);
+        rows = list(listing.after(page.get(page.size() - 1).getEntity()), asOnlooker, bar);
       }
       for (Future<Tally> last : looking) {
         last.get();
@@ -134,9 +142,10 @@ final class Sweep implements AutoCloseable {
     return tally;
   }
 
-  private List<HeldRow> list(String after, boolean asOnlooker, ProgressBar bar)
+  private List<HeldRow> list(ListRowsRequest.Builder request, boolean asOnlooker, ProgressBar bar)
       throws InterruptedException {
-    return calls.persist(() -> calls.rowsAfter(after, database, asOnlooker), bar::waitingFor);
+    return calls.persist(
+        () -> calls.rowsAfter(request.setAsOnlooker(asOnlooker), database), bar::waitingFor);
   }
 
   private Tally findUnknown(List<HeldRow> rows, Tally tally, ProgressBar bar)

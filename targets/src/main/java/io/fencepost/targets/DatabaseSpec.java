@@ -102,10 +102,6 @@ public final class DatabaseSpec {
       checkOptions(database.getJdbc());
       // It connects to nothing yet. Were it to throw once listed, it would stop every node.
       Targets.connect(database, () -> Usage.NEW, Optional.empty()).close();
-      checkArgument(
-          !database.getImporting() || !database.getJdbc().hasStatements(),
-          "%s is written by its own statements, so its rows cannot be read back and imported.",
-          name);
     } else {
       checkArgument(
           DividedStore.storesOf(database.getAddress()).stream().allMatch(DatabaseSpec::isStore),
@@ -211,6 +207,18 @@ public final class DatabaseSpec {
         .toList();
   }
 
+  /** Whether it is written by its own statements, and has none that read. */
+  public static boolean givesOnlyTokens(Database database) {
+    JdbcOptions options = database.getJdbc();
+    return options.hasStatements() && options.getStatements().getRead().isBlank();
+  }
+
+  /** Of one that {@link #givesOnlyTokens}. */
+  public static String whyNotImportable(Database database) {
+    return "%s is written by its own statements, so its rows cannot be read back and imported. Add the statements read and keys to its options."
+        .formatted(database.getName());
+  }
+
   /** The one that the options name, or the default for their way of writing. */
   public static String fenceTable(JdbcOptions options) {
     if (!options.getFenceTable().isEmpty()) {
@@ -240,6 +248,9 @@ public final class DatabaseSpec {
     checkArgument(
         !options.hasStatements() || !options.getStatements().getWrite().isBlank(),
         "\"statements\" needs at least write.");
+    checkArgument(
+        options.getStatements().getRead().isBlank() == options.getStatements().getKeys().isBlank(),
+        "\"statements\" needs both read and keys, or neither.");
   }
 
   public static String checkName(String name) {

@@ -17,6 +17,12 @@ public final class Findings {
   /** There is one such finding for each of {@link DatabaseSpec#namesakesOf}. */
   public static final String SHARED_TABLE = "shared table";
 
+  /** A problem if the database holds any row or token. */
+  public static final String CONTENTS = "contents";
+
+  /** A problem if the fence is another's, or is lost. */
+  public static final String OWNER = "owner";
+
   private Findings() {}
 
   public static Finding good(String subject, String detail) {

@@ -126,6 +126,16 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public CompletableFuture<List<String>> ownKeys(String after, int most) {
+    return fence.ownKeys(after, most);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> holdsAnything() {
+    return fence.holdsAnything();
+  }
+
+  @Override
   public boolean matches(ByteString part, ByteString held) {
     return fence.matches(part, held);
   }

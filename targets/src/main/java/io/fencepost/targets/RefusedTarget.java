@@ -26,6 +26,11 @@ record RefusedTarget(String reason) implements Target {
   }
 
   @Override
+  public CompletableFuture<List<String>> ownKeys(String after, int most) {
+    return refuse();
+  }
+
+  @Override
   public CompletableFuture<List<Finding>> check() {
     return CompletableFuture.completedFuture(List.of(Findings.problem("connection", reason)));
   }

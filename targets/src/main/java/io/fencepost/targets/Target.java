@@ -49,6 +49,19 @@ public interface Target extends RowSource, AutoCloseable {
     return HighestToken.byPaging(this, below);
   }
 
+  /**
+   * The next entities that a department's own {@code keys} statement lists. Its order is not the
+   * fence's, so for such a database {@link #page} lists only the entities that have a token.
+   */
+  default CompletableFuture<List<String>> ownKeys(String after, int most) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  /** Whether it has any row or token, whoever wrote it. It makes no table. */
+  default CompletableFuture<Boolean> holdsAnything() {
+    return page("", 1, /* withValues= */ false).thenApply(rows -> !rows.isEmpty());
+  }
+
   /** Whether a value that was read back is what writing that part leaves. Either may be empty. */
   default boolean matches(ByteString part, ByteString held) {
     return part.equals(held);

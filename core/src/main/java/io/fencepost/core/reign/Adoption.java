@@ -27,6 +27,10 @@ record Adoption(Kind kind, String why) {
   static final Adoption HAD_PART = new Adoption(Kind.HAD_PART, "");
   static final Adoption NO_ROW = new Adoption(Kind.NO_ROW, "");
 
+  static final Adoption UNREADABLE =
+      unfit(
+          "It has a token, but the database has no read and keys statements to give its part. Add them with `fencepost database set`.");
+
   static Adoption unavailable(String why) {
     return new Adoption(Kind.UNAVAILABLE, why);
   }
@@ -40,8 +44,9 @@ record Adoption(Kind kind, String why) {
         .anyMatch(part -> part.getDatabase() == database && !RecordDraft.isBlank(part));
   }
 
+  /** A database that gives no values back has had a part only if its fence has a token. */
   static boolean isNoRow(HeldRow row) {
-    return row.hasValue() && row.getValue().isEmpty() && row.getToken() == 0;
+    return row.getValue().isEmpty() && row.getToken() == 0;
   }
 
   /** What laying that row into the record would come to. It parses the value, so use a worker. */
@@ -50,7 +55,7 @@ record Adoption(Kind kind, String why) {
     if (hasPart(record, database)) {
       return HAD_PART;
     } else if (!row.hasValue()) {
-      return unfit("The database cannot give its value back.");
+      return UNREADABLE;
     } else if (!row.getUnfit().isEmpty()) {
       return unfit(row.getUnfit());
     } else if (row.getToken() < 0 || row.getToken() >= Limits.ROW_TOKEN_LIMIT) {

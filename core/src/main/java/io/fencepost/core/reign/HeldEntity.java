@@ -82,11 +82,11 @@ final class HeldEntity {
   }
 
   private static Failure refusal(Database database, Adoption adoption) {
+    boolean needsRepair =
+        adoption.kind() == Adoption.Kind.UNFIT && !adoption.equals(Adoption.UNREADABLE);
     return Failures.busy(
         "'%s' is being imported, and this entity's row has to be adopted first. %s%s"
             .formatted(
-                database.getName(),
-                adoption.why(),
-                adoption.kind() == Adoption.Kind.UNFIT ? " Repair the row there." : ""));
+                database.getName(), adoption.why(), needsRepair ? " Repair the row there." : ""));
   }
 }

@@ -70,6 +70,9 @@ public final class Formats {
   /** A charter that records that an operator has split a shard. */
   public static final int SPLITS_BY_HAND = 5;
 
+  /** A database's own statements that read, or its import. An older node would drop the one. */
+  public static final int READING_STATEMENTS = 6;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 6;
 
@@ -96,9 +99,19 @@ public final class Formats {
   }
 
   public static int neededBy(PlacementChange change) {
-    return change.hasAddDatabase() || change.hasReplaceDatabase() || change.hasRemoveDatabase()
-        ? REAL_DATABASES
-        : USUAL;
+    if (change.hasAddDatabase() || change.hasReplaceDatabase()) {
+      Database wish =
+          change.hasAddDatabase() ? change.getAddDatabase() : change.getReplaceDatabase();
+      return Math.max(REAL_DATABASES, neededBy(wish));
+    }
+    return change.hasRemoveDatabase() ? REAL_DATABASES : USUAL;
+  }
+
+  public static int neededBy(Database database) {
+    boolean readsStatements =
+        database.getJdbc().hasStatements()
+            && (database.getImporting() || !database.getJdbc().getStatements().getRead().isBlank());
+    return readsStatements ? READING_STATEMENTS : USUAL;
   }
 
   public static int neededBy(QueueControl control) {

@@ -9,13 +9,13 @@ import io.fencepost.protocol.DatabaseCheckGrpc;
 import io.fencepost.protocol.DatabaseCheckRequest;
 import io.fencepost.protocol.DatabaseCheckResponse;
 import io.fencepost.protocol.Finding;
-import io.fencepost.protocol.HeldRow;
 import io.fencepost.targets.ConnectionPolicy;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceInUse;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.Usage;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -70,6 +70,9 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
   }
 
   private List<Finding> findings(DatabaseCheckRequest request) {
+    if (request.getOnlyContents()) {
+      return look(request.getDatabase());
+    }
     List<Finding> findings = new ArrayList<>();
     Database.Builder described = request.getDatabase().toBuilder();
     if (described.getId() == 0) {
@@ -92,7 +95,15 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
       }
       findings.addAll(await(target.check()));
       if (request.getMustBeEmpty() && isWell(findings)) {
-        findings.add(contents(await(target.page("", 1, false))));
+        boolean hasPage = !await(target.page("", 1, false)).isEmpty();
+        findings.add(contents(hasPage || await(target.holdsAnything())));
+      }
+      if (request.getDatabase().getImporting()
+          && database.getId() == 0
+          && DatabaseSpec.givesOnlyTokens(database)
+          && isWell(findings)
+          && !await(target.holdsAnything())) {
+        findings.add(Findings.problem("description", DatabaseSpec.whyNotImportable(database)));
       }
       if (request.getNewlyMappedCount() > 0 && isWell(findings)) {
         findings.add(newColumns(await(target.columnsInUse(request.getNewlyMappedList()))));
@@ -102,7 +113,7 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
         findings.addAll(asOwner.checkOwner());
       }
     } catch (IllegalStateException refused) {
-      findings.add(Findings.problem("owner", String.valueOf(refused.getMessage())));
+      findings.add(Findings.problem(Findings.OWNER, String.valueOf(refused.getMessage())));
     } catch (IllegalArgumentException wrong) {
       findings.add(Findings.problem("description", String.valueOf(wrong.getMessage())));
     } catch (CompletionException failed) {
@@ -115,6 +126,21 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
                   : "The database cannot be used: " + cause.getMessage()));
     }
     return findings;
+  }
+
+  /** It has no finding about the contents if those cannot be told. */
+  private List<Finding> look(Database database) {
+    try (Target target = policy.connect(DatabaseSpec.checked(database), () -> Usage.NEW)) {
+      List<Finding> findings = new ArrayList<>(List.of(contents(await(target.holdsAnything()))));
+      if (database.getId() != 0) {
+        try (Target asOwner = policy.connect(database, host.ownerOf(database))) {
+          findings.addAll(asOwner.checkOwner());
+        }
+      }
+      return findings;
+    } catch (IllegalArgumentException | CompletionException untold) {
+      return List.of();
+    }
   }
 
   /** A database that is down must be pausable too, so that is only a warning. */
@@ -194,12 +220,12 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
   }
 
   /** This also finds a fence table that another database, or cluster, uses under another name. */
-  private static Finding contents(List<HeldRow> rows) {
-    return rows.isEmpty()
-        ? Findings.good("contents", "It holds no rows and no tokens yet.")
+  private static Finding contents(boolean holdsAnything) {
+    return !holdsAnything
+        ? Findings.good(Findings.CONTENTS, "It holds no rows and no tokens yet.")
         : Findings.problem(
-            "contents",
-            "It already holds rows or tokens, which updates would overwrite or be parked behind."
+            Findings.CONTENTS,
+            "It already holds rows or tokens, whose parts would pass for absent."
                 + " Add it with --import to adopt them, or give it empty tables. Make sure that no"
                 + " other database or cluster uses its fence table.");
   }

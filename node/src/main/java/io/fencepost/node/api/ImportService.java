@@ -16,6 +16,7 @@ import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.HighestToken;
 import io.fencepost.protocol.HighestTokenRequest;
 import io.fencepost.protocol.ImportGrpc;
+import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ListRowsRequest;
 import io.fencepost.targets.DatabaseSpec;
@@ -57,9 +58,14 @@ final class ImportService extends ImportGrpc.ImportImplBase {
   private static CompletableFuture<List<HeldRow>> pageOf(Target target, ListRowsRequest request) {
     Database database = request.getDatabase();
     RowSource source = request.getAsOnlooker() ? target.onlooker() : target;
+    if (request.getOwnKeys()) {
+      return target
+          .ownKeys(request.getAfter(), PAGE_ROWS)
+          .thenCompose(keys -> source.read(keys, /* withValues= */ false));
+    }
     if (!request.getAfter().isEmpty()
         || !DatabaseSpec.isJdbc(database.getAddress())
-        || database.getJdbc().hasColumns()) {
+        || database.getJdbc().getWayCase() != JdbcOptions.WayCase.WAY_NOT_SET) {
       return source.page(request.getAfter(), PAGE_ROWS, /* withValues= */ false);
     }
     return source

@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.List;
@@ -74,6 +75,14 @@ interface Dialect {
 
   /** Runs a department's statement once for each list of arguments, in order. */
   void runEach(Connection connection, String sql, List<List<JsonNode>> runs) throws SQLException;
+
+  /** For a department's statement, which decides the parameter's type. */
+  default void bindText(PreparedStatement statement, int index, String text) throws SQLException {
+    statement.setString(index, text);
+  }
+
+  /** After a savepoint, if the server can do that in the middle of a transaction. */
+  default void forbidWritesUntilRollback(Connection connection) throws SQLException {}
 
   /** Takes a description of the key column and then the mapped ones. Fails on a refused type. */
   TableSql rows(Connection connection, Layout layout, String keyPrefix, ResultSetMetaData columns)

@@ -76,7 +76,7 @@ public final class JdbcTarget implements StampedTarget {
     }
 
     private void begin(Connection connection) throws SQLException {
-      dialect.beginSnapshot(connection);
+      reading.begin(connection);
       if (needsStamp) {
         stamps.requireOwn(connection);
       }
@@ -179,6 +179,26 @@ public final class JdbcTarget implements StampedTarget {
           return givenUp != null && givenUp.isReadable(connection)
               ? Math.max(highest, givenUp.highestToken(connection, below))
               : highest;
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> ownKeys(String after, int most) {
+    return calls.submit(
+        connection -> {
+          reading.begin(connection);
+          return strategy.ownKeys(connection, after, most);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> holdsAnything() {
+    return calls.submit(
+        connection -> {
+          reading.begin(connection);
+          return strategy.hasUnfencedRows(connection, /* hasFence= */ false)
+              || (tables.hasFence(connection)
+                  && !strategy.fence().page(connection, "", 1, false).isEmpty());
         });
   }
 

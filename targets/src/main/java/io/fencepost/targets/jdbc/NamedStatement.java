@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 /**
  * A department's statement, with a {@code ?} in place of each named parameter.
  *
- * @param parameters for each {@code ?}: entity, token, previous, value, or value.field
+ * @param parameters the name of each {@code ?}, such as entity or value.field
  * @param cast the indexes of those that are all that a CAST holds
  * @param defect why it can never work, or "" if only the server can tell
  */
@@ -45,7 +46,17 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
       "the server would run what looks like a comment. Put a space after -- or between the two"
           + " signs, and use no /*! comment.";
 
+  /** One that writes. */
   static NamedStatement parse(Dialect dialect, String text) {
+    return parse(
+        dialect,
+        text,
+        name -> NAMES.contains(name) || name.startsWith(FIELD),
+        ":entity, :token, :previous, :value or :value.FIELD");
+  }
+
+  static NamedStatement parse(
+      Dialect dialect, String text, Predicate<String> isParameter, String choices) {
     Matcher found =
         Pattern.compile(
                 "(?s)%s|--[^\\n]*|/\\*.*?\\*/|::|\\?|(?<!\\w):(?<name>[A-Za-z_]\\w*(?:\\.\\w+)*)"
@@ -60,10 +71,7 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
       String name = found.group("name");
       if (name != null) {
         checkArgument(
-            NAMES.contains(name) || name.startsWith(FIELD),
-            "A statement has no parameter :%s. Use :entity, :token, :previous, :value or"
-                + " :value.FIELD.",
-            name);
+            isParameter.test(name), "A statement has no parameter :%s. Use %s.", name, choices);
         if (BEFORE_CAST.matcher(text).region(0, found.start()).find()
             && AFTER_CAST.matcher(text).region(found.end(), text.length()).lookingAt()) {
           cast.add(parameters.size());

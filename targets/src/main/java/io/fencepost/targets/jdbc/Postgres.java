@@ -179,11 +179,7 @@ record Postgres(String url) implements Dialect {
       boolean isQuery = !RUNS_TO_ITS_END.matcher(NamedStatement.outline(this, sql)).lookingAt();
       for (List<JsonNode> arguments : runs) {
         for (int i = 0; i < arguments.size(); i++) {
-          String text = Fields.text(arguments.get(i));
-          if (text != null && text.indexOf('\0') >= 0) {
-            throw new RejectedValue("PostgreSQL's text cannot hold character 0.");
-          }
-          statement.setObject(i + 1, text, Types.OTHER);
+          bindText(statement, i + 1, Fields.text(arguments.get(i)));
         }
         if (isQuery) {
           Sql.drain(statement);
@@ -193,6 +189,20 @@ record Postgres(String url) implements Dialect {
       }
       statement.executeBatch();
     }
+  }
+
+  @Override
+  public void bindText(PreparedStatement statement, int index, @Nullable String text)
+      throws SQLException {
+    if (text != null && text.indexOf('\0') >= 0) {
+      throw new RejectedValue("PostgreSQL's text cannot hold character 0.");
+    }
+    statement.setObject(index, text, Types.OTHER);
+  }
+
+  @Override
+  public void forbidWritesUntilRollback(Connection connection) throws SQLException {
+    Sql.run(connection, "SET TRANSACTION READ ONLY");
   }
 
   @Override

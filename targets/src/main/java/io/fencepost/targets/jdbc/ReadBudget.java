@@ -49,11 +49,15 @@ final class ReadBudget {
         parameters,
         rowsAtOnce,
         row -> {
-          if (bytes > mostBytes) {
-            throw new Exceeded();
-          }
+          requireRoom();
           return reader.read(row);
         });
+  }
+
+  void requireRoom() throws Exceeded {
+    if (bytes > mostBytes) {
+      throw new Exceeded();
+    }
   }
 
   void count(int moreBytes) {

@@ -13,6 +13,11 @@ record Reading(Dialect dialect, WriteStrategy strategy) {
   /** It is no JSON, so an import refuses that row, and verify finds it different from any part. */
   static final ByteString UNREADABLE = ByteString.copyFromUtf8("(unreadable)");
 
+  void begin(Connection connection) throws SQLException {
+    dialect.beginSnapshot(connection);
+    strategy.beginReading(connection);
+  }
+
   /** Within a snapshot. After a failure it goes on in others, each row's token and value in one. */
   List<HeldRow> read(Connection connection, List<String> entities) throws SQLException {
     Optional<List<HeldRow>> all = attempt(connection, it -> strategy.read(it, entities, true));
@@ -57,7 +62,7 @@ record Reading(Dialect dialect, WriteStrategy strategy) {
 
   private Optional<List<HeldRow>> beginAgain(Connection connection) throws SQLException {
     connection.rollback();
-    dialect.beginSnapshot(connection);
+    begin(connection);
     return Optional.empty();
   }
 }

@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.OwnStatements;
@@ -15,14 +16,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The department's own SQL does the writing. Only tokens can be read back. */
+/** The department's own SQL does the writing. Unless it reads too, only tokens come back. */
 final class Statements implements WriteStrategy {
   private static final String UNCAST =
       "%1$s has an ENUM or SET of numbers, which would take a bound number for a position. So a number is rejected unless the statement says CAST(:%2$s AS CHAR) for such a column, and CAST(:%2$s AS SIGNED) or the like for any other.";
+  private static final String UNREADABLE =
+      "There are no read and keys statements. Add them, or verify compares only tokens, and no new cluster can take its parts over.";
+  private static final int FIRST_KEYS = 1_000;
 
   private final Map<NamedStatement, Positions> positions = new ConcurrentHashMap<>();
   private final Dialect dialect;
@@ -30,6 +35,7 @@ final class Statements implements WriteStrategy {
   private final NamedStatement write;
   private final @Nullable NamedStatement delete;
   private final @Nullable NamedStatement restore;
+  private final @Nullable OwnReads reads;
 
   Statements(Dialect dialect, String fenceName, OwnStatements own) {
     this.dialect = dialect;
@@ -37,6 +43,12 @@ final class Statements implements WriteStrategy {
     write = NamedStatement.parse(dialect, own.getWrite());
     delete = own.getDelete().isBlank() ? null : NamedStatement.parse(dialect, own.getDelete());
     restore = own.getRestore().isBlank() ? null : NamedStatement.parse(dialect, own.getRestore());
+    reads = own.getRead().isBlank() ? null : new OwnReads(dialect, own);
+  }
+
+  /** MariaDB takes this only before a transaction's first query. */
+  static void forbidWrites(Connection connection) throws SQLException {
+    Sql.run(connection, "SET TRANSACTION READ ONLY");
   }
 
   @Override
@@ -48,7 +60,9 @@ final class Statements implements WriteStrategy {
   public List<String> writing() {
     return Stream.concat(
             WriteStrategy.super.writing().stream(),
-            Stream.of(write, delete, restore).filter(Objects::nonNull).map(NamedStatement::sql))
+            Stream.of(write, delete, restore, reads == null ? null : reads.read())
+                .filter(Objects::nonNull)
+                .map(NamedStatement::sql))
         .toList();
   }
 
@@ -87,13 +101,48 @@ final class Statements implements WriteStrategy {
   @Override
   public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException {
-    return fence.readEach(connection, entities, false);
+    List<HeldRow> tokens = fence.readEach(connection, entities, false);
+    return withValues ? withValues(connection, tokens) : tokens;
+  }
+
+  @Override
+  public void beginReading(Connection connection) throws SQLException {
+    if (reads != null) {
+      forbidWrites(connection);
+    }
+  }
+
+  @Override
+  public Set<String> withRows(Connection connection, List<String> entities) throws SQLException {
+    if (reads == null) {
+      return Set.of();
+    }
+    return reads.present(connection, entities);
+  }
+
+  @Override
+  public List<String> ownKeys(Connection connection, String after, int most) throws SQLException {
+    return reads == null ? List.of() : reads.keysAfter(connection, after, most);
+  }
+
+  @Override
+  public boolean hasUnfencedRows(Connection connection, boolean hasFence) throws SQLException {
+    List<String> keys = ownKeys(connection, "", FIRST_KEYS);
+    return hasFence
+        ? fence.readEach(connection, keys, false).stream().anyMatch(row -> row.getToken() == 0)
+        : !keys.isEmpty();
+  }
+
+  @Override
+  public boolean matches(ByteString part, ByteString held) {
+    return OwnReads.matches(part, held);
   }
 
   @Override
   public List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
       throws SQLException {
-    return fence.page(connection, after, mostRows, false);
+    List<HeldRow> tokens = fence.page(connection, after, mostRows, false);
+    return withValues ? withValues(connection, tokens) : tokens;
   }
 
   @Override
@@ -126,7 +175,16 @@ final class Statements implements WriteStrategy {
           Findings.warning(
               "mapping", "There is no restore statement. Add one, or a resync will not work."));
     }
+    findings.addAll(
+        reads == null
+            ? List.of(Findings.warning("reading", UNREADABLE))
+            : new OwnReadsCheck(dialect, reads).run(connection));
     return findings;
+  }
+
+  private List<HeldRow> withValues(Connection connection, List<HeldRow> tokens)
+      throws SQLException {
+    return reads == null ? tokens : reads.withValues(connection, tokens);
   }
 
   /** No server says where a parameter goes, so the statement must say what each is. */

@@ -39,7 +39,7 @@ interface WriteStrategy {
     return List.of("UPDATE " + fence().name());
   }
 
-  /** Which of these entities have a row. None, if only the department's own SQL could tell. */
+  /** Which of these entities have a row. None, if the database cannot be read. */
   default Set<String> withRows(Connection connection, List<String> entities) throws SQLException {
     return Set.of();
   }
@@ -66,6 +66,14 @@ interface WriteStrategy {
 
   List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException;
+
+  /** At the very start of a transaction that only reads. */
+  default void beginReading(Connection connection) throws SQLException {}
+
+  /** See {@link io.fencepost.targets.Target#ownKeys}. */
+  default List<String> ownKeys(Connection connection, String after, int most) throws SQLException {
+    return List.of();
+  }
 
   /** Fails if going on from the end of a page could skip rows. */
   default void requireOneOrder(Connection connection) throws SQLException {}

@@ -1,0 +1,39 @@
+package io.fencepost.cli;
+
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.DatabaseCheckRequest;
+import io.fencepost.protocol.Finding;
+import io.fencepost.targets.Findings;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+
+/** What a node finds in a database, at a look that changes nothing there. */
+enum Contents {
+  NOTHING,
+  /** Rows or tokens. */
+  SOME,
+  /** The same for a listed database, under a fence that is not its own. */
+  ANOTHERS,
+  UNKNOWN;
+
+  /** The node need not belong to a cluster yet. */
+  static Contents of(Database database, NodeLinks links, String node) throws InterruptedException {
+    DatabaseCheckRequest request =
+        DatabaseCheckRequest.newBuilder().setDatabase(database).setOnlyContents(true).build();
+    List<Finding> findings;
+    try {
+      findings = links.databaseCheck(node).check(request).get().getFindingsList();
+    } catch (ExecutionException silent) {
+      return UNKNOWN;
+    }
+    if (has(findings, Findings.CONTENTS, Finding.Level.PROBLEM)) {
+      return has(findings, Findings.OWNER, Finding.Level.PROBLEM) ? ANOTHERS : SOME;
+    }
+    return has(findings, Findings.CONTENTS, Finding.Level.GOOD) ? NOTHING : UNKNOWN;
+  }
+
+  private static boolean has(List<Finding> findings, String subject, Finding.Level level) {
+    return findings.stream()
+        .anyMatch(it -> it.getSubject().equals(subject) && it.getLevel() == level);
+  }
+}

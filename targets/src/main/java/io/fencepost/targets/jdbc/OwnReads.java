@@ -1,0 +1,249 @@
+package io.fencepost.targets.jdbc;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.OwnStatements;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * A department's {@code read} and {@code keys}. Each runs behind a savepoint that is rolled back,
+ * since a delivery reads too, and MariaDB cannot make just a stretch of a transaction read-only.
+ */
+final class OwnReads {
+  /** A procedure could commit, and INTO makes a table or a file. */
+  private static final Pattern QUERY =
+      Pattern.compile("(?is)[\\s(]*(SELECT|WITH)\\b(?!.*\\bINTO\\b).*");
+
+  /** MariaDB only warns when GROUP_CONCAT or JSON_ARRAYAGG has left rows out. */
+  private static final int CUT_SHORT = 1260;
+
+  private static final ByteString NOT_JSON = ByteString.copyFromUtf8("-");
+
+  private final Dialect dialect;
+  private final NamedStatement read;
+  private final NamedStatement keys;
+
+  OwnReads(Dialect dialect, OwnStatements own) {
+    this.dialect = dialect;
+    read = query("read", own.getRead(), List.of("entity"));
+    keys = query("keys", own.getKeys(), List.of("after", "limit"));
+    checkArgument(keys.parameters().contains("after"), "The keys statement needs :after.");
+  }
+
+  NamedStatement read() {
+    return read;
+  }
+
+  NamedStatement keys() {
+    return keys;
+  }
+
+  /** The same rows, each with its part. */
+  List<HeldRow> withValues(Connection connection, List<HeldRow> tokens) throws SQLException {
+    ReadBudget ration = new ReadBudget(/* bounded= */ true);
+    return withoutWriting(
+        connection,
+        read,
+        statement -> {
+          List<HeldRow> rows = new ArrayList<>();
+          for (HeldRow token : tokens) {
+            ration.requireRoom();
+            HeldRow value = valueOf(statement, token.getEntity());
+            ration.count(value.getValue().size());
+            rows.add(token.toBuilder().mergeFrom(value).build());
+          }
+          return rows;
+        });
+  }
+
+  /** Those for which it gives anything. */
+  Set<String> present(Connection connection, List<String> entities) throws SQLException {
+    return withoutWriting(
+        connection,
+        read,
+        statement -> {
+          Set<String> found = new HashSet<>();
+          for (String entity : entities) {
+            if (!valueOf(statement, entity).getValue().isEmpty()) {
+              found.add(entity);
+            }
+          }
+          return found;
+        });
+  }
+
+  /**
+   * A statement whose order is not that of its comparison would skip keys in silence. So each page
+   * is asked for again from its middle, and must go on in the same way.
+   */
+  List<String> keysAfter(Connection connection, String after, int most) throws SQLException {
+    return withoutWriting(
+        connection,
+        keys,
+        statement -> {
+          List<String> page = listed(statement, after, most);
+          if (page.contains(after) || !goesOnAlike(statement, page, most)) {
+            throw new SQLException(
+                "The keys statement would skip or repeat keys. It must give those that follow :after, in the very order that it compares them by.");
+          }
+          return page;
+        });
+  }
+
+  /** As with unmapped columns, the fields that {@code read} does not give are not compared. */
+  static boolean matches(ByteString part, ByteString held) {
+    if (part.isEmpty() || held.isEmpty()) {
+      return part.isEmpty() && held.isEmpty();
+    }
+    try {
+      JsonNode wanted = Fields.parse(part.toStringUtf8());
+      JsonNode found = Fields.parse(held.toStringUtf8());
+      if (!wanted.isObject() || !found.isObject() || found.isEmpty()) {
+        return JsonText.same(wanted, found);
+      }
+      return found
+          .propertyStream()
+          .allMatch(it -> JsonText.same(fieldOf(wanted, it.getKey()), it.getValue()));
+    } catch (RejectedValue unreadable) {
+      return false;
+    }
+  }
+
+  private static JsonNode fieldOf(JsonNode part, String name) {
+    return part.has(name) ? part.get(name) : NullNode.getInstance();
+  }
+
+  private NamedStatement query(String option, String text, List<String> names) {
+    NamedStatement statement =
+        NamedStatement.parse(dialect, text, names::contains, ":" + String.join(" or :", names));
+    checkArgument(
+        QUERY.matcher(NamedStatement.outline(dialect, statement.sql())).matches(),
+        "The %s statement must be a SELECT without INTO, since it may not write.",
+        option);
+    return statement;
+  }
+
+  private HeldRow valueOf(PreparedStatement statement, String entity) throws SQLException {
+    for (int i = 0; i < read.parameters().size(); i++) {
+      dialect.bindText(statement, i + 1, entity);
+    }
+    statement.setMaxRows(2);
+    String json = null;
+    try (ResultSet result = oneColumnOf(statement, "read")) {
+      if (result.next()) {
+        json = result.getString(1);
+        if (result.next()) {
+          return unfit("The read statement gives several rows for it.");
+        }
+      }
+    }
+    if (wasCutShort(statement)) {
+      return unfit("The server cut its value short. Raise group_concat_max_len.");
+    }
+    ByteString value = json == null ? ByteString.EMPTY : ByteString.copyFromUtf8(json);
+    if (json != null && json.isEmpty()) {
+      return unfit("The read statement gives an empty text, which is not JSON.");
+    }
+    return value.size() > Limits.MAX_PART_BYTES
+        ? unfit("Its value is over 1 MiB.")
+        : HeldRow.newBuilder().setValue(value).build();
+  }
+
+  private static boolean wasCutShort(PreparedStatement statement) throws SQLException {
+    boolean cut = false;
+    for (SQLWarning each = statement.getWarnings(); each != null; each = each.getNextWarning()) {
+      cut |= each.getErrorCode() == CUT_SHORT;
+    }
+    statement.clearWarnings();
+    return cut;
+  }
+
+  private boolean goesOnAlike(PreparedStatement statement, List<String> page, int most)
+      throws SQLException {
+    if (page.isEmpty()) {
+      return true;
+    }
+    int middle = (page.size() - 1) / 2;
+    List<String> rest = page.subList(middle + 1, page.size());
+    List<String> again = listed(statement, page.get(middle), most);
+    int shared = Math.min(rest.size(), again.size());
+    return (shared > 0 || rest.isEmpty())
+        && rest.subList(0, shared).equals(again.subList(0, shared))
+        && Collections.disjoint(Set.copyOf(page), again.subList(shared, again.size()));
+  }
+
+  private List<String> listed(PreparedStatement statement, String after, int most)
+      throws SQLException {
+    for (int i = 0; i < keys.parameters().size(); i++) {
+      if (keys.parameters().get(i).equals("limit")) {
+        statement.setInt(i + 1, most);
+      } else {
+        dialect.bindText(statement, i + 1, after);
+      }
+    }
+    statement.setMaxRows(most);
+    Set<String> page = new LinkedHashSet<>();
+    try (ResultSet result = oneColumnOf(statement, "keys")) {
+      while (result.next()) {
+        String key = result.getString(1);
+        if (key == null || key.isEmpty()) {
+          throw new SQLException(
+              "The keys statement gives a key that is NULL or empty, and so names no entity. Correct that row.");
+        }
+        page.add(key);
+      }
+    }
+    return List.copyOf(page);
+  }
+
+  private static ResultSet oneColumnOf(PreparedStatement statement, String option)
+      throws SQLException {
+    ResultSet result = statement.executeQuery();
+    if (result.getMetaData().getColumnCount() != 1) {
+      throw new SQLException("The %s statement must give one column.".formatted(option));
+    }
+    return result;
+  }
+
+  private interface Asking<T> {
+    T ask(PreparedStatement statement) throws SQLException;
+  }
+
+  /** After any other failure, the caller rolls the whole transaction back. */
+  private <T> T withoutWriting(Connection connection, NamedStatement query, Asking<T> asking)
+      throws SQLException {
+    query.requireUsable();
+    Savepoint before = connection.setSavepoint();
+    dialect.forbidWritesUntilRollback(connection);
+    T answer;
+    try (PreparedStatement statement = connection.prepareStatement(query.sql())) {
+      answer = asking.ask(statement);
+    } catch (ReadBudget.Exceeded tooMany) {
+      connection.rollback(before);
+      throw tooMany;
+    }
+    connection.rollback(before);
+    return answer;
+  }
+
+  private static HeldRow unfit(String why) {
+    return HeldRow.newBuilder().setValue(NOT_JSON).setUnfit(why).build();
+  }
+}
