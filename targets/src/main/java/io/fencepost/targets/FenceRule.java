@@ -29,7 +29,7 @@ public final class FenceRule {
    * @param hasRow need only be right for a first write of an entity without a token
    * @param differs whether the write is a restore or {@link #seemsRepeated}, and the database is
    *     known to hold another value. Only that lets a restore pass under the token that the
-   *     database has, and so only once.
+   *     database has, and so only once. A queued update never passes twice.
    */
   public static Answer judge(Write write, long held, boolean hasRow, boolean differs) {
     if (write.getFirst() && write.getPrevious() == 0 && held == 0 && hasRow) {
@@ -44,7 +44,8 @@ public final class FenceRule {
       return answer.setVerdict(Verdict.REJECTED).setMessage(flaw).build();
     }
     boolean restores = write.getKind() == Write.Kind.RESTORE;
-    if (restores && differs ? write.getToken() < held : write.getToken() <= held) {
+    boolean mayRepeat = restores && differs && !write.getQueued();
+    if (mayRepeat ? write.getToken() < held : write.getToken() <= held) {
       return answer
           .setVerdict(Verdict.STALE)
           .setHoldsOther(differs && seemsRepeated(write, held))

@@ -1,13 +1,16 @@
 package io.fencepost.core.reign;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueControl;
 import java.util.ArrayList;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Logs operators' wishes for apply queues. Each calls back with why it failed, if it did. */
 final class Controls {
@@ -114,9 +118,11 @@ final class Controls {
   }
 
   private boolean ownsEntityOf(QueueControl control) {
-    String entity =
-        control.hasGiveUp() ? control.getGiveUp().getEntity() : control.getRetryEntity();
-    return entity.isEmpty() || KeyHash.contains(context.state().range(), KeyHash.of(entity));
+    return Streams.concat(
+            Stream.of(control.getGiveUp().getEntity(), control.getRetryEntity()),
+            control.getLossesList().stream().map(Loss::getEntity),
+            control.getDecisionsList().stream().map(Decision::getEntity))
+        .allMatch(it -> it.isEmpty() || KeyHash.contains(context.state().range(), KeyHash.of(it)));
   }
 
   /**

@@ -35,6 +35,7 @@ public final class ApplyQueue {
   private final Ages ages;
   private final Witnesses witnesses;
   private final GivenUp givenUp;
+  private final RepairNotes repairNotes;
   private Database database;
   private long backlogBytes;
   private long parked;
@@ -58,6 +59,7 @@ public final class ApplyQueue {
     ages = new Ages(image.getBacklogFromMsMap());
     witnesses = new Witnesses(image);
     givenUp = new GivenUp(storage, image);
+    repairNotes = new RepairNotes(storage, database.getId());
     backlogBytes = image.getBacklogBytes();
     parked = image.getParked();
     sweptTo = image.getSweptTo();
@@ -126,6 +128,10 @@ public final class ApplyQueue {
 
   public GivenUp givenUp() {
     return givenUp;
+  }
+
+  public RepairNotes repairNotes() {
+    return repairNotes;
   }
 
   public long backlogCount() {
@@ -272,6 +278,7 @@ public final class ApplyQueue {
       giveUp(control.getGiveUp());
     }
     witnesses.clearAlarm(control.getClearAlarmsList());
+    repairNotes.replay(control);
   }
 
   /** For a split that is not to read the backlog. */
@@ -313,6 +320,7 @@ public final class ApplyQueue {
       parked -= backlog.unparkEach(givenAway);
     }
     givenUp.drop(givenAway);
+    repairNotes.keepOnly(range);
   }
 
   /** The same database, at another address or with other options. */
@@ -328,6 +336,7 @@ public final class ApplyQueue {
   void discard() {
     backlog.clear();
     givenUp.drop(entity -> true);
+    repairNotes.clear();
   }
 
   Supplier<QueueImage> image() {

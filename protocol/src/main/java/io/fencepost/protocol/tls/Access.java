@@ -54,6 +54,8 @@ public final class Access {
         "/fencepost.v1.Comparison/Compare",
         "/fencepost.v1.Comparison/FindUnknown",
         "/fencepost.v1.Comparison/Inspect",
+        "/fencepost.v1.Comparison/Reconcile",
+        "/fencepost.v1.Comparison/ListLosses",
         "/fencepost.v1.Parking/ListParked",
         "/fencepost.v1.Store/Apply",
         "/fencepost.v1.Store/Get",

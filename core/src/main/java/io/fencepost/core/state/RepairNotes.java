@@ -1,0 +1,120 @@
+package io.fencepost.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.fencepost.core.port.Storage;
+import io.fencepost.core.port.Storage.Table;
+import io.fencepost.protocol.Decision;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Loss;
+import io.fencepost.protocol.QueueControl;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the repairs of one database note before they act, so that it is known even if they are cut
+ * short: the updates that they go past, and the tokens that stand for decisions. Workers may read.
+ *
+ * <p>The notes lie in the table of parked chains, in the section that {@link GivenUp} would give a
+ * database with the id 0. They are in the order of their entities' hashes, so that a place in the
+ * list means the same after a split, and a split reads none of them.
+ */
+public final class RepairNotes {
+  private static final byte LOSSES = 1;
+  private static final byte DECISIONS = 2;
+  private static final byte[] END_OF_ENTITY = {(byte) 0xFF};
+
+  private final Storage storage;
+  private final int database;
+
+  RepairNotes(Storage storage, int database) {
+    this.storage = storage;
+    this.database = database;
+  }
+
+  /** The first losses of the entities in that range. */
+  public List<Loss> losses(HashRange range, int most) {
+    return losses(prefix(LOSSES, range.getFrom()), range.getUntil(), most);
+  }
+
+  /** Those that follow one in the list. */
+  public List<Loss> lossesAfter(Loss last, long untilHash, int most) {
+    return losses(Bytes.concat(key(last), new byte[1]), untilHash, most);
+  }
+
+  /** The tokens above that one which were meant for decisions. Not all were committed. */
+  public List<Long> decisions(String entity, long above) {
+    List<Long> tokens = new ArrayList<>();
+    storage.scan(
+        Table.PARKED,
+        key(DECISIONS, entity, above + 1),
+        key(DECISIONS, entity, Long.MAX_VALUE),
+        (key, value) -> tokens.add(Stored.parse(Decision.parser(), value).getToken()));
+    return tokens;
+  }
+
+  void replay(QueueControl control) {
+    for (Loss loss : control.getLossesList()) {
+      storage.put(Table.PARKED, key(loss), loss.toByteArray());
+    }
+    for (Loss loss : control.getForgottenLossesList()) {
+      storage.delete(Table.PARKED, key(loss));
+    }
+    for (Decision decision : control.getDecisionsList()) {
+      byte[] key = key(DECISIONS, decision.getEntity(), decision.getToken());
+      storage.put(Table.PARKED, key, decision.toByteArray());
+    }
+  }
+
+  void keepOnly(HashRange range) {
+    drop(0, range.getFrom());
+    drop(range.getUntil(), KeyHash.SPACE);
+  }
+
+  void clear() {
+    drop(0, KeyHash.SPACE);
+  }
+
+  private void drop(long fromHash, long untilHash) {
+    if (fromHash < untilHash) {
+      storage.deleteRange(Table.PARKED, prefix(LOSSES, fromHash), prefix(LOSSES, untilHash));
+      storage.deleteRange(Table.PARKED, prefix(DECISIONS, fromHash), prefix(DECISIONS, untilHash));
+    }
+  }
+
+  private List<Loss> losses(byte[] from, long untilHash, int most) {
+    List<Loss> found = new ArrayList<>();
+    storage.scan(
+        Table.PARKED,
+        from,
+        prefix(LOSSES, untilHash),
+        (key, value) -> found.add(Stored.parse(Loss.parser(), value)) && found.size() < most);
+    return found;
+  }
+
+  private byte[] key(Loss loss) {
+    return Bytes.concat(
+        key(LOSSES, loss.getEntity(), loss.getAfter()), Longs.toByteArray(loss.getAttempt()));
+  }
+
+  private byte[] key(byte kind, String entity, long token) {
+    return Bytes.concat(
+        prefix(kind, KeyHash.of(entity)),
+        entity.getBytes(UTF_8),
+        END_OF_ENTITY,
+        Longs.toByteArray(token));
+  }
+
+  private byte[] prefix(byte kind, long hash) {
+    return ByteBuffer.allocate(2 * Integer.BYTES + 1 + Long.BYTES)
+        .putInt(Integer.MIN_VALUE)
+        .putInt(database)
+        .put(kind)
+        .putLong(hash)
+        .array();
+  }
+}
