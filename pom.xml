@@ -12,6 +12,7 @@
   <modules>
     <module>protocol</module>
     <module>core</module>
+    <module>raft</module>
     <module>lab/testbed</module>
     <module>targets</module>
     <module>clients/java</module>
@@ -45,6 +46,11 @@
       <dependency>
         <groupId>io.fencepost</groupId>
         <artifactId>fencepost-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.fencepost</groupId>
+        <artifactId>fencepost-raft</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

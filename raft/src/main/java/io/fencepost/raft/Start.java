@@ -1,0 +1,13 @@
+package io.fencepost.raft;
+
+/** Whether a replica may believe its disk. */
+public enum Start {
+  /** The disk may be an old copy, so the replica asks its peers before it takes part. */
+  GUARDED,
+
+  /**
+   * The replica has forgotten nothing: a sound {@link Note} vouches for the disk, or the replica is
+   * being founded for the first time and so has promised nothing.
+   */
+  TRUSTED
+}
