@@ -23,6 +23,8 @@ import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.MergeCall;
+import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.ParkedPage;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ShardImage;
@@ -252,6 +254,15 @@ public final class Shard {
       failed.accept(Failures.NOT_LEADER);
     } else {
       reign.adopt(request, done, failed);
+    }
+  }
+
+  /** From another shard's leader. At most one reply follows. */
+  public void merge(MergeCall call, Consumer<MergeReply> reply) {
+    if (reign == null) {
+      reply.accept(MergeReply.getDefaultInstance());
+    } else {
+      reign.merge(call, reply);
     }
   }
 

@@ -7,6 +7,7 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.MemoryTables;
+import io.fencepost.core.port.OtherShards;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Workers;
@@ -141,7 +142,8 @@ final class LoneShard implements Log, Databases, Workers, Caller {
                     this,
                     (split, child) -> {},
                     () -> diskBudgetBytes,
-                    () -> noise));
+                    () -> noise,
+                    OtherShards.none(() -> nowNanos / 1_000_000 + wallErrorMillis)));
     shard = newShard.get();
     shard.beganLeading(1, 0);
     settle();

@@ -10,6 +10,7 @@ import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Room;
 import io.fencepost.node.placement.Placement;
 import io.fencepost.node.routing.Peers;
+import io.fencepost.node.routing.RoutedLeaders;
 import io.fencepost.node.routing.Router;
 import io.fencepost.node.shard.DiskRoom;
 import io.fencepost.node.shard.Shards;
@@ -238,6 +239,7 @@ public final class Node implements Host, AutoCloseable {
     Router started =
         router != null ? router : Router.start(charter, config.member(), shards, peers, sampler);
     started.replaceShards(shards);
+    shards.findLeadersWith(new RoutedLeaders(started, config.member().getName()));
     Placement placing =
         new Placement(
             config.member().getName(),

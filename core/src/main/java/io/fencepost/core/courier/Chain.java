@@ -1,8 +1,11 @@
 package io.fencepost.core.courier;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import io.fencepost.core.state.QueueEntry;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,17 +95,31 @@ final class Chain {
     return Stream.concat(fetched.stream(), fresh.stream()).anyMatch(it -> it.token() == token);
   }
 
-  /** Adds its oldest entries to the batch, as far as they link up and there is room. */
-  void offerTo(Batch batch) {
-    long last = -1;
-    for (ArrayDeque<QueueEntry> entries : List.of(fetched, fresh)) {
-      for (QueueEntry entry : entries) {
-        if (batch.isFull() || last >= 0 && entry.previous() != last) {
-          return;
+  /** Its oldest unconfirmed entries, as far as they are in hand and link up. */
+  Iterator<QueueEntry> sendable() {
+    Iterator<QueueEntry> inHand =
+        canSend()
+            ? Iterators.concat(fetched.iterator(), fresh.iterator())
+            : Collections.emptyIterator();
+    return new AbstractIterator<>() {
+      private long last = -1;
+
+      @Override
+      protected @Nullable QueueEntry computeNext() {
+        QueueEntry entry = Iterators.getNext(inHand, null);
+        if (entry == null || last >= 0 && entry.previous() != last) {
+          return endOfData();
         }
-        batch.add(this, entry);
         last = entry.token();
+        return entry;
       }
+    };
+  }
+
+  /** Adds those to the batch, as far as there is room. */
+  void offerTo(Batch batch) {
+    for (Iterator<QueueEntry> entries = sendable(); !batch.isFull() && entries.hasNext(); ) {
+      batch.add(this, entries.next());
     }
   }
 

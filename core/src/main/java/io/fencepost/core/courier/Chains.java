@@ -13,6 +13,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,10 @@ final class Chains {
   /** Places that finished chains have left. Missed ones may take them, however many are in hand. */
   private int vacated;
 
+  /** Set while {@link CommitOrder} chooses what is read and sent. It hears of what is shelved. */
+  private @Nullable Consumer<QueueEntry> agenda;
+
+  private long releases;
   private long nextPosition;
   private int held;
   private boolean fetching;
@@ -83,6 +89,35 @@ final class Chains {
 
   long fetchedBytes() {
     return fetchedBytes;
+  }
+
+  /** How often a chain that was parked or set aside has been let go on. */
+  long releases() {
+    return releases;
+  }
+
+  boolean hasTakenUp(QueueEntry ofLine) {
+    return ofLine.position() < nextPosition;
+  }
+
+  /** No read may be under way. From now on a chain is kept only while it has something in hand. */
+  void stopListing(Consumer<QueueEntry> onShelved) {
+    agenda = onShelved;
+    forgetMissed();
+    Stream.of(readyFresh, readyOld, readyAgain, behindFresh, behindOld, perhapsBehind)
+        .forEach(ArrayDeque::clear);
+    for (Chain chain : List.copyOf(byEntity.values())) {
+      chain.listed = false;
+      while (!chain.fetched.isEmpty()) {
+        dropLastFetched(chain);
+      }
+      file(chain);
+    }
+  }
+
+  void resumeListing() {
+    agenda = null;
+    List.copyOf(byEntity.values()).forEach(this::file);
   }
 
   /** Takes up what replay has added to the line since the last call. */
@@ -137,16 +172,21 @@ final class Chains {
 
   /** Puts the chain where its state says, unless it is somewhere already. */
   void file(Chain chain) {
+    releases += chain.countedAsHeld && !chain.isHeld() ? 1 : 0;
     countAsHeld(chain, chain.isHeld());
     if (chain.isBusy()) {
       return;
     }
-    if (!chain.isHeld() && chain.canSend()) {
+    boolean isToBeListed = agenda == null && !chain.isHeld();
+    if (isToBeListed && chain.canSend()) {
       list(chain, chain.unanswered ? readyAgain : chain.fresh.isEmpty() ? readyOld : readyFresh);
-    } else if (!chain.isHeld() && chain.behind) {
+    } else if (isToBeListed && chain.behind) {
       boolean onlyAsks = queue.catchUpCap() > 0 && !chain.lookedUp;
       list(chain, chain.fresh.isEmpty() ? behindOld : onlyAsks ? perhapsBehind : behindFresh);
-    } else if (chain.fresh.isEmpty() && chain.unreplayed == 0 && chain.setback == null) {
+    } else if (chain.fresh.isEmpty()
+        && chain.fetched.isEmpty()
+        && chain.unreplayed == 0
+        && chain.setback == null) {
       forget(chain);
     }
   }
@@ -220,6 +260,16 @@ final class Chains {
     return byEntity.get(entity);
   }
 
+  /** The same, but it heeds that an operator may have retried the chain. */
+  @Nullable Chain inHandAsItIsNow(String entity) {
+    Chain chain = byEntity.get(entity);
+    if (chain != null && chain.parked && chain.unreplayed == 0 && !queue.isParked(entity)) {
+      chain.parked = false;
+      file(chain);
+    }
+    return byEntity.get(entity);
+  }
+
   /** For an entity that the queue has as parked. The caller must see that it is filed. */
   Chain parkedChain(String entity) {
     Chain chain = byEntity.get(entity);
@@ -237,6 +287,9 @@ final class Chains {
       shelvedDuringFetch.add(entry.entity());
     }
     Chain chain = byEntity.get(entry.entity());
+    if (agenda != null) {
+      agenda.accept(entry);
+    }
     if (chain != null && entry.token() > chain.confirmed) {
       if (!chain.fresh.isEmpty() && chain.fresh.getFirst().token() == entry.token()) {
         chain.fresh.removeFirst();

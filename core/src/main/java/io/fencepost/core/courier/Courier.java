@@ -5,14 +5,25 @@ import com.google.common.collect.Multiset;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.MergeCall;
+import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.QueueReport;
+import io.fencepost.protocol.Write;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Carries one apply queue to its database, for one reign. Batches run side by side on disjoint
  * entities. It shares only spare memory with other couriers and waits for nothing, so a database
  * that is down or slow delays only itself.
+ *
+ * <p>A database whose constraints tie entities together refuses such batches. It then gets all
+ * shards' updates in the {@link CommitOrder}, from whichever courier is their {@link Merger}.
  *
  * <p>It never needs to know whether it is deposed: it delivers only what was committed, and the
  * database's own check makes a repeat harmless.
@@ -51,6 +62,10 @@ public final class Courier {
   private final Verdicts verdicts;
   private final CatchUpRate pace;
   private final CatchUp catchUp;
+  private final CommitOrder order;
+  private final Conflicts conflicts;
+  private final Merger orderMerger;
+  private final Merger conflictMerger;
   private final SplitTrimmer splitTrimmer;
   private final Rate arrivals;
   private final Rate departures = new Rate(0);
@@ -64,6 +79,7 @@ public final class Courier {
 
   public Courier(
       ApplyQueue queue,
+      HashRange range,
       long firstTokenOfReign,
       Settings settings,
       Ports ports,
@@ -85,6 +101,16 @@ public final class Courier {
     pace = new CatchUpRate(settings);
     catchUp = new CatchUp(queue, chains, pace, ports, fetchBudget, this::sendFetched);
     fetchBudget.add(catchUp);
+    CommitTimes times = new CommitTimes(ports.otherShards(), log);
+    order = new CommitOrder(queue, chains, pace, times, ports.fetchers(), new OrderOwner());
+    conflicts = new Conflicts(queue, chains, order, deliveryProgress, ports);
+    Function<Lender.Source, Lender> lender =
+        source -> new Lender(source, queue, chains, times, range, firstTokenOfReign, ports);
+    long periodNanos = settings.deliveryMillis() * 1_000_000L;
+    orderMerger =
+        new Merger(MergeCall.Stream.IN_ORDER, lender.apply(order), queue, ports, periodNanos);
+    conflictMerger =
+        new Merger(MergeCall.Stream.CONFLICTS, lender.apply(conflicts), queue, ports, periodNanos);
     splitTrimmer = new SplitTrimmer(queue, ports.fetchers(), log);
     arrivals = new Rate(queue.line().end());
   }
@@ -95,7 +121,16 @@ public final class Courier {
 
   /** Whether the database has yet to answer something that may write to it. */
   public boolean isOffering() {
-    return !inFlight.isEmpty() || fenceSetup.isAsking();
+    return !inFlight.isEmpty()
+        || fenceSetup.isAsking()
+        || orderMerger.isOffering()
+        || conflictMerger.isOffering();
+  }
+
+  /** From the courier of another shard. Exactly one reply follows. */
+  public void merge(MergeCall call, Consumer<MergeReply> reply) {
+    (call.getStream() == MergeCall.Stream.IN_ORDER ? orderMerger : conflictMerger)
+        .handle(call, reply);
   }
 
   public boolean isDelivering() {
@@ -136,6 +171,8 @@ public final class Courier {
     if (queue.isPaused()) {
       chains.forgetMissed();
     }
+    orderMerger.tick(nowNanos);
+    conflictMerger.tick(nowNanos);
     if (queue.count() == 0) {
       return;
     }
@@ -144,7 +181,10 @@ public final class Courier {
     } else if (!queue.isPaused()) {
       pace.advance(nowNanos, latencyNanos, log.latencyNanos(), queue.catchUpCap());
       retries.fetchIfDue(nowNanos);
-      if (!health.isDown()) {
+      conflicts.lookIfDue(nowNanos);
+      if (order.isNeeded()) {
+        send(/* mostRepeats= */ 0, /* mostUsual= */ 0);
+      } else if (!health.isDown()) {
         deliver(nowNanos);
       } else {
         probe(nowNanos);
@@ -249,7 +289,9 @@ public final class Courier {
   }
 
   private void send(Batch.Kind kind, int most) {
-    while (inFlight.size() < MAX_BATCHES_IN_FLIGHT && inFlight.count(kind) < most) {
+    while (!order.isNeeded()
+        && inFlight.size() < MAX_BATCHES_IN_FLIGHT
+        && inFlight.count(kind) < most) {
       Batch batch = chains.nextBatch(kind);
       if (batch.items.isEmpty()) {
         return;
@@ -261,11 +303,15 @@ public final class Courier {
   private void offer(Batch batch) {
     long sentNanos = ports.nanoClock().getAsLong();
     inFlight.add(batch.kind);
+    List<Write> writes = new ArrayList<>(batch.writes(queue.givenUp()));
+    if (batch.kind != Batch.Kind.RETRY && log.mayLog(Formats.CONFLICTS)) {
+      writes.set(0, writes.get(0).toBuilder().setCouldBeOrdered(true).build());
+    }
     ports
         .databases()
         .offer(
             queue.database(),
-            batch.writes(queue.givenUp()),
+            writes,
             answers -> answered(batch, answers, sentNanos),
             why -> failed(batch, why, sentNanos));
   }
@@ -274,6 +320,11 @@ public final class Courier {
     if (answers.size() != batch.items.size()) {
       String why = "The database answered " + answers.size() + " of " + batch.items.size();
       failed(batch, why, sentNanos);
+      return;
+    }
+    if (answers.get(0).getNeedsOrder()) {
+      order.need();
+      finish(batch);
       return;
     }
     if (answers.stream().allMatch(it -> it.getVerdict() == Answer.Verdict.VERDICT_UNSPECIFIED)) {
@@ -338,5 +389,23 @@ public final class Courier {
     boolean onDisk = queue.backlogCount() > 0;
     nextProgressNanos = nextBeat(nowNanos, onDisk ? BACKLOG_PROGRESS_NANOS : PROGRESS_NANOS);
     deliveryProgress.flush(log.queueTimeMillis() - settings.shelveMillis(), catchUp.sweptTo());
+  }
+
+  private final class OrderOwner implements CommitOrder.Owner {
+    @Override
+    public boolean mayLend() {
+      return (fenceSetup.isOver() || queue.count() == 0)
+          && inFlight.size() == inFlight.count(Batch.Kind.RETRY);
+    }
+
+    @Override
+    public void answered(Batch batch, List<Answer> answers, long sentNanos) {
+      Courier.this.answered(batch, answers, sentNanos);
+    }
+
+    @Override
+    public void failed(Batch batch, String why, long sentNanos) {
+      Courier.this.failed(batch, why, sentNanos);
+    }
   }
 }

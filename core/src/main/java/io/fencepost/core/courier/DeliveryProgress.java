@@ -2,6 +2,7 @@ package io.fencepost.core.courier;
 
 import com.google.common.base.Ascii;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.MemoryQueue;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
@@ -97,6 +98,12 @@ final class DeliveryProgress {
             .setDatabaseToken(answer.getToken())
             .setMessage(Ascii.truncate(answer.getMessage(), MAX_MESSAGE_CHARS, "...")));
     keepUntilReplayed(chain);
+  }
+
+  /** An older leader would neither try it again nor let it be given up. */
+  void parkForConflict(Chain chain, QueueEntry entry, Answer answer) {
+    boolean isKnown = log.mayLog(Formats.CONFLICTS);
+    park(chain, entry, isKnown ? ParkedChain.Reason.CONFLICT : ParkedChain.Reason.REJECTED, answer);
   }
 
   /** The chain stays parked until that is replayed. */

@@ -81,6 +81,7 @@ final class Verdicts {
         }
       }
       case REJECTED -> deliveryProgress.park(chain, entry, Reason.REJECTED, answer);
+      case CONFLICT -> deliveryProgress.parkForConflict(chain, entry, answer);
       case UNADOPTED -> deliveryProgress.park(chain, entry, Reason.UNADOPTED_ROW, answer);
       case FAILED -> retries.take(chain, entry, answer);
       default -> {

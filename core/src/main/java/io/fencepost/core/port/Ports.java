@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
  * @param diskBudgetBytes what the shard's backlogs may hold unless the settings say otherwise; it
  *     changes with the number of replicas on the node
  * @param noise any number, which a node that goes back in time must not draw again
+ * @param otherShards for a database that needs all shards' updates in one order
  */
 public record Ports(
     LongSupplier nanoClock,
@@ -27,8 +28,11 @@ public record Ports(
     Workers fetchers,
     Splits splits,
     LongSupplier diskBudgetBytes,
-    LongSupplier noise) {
-  /** For a shard whose log never goes back in time unnoticed, and whose workers never queue. */
+    LongSupplier noise,
+    OtherShards otherShards) {
+  /**
+   * For a lone shard whose log never goes back in time unnoticed, and whose workers never queue.
+   */
   public Ports(
       LongSupplier nanoClock,
       LongSupplier wallClock,
@@ -50,6 +54,23 @@ public record Ports(
         fetchers,
         splits,
         diskBudgetBytes,
-        () -> 0);
+        () -> 0,
+        OtherShards.none(wallClock));
+  }
+
+  public Ports beside(OtherShards others) {
+    return new Ports(
+        nanoClock,
+        wallClock,
+        log,
+        storage,
+        databases,
+        workers,
+        patchers,
+        fetchers,
+        splits,
+        diskBudgetBytes,
+        noise,
+        others);
   }
 }

@@ -231,12 +231,14 @@ final class Proposals implements ProgressLog {
   }
 
   private void propose(Batch batch, long nowNanos) {
+    long wallMicros = ports.otherShards().wallMicros();
     batch
         .entry
         .setReign(reign)
         .setSequence(nextSequence++)
         .setTimeMs(timeMillis())
-        .setWallMs(ports.wallClock().getAsLong());
+        .setWallMs(Math.floorDiv(wallMicros, 1_000))
+        .setWallMoreUs(Math.floorMod(wallMicros, 1_000));
     batch.proposedNanos = nowNanos;
     lastProposedNanos = nowNanos;
     inFlight.add(batch);

@@ -15,6 +15,8 @@ import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LeaderReport;
+import io.fencepost.protocol.MergeCall;
+import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReceiptHorizon;
 import io.fencepost.protocol.Request;
@@ -99,7 +101,14 @@ public final class Reign {
     FetchBudget fetchBudget = new FetchBudget();
     for (ApplyQueue queue : state.queues().all()) {
       couriers.add(
-          new Courier(queue, state.firstTokenOfReign(), settings, ports, proposals, fetchBudget));
+          new Courier(
+              queue,
+              state.range(),
+              state.firstTokenOfReign(),
+              settings,
+              ports,
+              proposals,
+              fetchBudget));
     }
     every(COURIER_TICK_MILLIS, () -> couriers.forEach(Courier::tick));
     every(COURIER_TICK_MILLIS, controls::answerPauses);
@@ -144,6 +153,15 @@ public final class Reign {
 
   public void adopt(AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {
     imports.adopt(request, done, failed);
+  }
+
+  /** Exactly one reply follows, unless the reign ends. */
+  public void merge(MergeCall call, Consumer<MergeReply> reply) {
+    couriers.stream()
+        .filter(it -> it.queue().database().getId() == call.getDatabase())
+        .findFirst()
+        .ifPresentOrElse(
+            it -> it.merge(call, reply), () -> reply.accept(MergeReply.getDefaultInstance()));
   }
 
   /** The state has just replayed this reign's entry with that sequence number. */

@@ -2,12 +2,15 @@ package io.fencepost.core.reign;
 
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
+import io.fencepost.core.port.OtherShards;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Workers;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.MergeCall;
+import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,7 +40,27 @@ final class ReignPorts {
         guard(ports.fetchers()),
         ports.splits(),
         ports.diskBudgetBytes(),
-        ports.noise());
+        ports.noise(),
+        guard(ports.otherShards()));
+  }
+
+  private OtherShards guard(OtherShards others) {
+    return new OtherShards() {
+      @Override
+      public long wallMicros() {
+        return others.wallMicros();
+      }
+
+      @Override
+      public List<Long> firstHashes() {
+        return others.firstHashes();
+      }
+
+      @Override
+      public void call(MergeCall call, Consumer<MergeReply> replied) {
+        others.call(call, unlessEnded(replied));
+      }
+    };
   }
 
   private Log guard(Log log) {

@@ -39,6 +39,7 @@ public final class ApplyQueue {
   private Database database;
   private long backlogBytes;
   private long parked;
+  private long unparkings;
   private String sweptTo;
   private ImportBookmark bookmark;
   private boolean paused;
@@ -159,6 +160,11 @@ public final class ApplyQueue {
     return parked;
   }
 
+  /** Rises with each record that may have let a parked chain go on. It is not kept in images. */
+  public long unparkings() {
+    return unparkings;
+  }
+
   public boolean isParked(String entity) {
     return parked > 0 && backlog.isParked(entity);
   }
@@ -179,6 +185,7 @@ public final class ApplyQueue {
   /** Whether the trouble lies with the update, and not with the database's token. */
   public static boolean mayBeGivenUp(ParkedChain chain) {
     return chain.getReason() == ParkedChain.Reason.REJECTED
+        || chain.getReason() == ParkedChain.Reason.CONFLICT
         || chain.getReason() == ParkedChain.Reason.FAILING;
   }
 
@@ -224,7 +231,7 @@ public final class ApplyQueue {
             it -> givenUp.find(entity, it.previous()).map(GiveUp::getKeepsRow).orElse(!it.first()));
   }
 
-  void add(String entity, long token, StepPart part, long timeMillis) {
+  void add(String entity, long token, StepPart part, long timeMillis, long wallMicros) {
     line.add(
         new QueueEntry(
             line.end(),
@@ -233,6 +240,7 @@ public final class ApplyQueue {
             part.getPrevious(),
             part.getFirst(),
             timeMillis,
+            wallMicros,
             part.getValue()));
   }
 
@@ -270,6 +278,7 @@ public final class ApplyQueue {
     if (control.getRetryParked()) {
       backlog.unparkAll();
       parked = 0;
+      unparkings++;
     }
     if (control.hasRetryEntity()) {
       unpark(control.getRetryEntity());
@@ -388,6 +397,7 @@ public final class ApplyQueue {
   }
 
   private void unpark(String entity) {
+    unparkings++;
     if (isParked(entity)) {
       backlog.unpark(entity);
       parked--;

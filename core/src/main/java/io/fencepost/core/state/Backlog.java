@@ -154,6 +154,7 @@ public final class Backlog {
         content.getPrevious(),
         content.getFirst(),
         content.getTimeMs(),
+        content.getWallUs(),
         content.getValue());
   }
 

@@ -73,6 +73,12 @@ public final class Formats {
   /** A database's own statements that read, or its import. An older node would drop the one. */
   public static final int READING_STATEMENTS = 6;
 
+  /** Chains that are parked for a conflict, and shards that merge their updates. */
+  public static final int CONFLICTS = 6;
+
+  /** The losses and decisions that repairs note, which an older replica would not keep. */
+  public static final int REPAIR_NOTES = 6;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 6;
 
@@ -115,6 +121,10 @@ public final class Formats {
   }
 
   public static int neededBy(QueueControl control) {
+    if (control.getLossesCount() + control.getForgottenLossesCount() + control.getDecisionsCount()
+        > 0) {
+      return REPAIR_NOTES;
+    }
     if (control.hasGiveUp()) {
       return GIVING_UP;
     }
@@ -163,6 +173,10 @@ public final class Formats {
   }
 
   private static int neededBy(Progress progress) {
+    if (progress.getParkedList().stream()
+        .anyMatch(chain -> chain.getReason() == ParkedChain.Reason.CONFLICT)) {
+      return CONFLICTS;
+    }
     for (ParkedChain chain : progress.getParkedList()) {
       if (chain.getReason() == ParkedChain.Reason.FAILING) {
         return FAILING_CHAINS;

@@ -12,6 +12,7 @@ import io.fencepost.protocol.Write;
  * @param previous the token of this entity's last update for this database
  * @param first whether the record had no part for this database, so that it must have no row
  * @param timeMillis when it was committed: log time, plus the gaps between reigns
+ * @param wallMicros the same by its leader's wall clock, or 0 if an earlier version queued it
  */
 public record QueueEntry(
     long position,
@@ -20,6 +21,7 @@ public record QueueEntry(
     long previous,
     boolean first,
     long timeMillis,
+    long wallMicros,
     ByteString value) {
 
   public static final long SHELVED = -1;
@@ -35,6 +37,7 @@ public record QueueEntry(
         stored.getPrevious(),
         stored.getFirst(),
         stored.getTimeMs(),
+        stored.getWallUs(),
         stored.getValue());
   }
 
@@ -73,6 +76,7 @@ public record QueueEntry(
         .setPrevious(previous)
         .setFirst(first)
         .setTimeMs(timeMillis)
+        .setWallUs(wallMicros)
         .setValue(value);
   }
 

@@ -166,7 +166,7 @@ public final class ShardState {
     reserve(entry.getReserveTokens());
     boolean allSaved = true;
     for (Intent intent : entry.getIntentsList()) {
-      if (!save(intent)) {
+      if (!save(intent, entry.getWallMs() * 1_000 + entry.getWallMoreUs())) {
         noteRefusal(intent);
         allSaved = false;
       }
@@ -278,7 +278,7 @@ public final class ShardState {
     tokenCeiling = Math.min(tokenCeiling + tokens, Limits.TOKEN_LIMIT - 1);
   }
 
-  private boolean save(Intent intent) {
+  private boolean save(Intent intent, long wallMicros) {
     String entity = intent.getEntity();
     for (Receipt receipt : intent.getReceiptsList()) {
       // A commit's identity is its token, and a second copy of one fails the version check.
@@ -286,7 +286,7 @@ public final class ShardState {
         return false;
       }
     }
-    if (intent.getStepsCount() > 0 && !update(intent)) {
+    if (intent.getStepsCount() > 0 && !update(intent, wallMicros)) {
       return false;
     }
     for (Receipt receipt : intent.getReceiptsList()) {
@@ -318,7 +318,7 @@ public final class ShardState {
     refusedAnIntent = true;
   }
 
-  private boolean update(Intent intent) {
+  private boolean update(Intent intent, long wallMicros) {
     if (!records.amend(intent)) {
       return false;
     }
@@ -330,7 +330,7 @@ public final class ShardState {
         }
         queues
             .withId(part.getDatabase())
-            .add(intent.getEntity(), step.getToken(), part, queuedMillis);
+            .add(intent.getEntity(), step.getToken(), part, queuedMillis, wallMicros);
       }
     }
     return true;

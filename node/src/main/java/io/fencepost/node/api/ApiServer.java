@@ -98,6 +98,7 @@ public final class ApiServer implements AutoCloseable {
             .addService(errands.count(new ImportService(host)))
             .addService(errands.count(new ComparisonService(host)))
             .addService(errands.count(new ParkingService(host)))
+            .addService(errands.count(new MergeService(host)))
             .addService(errands.count(new DatabaseCheckService(host, policy)))
             .intercept(Addressee.check(host::identity))
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)

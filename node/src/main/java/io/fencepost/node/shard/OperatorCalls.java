@@ -6,6 +6,8 @@ import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.ListParkedRequest;
+import io.fencepost.protocol.MergeCall;
+import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.ParkedPage;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.Split;
@@ -13,7 +15,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Passes what operators and placement ask of a replica to its thread. Any thread may call it. */
+/**
+ * Passes what operators, placement and other shards ask of a replica to its thread. Any thread may
+ * call it.
+ */
 final class OperatorCalls {
   private final Shard shard;
   private final ShardThread thread;
@@ -39,6 +44,12 @@ final class OperatorCalls {
 
   void adopt(AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {
     thread.execute(() -> shard.adopt(request, done, failed));
+  }
+
+  CompletableFuture<MergeReply> merge(MergeCall call) {
+    CompletableFuture<MergeReply> reply = new CompletableFuture<>();
+    thread.execute(() -> shard.merge(call, reply::complete));
+    return reply;
   }
 
   Leader asLeader() {

@@ -3,6 +3,7 @@ package io.fencepost.node.shard;
 import com.google.common.base.Throwables;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
+import io.fencepost.core.port.OtherShards;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Workers;
@@ -12,11 +13,16 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.MergeCall;
+import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -58,7 +64,32 @@ final class RealPorts {
         workers(node.fetchers, store, shardThread, crash),
         splits,
         () -> diskBudgetBytes(log.get(), node),
-        NOISE::nextLong);
+        NOISE::nextLong,
+        otherShards(node, shardThread));
+  }
+
+  private static OtherShards otherShards(Surroundings node, Executor shardThread) {
+    return new OtherShards() {
+      @Override
+      public long wallMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+      }
+
+      @Override
+      public List<Long> firstHashes() {
+        return node.leaders.firstHashes();
+      }
+
+      @Override
+      public void call(MergeCall call, Consumer<MergeReply> replied) {
+        MergeReply none = MergeReply.getDefaultInstance();
+        node.leaders
+            .call(call)
+            .completeOnTimeout(none, CALL_MILLIS, TimeUnit.MILLISECONDS)
+            .exceptionally(failure -> none)
+            .thenAcceptAsync(replied, shardThread);
+      }
+    };
   }
 
   private static long diskBudgetBytes(ReplicatedLog log, Surroundings node) {

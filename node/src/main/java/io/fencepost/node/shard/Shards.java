@@ -17,6 +17,8 @@ import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.Member;
+import io.fencepost.protocol.MergeCall;
+import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.OverrideGuardResponse;
 import io.fencepost.protocol.ParkedPage;
@@ -138,6 +140,18 @@ public final class Shards implements AutoCloseable {
   /** The drill runs once at most, before this node first asks to lead a busy shard. */
   public void warmUpWith(Runnable drill) {
     node.warmUp.add(drill);
+  }
+
+  /** Until then its couriers reach no other shard's. */
+  public void findLeadersWith(ShardLeaders leaders) {
+    node.leaders = leaders;
+  }
+
+  /** It may never complete, if the shard's reign ends. */
+  public CompletableFuture<MergeReply> merge(MergeCall call) {
+    return Optional.ofNullable(holdings.ownerOf(call.getLender()))
+        .map(replica -> replica.operatorCalls().merge(call))
+        .orElseGet(() -> CompletableFuture.completedFuture(MergeReply.getDefaultInstance()));
   }
 
   /** Call it before the stamp has that charter, whose new shards are no news after a crash. */

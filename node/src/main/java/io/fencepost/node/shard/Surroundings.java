@@ -48,6 +48,8 @@ final class Surroundings implements AutoCloseable {
 
   final Health health;
 
+  volatile ShardLeaders leaders = ShardLeaders.UNKNOWN;
+
   /** Of this opening of the replicas. The node's health goes on to a new one with the next. */
   final FailureLatch latch;
 

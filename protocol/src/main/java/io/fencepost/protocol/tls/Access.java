@@ -65,7 +65,12 @@ public final class Access {
         "/fencepost.v1.Store/History",
         "/fencepost.v1.Store/Stamp",
         "/fencepost.v1.Store/Stats");
-    allow(Set.of(NODE), REPLICATION, "/fencepost.v1.Admin/Share", "/fencepost.v1.Admin/Reshape");
+    allow(
+        Set.of(NODE),
+        REPLICATION,
+        "/fencepost.v1.Admin/Share",
+        "/fencepost.v1.Admin/Reshape",
+        "/fencepost.v1.Merge/Call");
   }
 
   private Access() {}

@@ -1,0 +1,18 @@
+package io.fencepost.core.courier;
+
+import io.fencepost.core.port.OtherShards;
+import io.fencepost.core.state.QueueEntry;
+
+/** When updates were committed, by the wall clock. */
+record CommitTimes(OtherShards shards, ProgressLog log) {
+  long micros(QueueEntry entry) {
+    return micros(Agenda.Step.of(entry));
+  }
+
+  /** An earlier version did not note it, so there it is worked out from the update's age. */
+  long micros(Agenda.Step step) {
+    return step.wallMicros() > 0
+        ? step.wallMicros()
+        : Math.max(1, shards.wallMicros() - 1_000 * (log.queueTimeMillis() - step.timeMillis()));
+  }
+}

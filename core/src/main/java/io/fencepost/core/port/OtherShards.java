@@ -1,0 +1,45 @@
+package io.fencepost.core.port;
+
+import io.fencepost.protocol.MergeCall;
+import io.fencepost.protocol.MergeReply;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * The way to the other shards' leaders, for a database that needs updates in the order of commits.
+ * No update's safety rests on it.
+ */
+public interface OtherShards {
+  /** A call that takes longer is answered as unavailable. */
+  int CALL_MILLIS = 2_000;
+
+  /** The wall clock by which different shards' commits are compared. It may be wrong, and jump. */
+  long wallMicros();
+
+  /** Of the shards that this node has heard of. */
+  List<Long> firstHashes();
+
+  /** Exactly one reply follows. */
+  void call(MergeCall call, Consumer<MergeReply> replied);
+
+  /** For a shard that has all the keys. */
+  static OtherShards none(LongSupplier wallMillis) {
+    return new OtherShards() {
+      @Override
+      public long wallMicros() {
+        return wallMillis.getAsLong() * 1_000;
+      }
+
+      @Override
+      public List<Long> firstHashes() {
+        return List.of();
+      }
+
+      @Override
+      public void call(MergeCall call, Consumer<MergeReply> replied) {
+        replied.accept(MergeReply.getDefaultInstance());
+      }
+    };
+  }
+}
