@@ -110,7 +110,6 @@ final class DatabaseCalls implements AutoCloseable {
       T result;
       try (Connection connection = connections.borrow()) {
         if (call.isDone()) {
-          // Aborting a sound session can make MariaDB keep the next one waiting for seconds.
           return;
         }
         wasConnected = true;
@@ -133,12 +132,11 @@ final class DatabaseCalls implements AutoCloseable {
 
   private <T> T runOn(Connection connection, Work<T> work, CompletableFuture<T> call)
       throws SQLException {
-    abortIfLate(connection, call);
+    cutIfLate(Transactions.of(connection), call);
     try {
       return work.run(connection);
     } catch (Reconnect wanted) {
-      abort(connection);
-      connections.evict(connection);
+      Transactions.of(connection).spoil();
       throw wanted;
     }
   }
@@ -149,20 +147,12 @@ final class DatabaseCalls implements AutoCloseable {
   }
 
   /** A socket's time-out bounds only reads. Nothing else frees a thread that is stuck sending. */
-  private static void abortIfLate(Connection connection, CompletableFuture<?> call) {
+  private static void cutIfLate(Transactions transactions, CompletableFuture<?> call) {
     call.whenComplete(
         (result, failure) -> {
           if (failure instanceof TimeoutException) {
-            inBackground(() -> abort(connection));
+            inBackground(transactions::cut);
           }
         });
-  }
-
-  private static void abort(Connection connection) {
-    try {
-      connection.abort(Runnable::run);
-    } catch (SQLException alreadyClosed) {
-      // Then its thread is free.
-    }
   }
 }

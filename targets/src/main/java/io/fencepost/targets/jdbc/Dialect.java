@@ -18,6 +18,9 @@ interface Dialect {
    */
   int LOCK_WAIT_SECONDS = 1;
 
+  /** A commit that has waited this long for a standby shows an outage. */
+  int STANDBY_SECONDS = 5;
+
   int CONNECT_SECONDS = 2;
 
   /** The URL as the driver wants it. */
@@ -35,8 +38,8 @@ interface Dialect {
 
   Properties driverProperties();
 
-  /** Run on each new connection. */
-  String sessionSettings();
+  /** Takes a connection that this thread has just made, with {@link #driverProperties}. */
+  Session sessionOn(Connection made) throws SQLException;
 
   /** Takes a name that {@link Names} has passed. */
   String quote(String name);
@@ -81,6 +84,9 @@ interface Dialect {
     statement.setString(index, text);
   }
 
+  /** Right after {@link #beginSnapshot}. */
+  void forbidWrites(Connection connection) throws SQLException;
+
   /** After a savepoint, if the server can do that in the middle of a transaction. */
   default void forbidWritesUntilRollback(Connection connection) throws SQLException {}
 
@@ -122,22 +128,24 @@ interface Dialect {
         .formatted(failure.getSQLState());
   }
 
+  static SQLException awaitsStandby() {
+    return new SQLException("The server's commits are waiting for its synchronous standby.");
+  }
+
   /** From the first quote on, since what is quoted may have quotes in it, or be cut short. */
   static String withoutQuotes(String words) {
     return words.replaceFirst("(?s)['\"`«»“„].*", "...");
   }
 
-  /** Begins a transaction whose reads all see one moment of the primary. */
+  /** Rolls back, and begins a transaction whose reads all see one moment of the primary. */
   void beginSnapshot(Connection connection) throws SQLException;
 
-  /**
-   * Whether the next transaction waits for a locked row. A connection that was told not to must be
-   * told to again before it goes back to the pool.
-   */
+  /** Whether this transaction waits for a locked row. Each does, unless it is told not to. */
   void waitForLocks(Connection connection, boolean waits) throws SQLException;
 
   /**
-   * After a lock's time-out: whether that was a whole table's, and so an outage.
+   * After a lock's time-out: whether that was a whole table's, and so an outage. It fails if
+   * commits are keeping their locks while they wait for a standby.
    *
    * @param nanos how long the transaction had lasted
    */

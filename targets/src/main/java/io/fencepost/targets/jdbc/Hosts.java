@@ -3,19 +3,15 @@ package io.fencepost.targets.jdbc;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
-import java.util.logging.Logger;
-import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +57,8 @@ final class Hosts {
         readOnly = readOnly == null ? url : readOnly;
       } catch (SQLException unusable) {
         failed.put(url, true);
-        failure = unusable;
+        // A refused password must be heard of, or it would be tried again at once.
+        failure = failure != null && Logins.isRefusal(failure) ? failure : unusable;
       }
     }
     if (readOnly == null) {
@@ -80,51 +77,5 @@ final class Hosts {
         connection.close();
       }
     }
-  }
-
-  /** The same, in the form that a pool takes. */
-  DataSource source(Properties properties) {
-    return new DataSource() {
-      @Override
-      public Connection getConnection() throws SQLException {
-        return connect(properties);
-      }
-
-      @Override
-      public Connection getConnection(String user, String password) throws SQLException {
-        throw new SQLFeatureNotSupportedException();
-      }
-
-      @Override
-      public @Nullable PrintWriter getLogWriter() {
-        return null;
-      }
-
-      @Override
-      public void setLogWriter(PrintWriter unused) {}
-
-      @Override
-      public int getLoginTimeout() {
-        return urls.size() * Dialect.CONNECT_SECONDS;
-      }
-
-      @Override
-      public void setLoginTimeout(int unused) {}
-
-      @Override
-      public Logger getParentLogger() throws SQLFeatureNotSupportedException {
-        throw new SQLFeatureNotSupportedException();
-      }
-
-      @Override
-      public <T> T unwrap(Class<T> type) throws SQLException {
-        throw new SQLFeatureNotSupportedException();
-      }
-
-      @Override
-      public boolean isWrapperFor(Class<?> type) {
-        return false;
-      }
-    };
   }
 }

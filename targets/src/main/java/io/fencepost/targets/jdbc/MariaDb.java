@@ -34,7 +34,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   private static final int MAX_DECIMAL_PLACES = 38;
 
   /** A table's lock gives the same error as a row's, so the length of the wait tells them apart. */
-  private static final int TABLE_WAIT_SECONDS = 3;
+  static final int TABLE_WAIT_SECONDS = 3;
 
   /** Halfway from two rows' waits. The server times them by its wall clock, which may be ahead. */
   private static final long LONGEST_ROW_WAIT_NANOS = 2_500_000_000L;
@@ -57,6 +57,16 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   private static final Pattern MAY_SPLICE = Pattern.compile("(?i)\\s*(CALL|BEGIN|IF)\\b");
 
   private static final Pattern HOSTS = Pattern.compile("(?s)([^/]*//)([^/?]*)(.*)");
+
+  private static final String READ_ONLY = "SELECT @@read_only";
+  private static final Set<String> OFF = Set.of("0", "OFF");
+
+  /** Such a commit may keep its locks. */
+  private static final String COMMIT_AWAITS_REPLICA =
+      """
+      SELECT 1 FROM information_schema.processlist
+      WHERE state LIKE 'Waiting for semi-sync ACK%%' AND time >= %s LIMIT 1"""
+          .formatted(STANDBY_SECONDS);
 
   private static final String BROKEN_TRIGGER = " has an error in its body";
 
@@ -121,30 +131,13 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     properties.setProperty("allowLocalInfile", "false");
     // A server could send the driver, with its password, to a host that is not allowed.
     properties.setProperty("permitRedirect", "false");
+    properties.setProperty("socketFactory", MariaDbSockets.class.getName());
     return properties;
   }
 
-  /**
-   * The modes keep the server from storing or showing one value for another, such as the next
-   * number for key 0. Two are replaced and not cut out, since under the first an empty string is
-   * NULL. A limit that the server sets for every SELECT would stop a department's statement short.
-   * A commit must neither begin another transaction nor end the session.
-   *
-   * <p>Only MariaDB reads the comment. MySQL cannot tell an idle transaction from an idle session.
-   */
   @Override
-  public String sessionSettings() {
-    return """
-        SET sql_mode = CONCAT(
-          REGEXP_REPLACE(@@sql_mode, 'EMPTY_STRING_IS_NULL|PAD_CHAR_TO_FULL_LENGTH', 'STRICT_ALL_TABLES'),
-          ',STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION,NO_AUTO_VALUE_ON_ZERO'),
-        innodb_lock_wait_timeout = %2$s, lock_wait_timeout = %4$s,
-        sql_select_limit = 18446744073709551615, completion_type = NO_CHAIN,
-        net_read_timeout = %1$s, net_write_timeout = %1$s, wait_timeout = %3$s
-        /*M! , wait_timeout = DEFAULT, idle_transaction_timeout = %1$s,
-        max_statement_time = %3$s */"""
-        .formatted(
-            IDLE_SECONDS, LOCK_WAIT_SECONDS, DatabaseCalls.DEADLINE_SECONDS, TABLE_WAIT_SECONDS);
+  public Session sessionOn(Connection made) throws SQLException {
+    return new MariaDbSession(made);
   }
 
   @Override
@@ -271,6 +264,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
         Sql.run(connection, statement);
       }
     }
+    connection.commit();
   }
 
   @Override
@@ -322,18 +316,28 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
 
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
-    requireWritable(connection);
-    Sql.run(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    requireOff(Transactions.of(connection).beginSnapshot(READ_ONLY));
+  }
+
+  /** The server takes this only at a transaction's start. The settings and isolation stay. */
+  @Override
+  public void forbidWrites(Connection connection) throws SQLException {
+    Sql.run(connection, "START TRANSACTION READ ONLY");
   }
 
   @Override
   public void waitForLocks(Connection connection, boolean waits) throws SQLException {
-    String seconds = waits ? Integer.toString(LOCK_WAIT_SECONDS) : NO_WAIT;
-    Sql.run(connection, "SET innodb_lock_wait_timeout = " + seconds);
+    if (!waits) {
+      Sql.run(connection, "SET innodb_lock_wait_timeout = " + NO_WAIT);
+    }
   }
 
   @Override
-  public boolean isTableLocked(Connection connection, SQLException timeOut, long nanos) {
+  public boolean isTableLocked(Connection connection, SQLException timeOut, long nanos)
+      throws SQLException {
+    if (!Sql.ask(connection, COMMIT_AWAITS_REPLICA).isEmpty()) {
+      throw Dialect.awaitsStandby();
+    }
     return nanos > LONGEST_ROW_WAIT_NANOS;
   }
 
@@ -360,7 +364,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
       return first
           + IntStream.of(Sql.updateEach(connection, sql, runs.subList(1, runs.size()))).sum();
     } finally {
-      Sql.run(connection, "SET innodb_lock_wait_timeout = @fencepost_wait");
+      Sql.run(connection, "SET innodb_lock_wait_timeout = @fencepost_wait, @fencepost_wait = NULL");
     }
   }
 
@@ -371,13 +375,17 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
 
   /** The server itself would let an account with every right write to a replica. */
   static void requireWritable(Connection connection) throws SQLException {
-    if (isReadOnly(connection)) {
-      throw new SQLException("The server is read-only, and may be a replica. Name the primary.");
-    }
+    requireOff(Sql.ask(connection, READ_ONLY));
   }
 
   static boolean isReadOnly(Connection connection) throws SQLException {
-    return !Set.of("0", "OFF").contains(Sql.text(connection, "SELECT @@read_only"));
+    return !OFF.contains(Sql.ask(connection, READ_ONLY));
+  }
+
+  private static void requireOff(String readOnly) throws SQLException {
+    if (!OFF.contains(readOnly)) {
+      throw new SQLException("The server is read-only, and may be a replica. Name the primary.");
+    }
   }
 
   /** A fraction goes as text, and so keeps its digits. */

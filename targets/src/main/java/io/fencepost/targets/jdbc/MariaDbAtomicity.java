@@ -56,7 +56,8 @@ final class MariaDbAtomicity implements Atomicity {
   @Override
   public boolean hasLeftEffects(Connection connection) {
     try (Statement rollback = connection.createStatement()) {
-      rollback.execute("ROLLBACK");
+      // The chain keeps the session, with its warnings and settings, from a pooler.
+      rollback.execute("ROLLBACK AND CHAIN NO RELEASE");
       for (SQLWarning it = rollback.getWarnings(); it != null; it = it.getNextWarning()) {
         if (it.getErrorCode() == INCOMPLETE_ROLLBACK) {
           return true;

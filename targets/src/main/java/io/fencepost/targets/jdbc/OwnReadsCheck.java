@@ -26,7 +26,7 @@ record OwnReadsCheck(Dialect dialect, OwnReads reads) {
     dialect.inspector().vetOwn(connection, sql, NamedStatement.outline(dialect, sql));
     connection.rollback();
     dialect.beginSnapshot(connection);
-    Statements.forbidWrites(connection);
+    dialect.forbidWrites(connection);
     List<String> keys = reads.keysAfter(connection, "", KEYS_LISTED);
     List<Finding> findings = new ArrayList<>();
     List<String> tried = keys.subList(0, Math.min(ROWS_READ, keys.size()));

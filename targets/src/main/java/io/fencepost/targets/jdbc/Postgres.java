@@ -21,7 +21,11 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** PostgreSQL 12 and later. */
 record Postgres(String url) implements Dialect {
-  private static final int LOCK_TIMEOUT_MILLIS = 1_500 * LOCK_WAIT_SECONDS;
+  /**
+   * The server looks for a deadlock after a second. A lock's time-out must come later, or a
+   * deadlock would pass for a row that stays locked.
+   */
+  static final int LOCK_TIMEOUT_MILLIS = 1_500 * LOCK_WAIT_SECONDS;
 
   /** Every node may be in line for it, so a turn is awaited for as long as the call may last. */
   static final String LOCK_FOR_CREATING =
@@ -61,19 +65,19 @@ record Postgres(String url) implements Dialect {
         AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
       LIMIT 1""";
 
-  /** What is set for the account or the database, or NULL. */
-  private static final String OWN_SETTING =
+  /** Such a commit keeps its locks. */
+  private static final String COMMIT_AWAITS_STANDBY =
       """
-      (SELECT split_part(entry, '=', 2) FROM pg_db_role_setting, unnest(setconfig) AS entry
-        WHERE lower(split_part(entry, '=', 1)) = '%s'
-          AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
-          AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-        ORDER BY setrole DESC, setdatabase DESC LIMIT 1)""";
+      SELECT 1 FROM pg_stat_activity
+      WHERE wait_event = 'SyncRep' AND query_start < clock_timestamp() - interval '%s s' LIMIT 1"""
+          .formatted(STANDBY_SECONDS);
 
   @Override
   public Properties driverProperties() {
     Properties properties = new Properties();
     properties.setProperty("ApplicationName", "fencepost");
+    // The driver then gives that name in its greeting, and sets nothing for the session.
+    properties.setProperty("assumeMinServerVersion", "12");
     properties.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS));
     properties.setProperty("socketTimeout", Integer.toString(DatabaseCalls.DEADLINE_SECONDS));
     properties.setProperty("targetServerType", "primary");
@@ -89,37 +93,9 @@ record Postgres(String url) implements Dialect {
     return properties;
   }
 
-  /**
-   * Values are printed whole, and in one way. A stricter synchronous_commit than "off" is the
-   * administrator's choice, and stays.
-   *
-   * <p>The driver sets the node's own time zone, in which a statement would mean another moment on
-   * each node. The server's default is out of sight by then, so the zone is the one that is set for
-   * the account or the database, or else that of the server's log, which begins as the same. The
-   * driver's style of dates likewise hides the order of day and month that is set for either.
-   *
-   * <p>The server looks for a deadlock after a second. A lock's time-out must come later, or a
-   * deadlock would pass for a row that stays locked.
-   */
   @Override
-  public String sessionSettings() {
-    return """
-        SET idle_in_transaction_session_timeout = '%ss'; SET lock_timeout = '%sms';
-        SET statement_timeout = '%ss'; SET jit = off; SET random_page_cost = 1.1;
-        SET client_min_messages = warning; SET extra_float_digits = 3; SET bytea_output = hex;
-        SET IntervalStyle = postgres; SET xmloption = content; SET array_nulls = on;
-        SELECT set_config('TimeZone', coalesce(%s, current_setting('log_timezone')), false);
-        SELECT set_config('DateStyle', CASE WHEN it ~* 'ymd' THEN 'ISO, YMD'
-          WHEN it ~* 'mdy|us|noneuro' THEN 'ISO, MDY' WHEN it ~* 'dmy|euro|german' THEN 'ISO, DMY'
-          ELSE 'ISO' END, false) FROM (SELECT %s AS it) AS own;
-        SELECT set_config('synchronous_commit', 'on', false)
-        WHERE current_setting('synchronous_commit') = 'off'"""
-        .formatted(
-            IDLE_SECONDS,
-            LOCK_TIMEOUT_MILLIS,
-            DatabaseCalls.DEADLINE_SECONDS,
-            OWN_SETTING.formatted("timezone"),
-            OWN_SETTING.formatted("datestyle"));
+  public Session sessionOn(Connection made) throws SQLException {
+    return new PostgresSession(made);
   }
 
   @Override
@@ -202,6 +178,11 @@ record Postgres(String url) implements Dialect {
 
   @Override
   public void forbidWritesUntilRollback(Connection connection) throws SQLException {
+    forbidWrites(connection);
+  }
+
+  @Override
+  public void forbidWrites(Connection connection) throws SQLException {
     Sql.run(connection, "SET TRANSACTION READ ONLY");
   }
 
@@ -330,7 +311,7 @@ record Postgres(String url) implements Dialect {
 
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
-    Sql.run(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    Transactions.of(connection).beginSnapshot(Transactions.NOTHING);
   }
 
   /** The least time-out that there is, until the transaction ends. */
@@ -345,6 +326,9 @@ record Postgres(String url) implements Dialect {
   @Override
   public boolean isTableLocked(Connection connection, SQLException timeOut, long nanos)
       throws SQLException {
+    if (!Sql.ask(connection, COMMIT_AWAITS_STANDBY).isEmpty()) {
+      throw Dialect.awaitsStandby();
+    }
     String where = Objects.toString(requireNonNull(serverMessageOf(timeOut)).getWhere(), "");
     return !ROW_ADDRESS.matcher(where).find() && !Sql.text(connection, TABLE_LOCKS).isEmpty();
   }
@@ -352,7 +336,8 @@ record Postgres(String url) implements Dialect {
   /**
    * No time-out runs while the server waits for the rest of a half-sent batch. A delivery locks the
    * stamp before it has an id, and the address may give sessions another name. The department's own
-   * may have that name too, but they do not lock the stamp.
+   * may have either name too, which a pooler passes on, but they neither lock the stamp nor are
+   * marked.
    */
   @Override
   public void endStalledTransactions(Connection connection, FenceTable stamp) throws SQLException {
@@ -362,10 +347,10 @@ record Postgres(String url) implements Dialect {
         SELECT pg_terminate_backend(pid) FROM pg_stat_activity
         WHERE usename = session_user AND datname = current_database()
           AND application_name IN ('fencepost', NULLIF(current_setting('application_name'), ''))
-          AND (application_name = 'fencepost' AND backend_xid IS NOT NULL OR pid IN (
+          AND (pid IN (SELECT pid FROM %s) AND backend_xid IS NOT NULL OR pid IN (
             SELECT pid FROM pg_locks WHERE relation = to_regclass(?) AND mode <> 'AccessShareLock'))
           AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '%s s'"""
-            .formatted(IDLE_SECONDS),
+            .formatted(PostgresSession.MARKED, IDLE_SECONDS),
         List.of(stamp.name()),
         row -> true);
   }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Runs one statement with its parameters bound. */
 final class Sql {
@@ -22,9 +23,32 @@ final class Sql {
   private Sql() {}
 
   static void run(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+    ask(connection, sql);
+  }
+
+  /**
+   * Like {@link #text}, for SQL without parameters, of whose statements the last gives the answer.
+   * As the first of a transaction, it spares that a round trip.
+   */
+  static String ask(Connection connection, String sql) throws SQLException {
+    Optional<String> asFirst = Transactions.beginWith(connection, sql);
+    if (asFirst.isPresent()) {
+      return asFirst.get();
     }
+    try (Statement statement = connection.createStatement()) {
+      String answer = "";
+      for (boolean hasRows = statement.execute(sql);
+          hasRows || statement.getUpdateCount() >= 0;
+          hasRows = statement.getMoreResults()) {
+        answer = hasRows ? firstOf(statement.getResultSet()) : "";
+      }
+      return answer;
+    }
+  }
+
+  static String firstOf(ResultSet rows) throws SQLException {
+    boolean hasValue = rows.next() && rows.getMetaData().getColumnCount() > 0;
+    return hasValue ? Objects.toString(rows.getString(1), "") : "";
   }
 
   /** Returns how many rows it changed. */

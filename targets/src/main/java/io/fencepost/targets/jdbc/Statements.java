@@ -46,11 +46,6 @@ final class Statements implements WriteStrategy {
     reads = own.getRead().isBlank() ? null : new OwnReads(dialect, own);
   }
 
-  /** MariaDB takes this only before a transaction's first query. */
-  static void forbidWrites(Connection connection) throws SQLException {
-    Sql.run(connection, "SET TRANSACTION READ ONLY");
-  }
-
   @Override
   public FenceTable fence() {
     return fence;
@@ -108,7 +103,7 @@ final class Statements implements WriteStrategy {
   @Override
   public void beginReading(Connection connection) throws SQLException {
     if (reads != null) {
-      forbidWrites(connection);
+      dialect.forbidWrites(connection);
     }
   }
 

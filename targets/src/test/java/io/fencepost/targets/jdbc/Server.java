@@ -93,6 +93,20 @@ enum Server {
         .build();
   }
 
+  Dialect dialect(String url) {
+    return this == POSTGRES ? new Postgres(url) : MariaDb.at(url);
+  }
+
+  /**
+   * PostgreSQL's setting counts only once the checkpointer has read it, which a restart ensures.
+   */
+  void requireStandby(String name) throws SQLException {
+    executeAsAdmin("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
+    process().kill();
+    start();
+    executeAsAdmin("CHECKPOINT");
+  }
+
   <T> T either(T postgres, T mariaDb) {
     return this == POSTGRES ? postgres : mariaDb;
   }

@@ -25,7 +25,7 @@ class SynchronousStandbyTest extends OnEachServer {
   void aCommitWhoseWaitForTheStandbyIsCancelledConfirmsNothing() throws SQLException {
     Target target = connect("{connections: 1}");
     offer(target, write("a", 1, 0));
-    requireStandby("absent");
+    server.requireStandby("absent");
     try {
       for (String offer : List.of("the write", "its repeat, which changes nothing")) {
         var call = target.apply(List.of(write("a", 2, 1)));
@@ -33,7 +33,7 @@ class SynchronousStandbyTest extends OnEachServer {
         assertThatThrownBy(call::join, offer).hasMessageContaining("standby");
       }
     } finally {
-      requireStandby("");
+      server.requireStandby("");
     }
     assertThat(verdicts(target, write("a", 2, 1))).containsExactly(STALE);
   }
@@ -41,7 +41,7 @@ class SynchronousStandbyTest extends OnEachServer {
   @Test
   void aRepeatWaitsForItAlsoAfterAReloadHasTurnedTheSyncOff() throws SQLException {
     offer(connect("{}"), write("a", 1, 0));
-    requireStandby("absent");
+    server.requireStandby("absent");
     try {
       Target target = connect("{connections: 1}");
       target.read(List.of("a"), false).join();
@@ -53,7 +53,7 @@ class SynchronousStandbyTest extends OnEachServer {
       assertThatThrownBy(call::join).hasMessageContaining("standby");
     } finally {
       server.executeAsAdmin("ALTER SYSTEM RESET synchronous_commit");
-      requireStandby("");
+      server.requireStandby("");
     }
   }
 
@@ -73,15 +73,7 @@ class SynchronousStandbyTest extends OnEachServer {
       assertThat(Sql.text(delivery, "SHOW synchronous_commit")).isEqualTo("on");
     } finally {
       server.executeAsAdmin("ALTER SYSTEM RESET synchronous_commit", "ALTER SYSTEM RESET work_mem");
-      requireStandby("");
+      server.requireStandby("");
     }
-  }
-
-  /** The setting counts only once the checkpointer has read it, which a restart makes sure of. */
-  private void requireStandby(String name) throws SQLException {
-    server.executeAsAdmin("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
-    server.process().kill();
-    server.start();
-    server.executeAsAdmin("CHECKPOINT");
   }
 }

@@ -1,0 +1,54 @@
+package io.fencepost.targets.jdbc;
+
+import static java.util.Objects.requireNonNull;
+
+import java.net.InetAddress;
+import java.net.Socket;
+import javax.net.SocketFactory;
+
+/**
+ * Gets hold of the socket of a connection that MariaDB's driver makes. The driver's own way to
+ * abort one sends KILL, with the session's number, to whichever server has the address by then.
+ * This class is public only for the driver to load it.
+ */
+public final class MariaDbSockets extends SocketFactory {
+  private static final ThreadLocal<Socket> LATEST = new ThreadLocal<>();
+
+  /** That of the last connection which this thread has made. */
+  static Socket takeLatest() {
+    Socket socket = requireNonNull(LATEST.get());
+    LATEST.remove();
+    return socket;
+  }
+
+  @Override
+  public Socket createSocket() {
+    Socket socket = new Socket();
+    LATEST.set(socket);
+    return socket;
+  }
+
+  @Override
+  public Socket createSocket(String host, int port) {
+    throw unused();
+  }
+
+  @Override
+  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
+    throw unused();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port) {
+    throw unused();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
+    throw unused();
+  }
+
+  private static UnsupportedOperationException unused() {
+    return new UnsupportedOperationException("The driver connects its sockets itself.");
+  }
+}

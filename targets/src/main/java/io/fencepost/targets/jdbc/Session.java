@@ -1,0 +1,56 @@
+package io.fencepost.targets.jdbc;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One connection to a server. A pooler may run each of its transactions in another of the server's
+ * sessions, which other programs use too. So a transaction brings all the settings that it needs,
+ * and takes them away again.
+ */
+interface Session {
+  enum Isolation {
+    /** A lock must return the latest token, and must not cover the gaps between rows. */
+    LATEST("read committed"),
+    SNAPSHOT("repeatable read");
+
+    final String sql;
+
+    Isolation(String sql) {
+      this.sql = sql;
+    }
+  }
+
+  /** The driver's own. */
+  Connection connection();
+
+  /**
+   * Begins a transaction and runs its first statement, in one round trip.
+   *
+   * @return as {@link Sql#ask} does
+   */
+  String begin(Isolation isolation, String first) throws SQLException;
+
+  void commit() throws SQLException;
+
+  void rollback() throws SQLException;
+
+  /** Closes the socket, and sends nothing to anyone. Any thread may call it. */
+  void cut();
+
+  /**
+   * What the server knows this one's work by. No other session has it, on any server at any time.
+   * Empty if there is no such thing.
+   */
+  Optional<String> mark();
+
+  /**
+   * Which of these marks, whose connections were lost or cut, the server is still working for. It
+   * is told to end that work, where that helps.
+   *
+   * @param transaction this session, as {@link Transactions} lends it
+   */
+  Set<String> stillAtWork(Connection transaction, Set<String> marks) throws SQLException;
+}

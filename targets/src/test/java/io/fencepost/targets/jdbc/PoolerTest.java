@@ -1,0 +1,99 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.FAILED;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.targets.Owner;
+import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Behind a real pooler, other programs use the same session between any two transactions. */
+class PoolerTest extends OnEachServer {
+  private static final String SESSION =
+      """
+      SELECT name || '=' || setting FROM pg_settings
+      UNION ALL SELECT statement FROM pg_prepared_statements
+      UNION ALL SELECT locktype FROM pg_locks WHERE locktype = 'advisory'
+      UNION ALL SELECT relname FROM pg_class WHERE relpersistence = 't'""";
+
+  private Pooler pooler;
+
+  PoolerTest() {
+    super(Server.POSTGRES);
+  }
+
+  @BeforeEach
+  void startPooler(@TempDir Path folder) throws IOException {
+    pooler = new Pooler(server.process(), folder);
+  }
+
+  @AfterEach
+  void stopPooler() {
+    pooler.close();
+  }
+
+  @Test
+  void whatAnotherProgramHasSetChangesNoValue() throws SQLException {
+    server.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, dose real)", "INSERT INTO t VALUES (1, 1234.5677)");
+    Target target =
+        connect(pooler.url(), "{columns: {table: t, key_column: id, fields: {dose: dose}}}");
+    offer(target);
+    setAsAnother("SET extra_float_digits = 0; SET search_path = nowhere");
+
+    assertThat(target.read(List.of("1"), true).join().get(0).getValue().toStringUtf8())
+        .isEqualTo(json("{'dose':1234.5677}"));
+  }
+
+  @Test
+  void aLockedRowHoldsUpNoOtherInASessionThatWasReset() throws SQLException {
+    Target target = connect(pooler.url(), "{connections: 1}");
+    offer(target, write("a", 1, 0), write("b", 1, 0));
+    setAsAnother("RESET ALL");
+    try (Connection holder = server.process().connect()) {
+      holder.setAutoCommit(false);
+      Sql.run(holder, "SELECT FROM fencepost_parts WHERE entity = 'a' FOR UPDATE");
+
+      assertThat(verdicts(target, write("a", 2, 1), write("b", 2, 1)))
+          .containsExactly(FAILED, APPLIED);
+    }
+  }
+
+  @Test
+  void nothingIsLeftInTheSessionForOthers() throws SQLException {
+    server.execute("CREATE TABLE charges (token bigint CHECK (token < 4))");
+    String options = "{statements: {write: 'INSERT INTO charges VALUES (:token)'}}";
+    try (Connection another = pooler.connect()) {
+      // The server lists a language's settings only once it is loaded.
+      Sql.run(another, "DO $$ BEGIN END $$");
+      List<String> before = Sql.query(another, SESSION, List.of(), row -> row.getString(1));
+      Target target =
+          closeLater(Targets.connect(Server.database(pooler.url(), options), new Owner(7, 1)));
+
+      assertThat(problemsOf(target)).isEmpty();
+      assertThat(verdicts(target, write("a", 1, 0), write("a", 2, 1), write("b", 4, 0)))
+          .startsWith(APPLIED, APPLIED);
+      target.page("", 10, false).join();
+
+      assertThat(Sql.query(another, SESSION, List.of(), row -> row.getString(1)))
+          .containsExactlyInAnyOrderElementsOf(before);
+    }
+  }
+
+  private void setAsAnother(String sql) throws SQLException {
+    try (Connection another = pooler.connect()) {
+      Sql.run(another, sql);
+    }
+  }
+}
