@@ -11,6 +11,7 @@ import io.fencepost.protocol.ImportBookmark;
 import io.fencepost.protocol.ImportGrpc.ImportFutureStub;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.ListRowsRequest;
+import io.fencepost.protocol.UnfitRow;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,13 +62,27 @@ final class ImportCalls implements AutoCloseable {
 
   /** Empty only at the end. */
   List<String> keysAfter(String after, Listing listing) throws InterruptedException {
-    ListRowsRequest request = listing.after(after).setDatabase(database).build();
+    return list(listing.after(after)).stream().map(HeldRow::getEntity).toList();
+  }
+
+  /** An older node answers with the first page instead, in which no row is unfit. */
+  List<UnfitRow> rowsWithoutKey() throws InterruptedException {
+    return list(ListRowsRequest.newBuilder().setWithoutKey(true)).stream()
+        .filter(row -> !row.getUnfit().isEmpty())
+        .map(
+            row ->
+                UnfitRow.newBuilder().setEntity(row.getEntity()).setReason(row.getUnfit()).build())
+        .toList();
+  }
+
+  private List<HeldRow> list(ListRowsRequest.Builder wish) throws InterruptedException {
+    ListRowsRequest request = wish.setDatabase(database).build();
     long sinceNanos = System.nanoTime();
     for (int tries = 0; ; tries++) {
       List<Leader> known = leaders(sinceNanos);
       try {
         HeldRows rows = stub(known.get(tries % known.size())).listRows(request).get();
-        return rows.getRowsList().stream().map(HeldRow::getEntity).toList();
+        return rows.getRowsList();
       } catch (ExecutionException failed) {
         pause(sinceNanos, explain(failed));
         // It throws if the database has been paused, in which a listing might make tables.

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.ImportBookmark;
+import io.fencepost.protocol.UnfitRow;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -59,6 +60,8 @@ final class ImportRun {
       for (Listing listing : listings) {
         adoptWhatWasPassedOver(listing);
       }
+      List<UnfitRow> nameless = calls.rowsWithoutKey();
+      progress.add(nameless.size(), AdoptResponse.newBuilder().addAllUnfit(nameless).build());
       calls.confirm(bookmark);
     } finally {
       senders.shutdownNow();

@@ -182,6 +182,30 @@ final class ImportCommandTest {
   }
 
   @Test
+  void aRowWithoutAKeyKeepsTheImportOpen() throws Exception {
+    try (DatabaseServer server =
+        DatabaseServer.start(DatabaseServer.Kind.POSTGRES, folder.resolve("server"))) {
+      server.execute(
+          "CREATE TABLE patients (id bigint UNIQUE, name text, visits int)",
+          "INSERT INTO patients VALUES (NULL, 'Al', 1)");
+      Path mapping = Files.writeString(folder.resolve("gate.json"), MAPPING);
+      run("database", "add", "gate", server.url(), "--options", mapping, "--import")
+          .assertSucceeded();
+      try {
+        CommandRun first = run("import", "gate");
+        assertThat(first.out()).as("The row without a key").contains("key is NULL");
+        assertThat(first.exitCode()).isOne();
+
+        server.execute("UPDATE patients SET id = 0");
+        run("import", "gate").assertSucceeded();
+        assertThat(cluster.connect().get("patient/0").part("gate")).isPresent();
+      } finally {
+        run("database", "remove", "gate", "--discard-backlog", "--yes").assertSucceeded();
+      }
+    }
+  }
+
+  @Test
   void aRowThatIsRepairedWithAnEarlierKeyIsAdopted() throws Exception {
     try (DatabaseServer server =
         DatabaseServer.start(DatabaseServer.Kind.POSTGRES, folder.resolve("server"))) {

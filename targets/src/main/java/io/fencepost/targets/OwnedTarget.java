@@ -131,6 +131,11 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasRowWithoutKey() {
+    return fence.hasRowWithoutKey();
+  }
+
+  @Override
   public CompletableFuture<Boolean> holdsAnything() {
     return fence.holdsAnything();
   }

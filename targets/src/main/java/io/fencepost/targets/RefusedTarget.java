@@ -26,6 +26,11 @@ record RefusedTarget(String reason) implements Target {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasRowWithoutKey() {
+    return refuse();
+  }
+
+  @Override
   public CompletableFuture<List<String>> ownKeys(String after, int most) {
     return refuse();
   }

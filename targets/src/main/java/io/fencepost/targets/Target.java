@@ -57,6 +57,11 @@ public interface Target extends RowSource, AutoCloseable {
     return CompletableFuture.completedFuture(List.of());
   }
 
+  /** Whether a mapped table has a row whose key is NULL, which no page can list. */
+  default CompletableFuture<Boolean> hasRowWithoutKey() {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /** Whether it has any row or token, whoever wrote it. It makes no table. */
   default CompletableFuture<Boolean> holdsAnything() {
     return page("", 1, /* withValues= */ false).thenApply(rows -> !rows.isEmpty());

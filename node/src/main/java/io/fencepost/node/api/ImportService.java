@@ -33,6 +33,12 @@ import java.util.stream.Stream;
 final class ImportService extends ImportGrpc.ImportImplBase {
   static final int PAGE_ROWS = 4_096;
 
+  private static final HeldRow WITHOUT_KEY =
+      HeldRow.newBuilder()
+          .setEntity("NULL")
+          .setUnfit("At least one row's key is NULL, and so names no entity. Give each a key.")
+          .build();
+
   private final Host host;
 
   ImportService(Host host) {
@@ -58,6 +64,9 @@ final class ImportService extends ImportGrpc.ImportImplBase {
   private static CompletableFuture<List<HeldRow>> pageOf(Target target, ListRowsRequest request) {
     Database database = request.getDatabase();
     RowSource source = request.getAsOnlooker() ? target.onlooker() : target;
+    if (request.getWithoutKey()) {
+      return target.hasRowWithoutKey().thenApply(has -> has ? List.of(WITHOUT_KEY) : List.of());
+    }
     if (request.getOwnKeys()) {
       return target
           .ownKeys(request.getAfter(), PAGE_ROWS)

@@ -90,6 +90,7 @@ public final class JdbcTarget implements StampedTarget {
   private final StampTable stamps;
   private final DatabaseCalls calls;
   private final Reading reading;
+  private final NullKeys nullKeys;
   private final Delivery.Shared deliveries;
 
   /**
@@ -111,6 +112,7 @@ public final class JdbcTarget implements StampedTarget {
     tables = new OwnTables(dialect, strategy, stamps, owner);
     alterations = new Alterations(dialect, strategy, stamps);
     calls = new DatabaseCalls(dialect, database);
+    nullKeys = new NullKeys(dialect, database.getJdbc());
     reading = new Reading(dialect, strategy);
     deliveries =
         new Delivery.Shared(
@@ -188,6 +190,15 @@ public final class JdbcTarget implements StampedTarget {
         connection -> {
           reading.begin(connection);
           return strategy.ownKeys(connection, after, most);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasRowWithoutKey() {
+    return calls.submit(
+        connection -> {
+          reading.begin(connection);
+          return nullKeys.exist(connection);
         });
   }
 
