@@ -202,7 +202,10 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
                 .formatted(found.getDatabaseToken()));
       }
       String value = decided.side == Side.row ? rowOf(found) : partOf(record);
-      grant.commit(Change.put(name, decided.value == null ? keepable(value) : decided.value));
+      grant.commit(
+          Change.put(
+              name,
+              decided.value == null ? keepable(value) : RecordJson.checkedValue(decided.value)));
       return grant.token();
     }
   }

@@ -1,30 +1,25 @@
 package io.fencepost.cli;
 
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.fencepost.client.Change;
 import io.fencepost.client.EntityRecord;
-import io.fencepost.protocol.JsonTrees;
-import java.io.IOException;
+import io.fencepost.protocol.TypedJson;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Records as the commands print and read them: {@code {"version", "parts"}}, numbers exact. */
 final class RecordJson {
-  private static final JsonMapper JSON =
-      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
-
   private static final Pattern CONTROL = Pattern.compile("[\\x7f-\\x9f]");
 
   private RecordJson() {}
 
   /** One line, in UTF-8 whatever the locale. */
   static byte[] line(EntityRecord record) {
-    ObjectNode json = JSON.createObjectNode().put("version", record.version());
+    ObjectNode json = JsonNodeFactory.instance.objectNode().put("version", record.version());
     ObjectNode parts = json.putObject("parts");
     record.knownParts().forEach((name, part) -> parts.putRawValue(name, onOneLine(part)));
     if (!record.unknownParts().isEmpty()) {
@@ -89,18 +84,24 @@ final class RecordJson {
     try {
       return edited.equals(
           (one, other) -> one.toString().equals(other.toString()) ? 0 : 1,
-          JsonTrees.read(JSON.createParser(before)));
-    } catch (IOException | NumberFormatException unlikeAnyEdited) {
+          TypedJson.read(before, "The part"));
+    } catch (IllegalArgumentException unlikeAnyEdited) {
       return false;
     }
   }
 
+  /** The text of a {@code --value}, as it was typed but for a byte order mark. */
+  static String checkedValue(String typed) {
+    parse(typed.getBytes(StandardCharsets.UTF_8), "--value");
+    return typed.replaceFirst("^\uFEFF", "");
+  }
+
   static JsonNode parse(byte[] json, String what) {
     try {
-      return JsonTrees.read(JSON.createParser(json));
-    } catch (IOException | NumberFormatException malformed) {
-      // The parser's own message may quote a value.
-      throw new IllegalArgumentException(what + " is not valid JSON. Nothing was written.");
+      return TypedJson.read(json, what);
+    } catch (IllegalArgumentException malformed) {
+      throw new IllegalArgumentException(
+          malformed.getMessage() + " Nothing was written.", malformed);
     }
   }
 }

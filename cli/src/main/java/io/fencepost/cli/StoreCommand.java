@@ -132,15 +132,13 @@ final class StoreCommand {
               description = "null deletes the value.")
           String value)
       throws IOException {
-    if (!StoreLines.isJson(value)) {
-      throw new IllegalArgumentException("--value must be JSON, such as '{\"dose\": 5}'.");
-    }
+    String json = RecordJson.checkedValue(value);
     Write write =
         Write.newBuilder()
             .setEntity(entity)
             .setToken(token)
             .setPrevious(previous)
-            .setValue(ByteString.copyFromUtf8(value.strip().equals("null") ? "" : value))
+            .setValue(ByteString.copyFromUtf8(json.strip().equals("null") ? "" : json))
             .build();
     Answer answer = store.call(client -> client.apply(List.of(write)).join().get(0));
     System.out.println(answer.getVerdict().name().toLowerCase(Locale.ROOT));

@@ -24,7 +24,7 @@ final class StoreLines implements AutoCloseable {
     out = JSON.createGenerator(stream).setRootValueSeparator(null);
   }
 
-  static boolean isJson(String text) {
+  private static boolean isJson(String text) {
     try (JsonParser parser = JSON.createParser(text)) {
       return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
     } catch (IOException e) {

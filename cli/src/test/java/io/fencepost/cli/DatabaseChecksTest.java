@@ -31,7 +31,9 @@ final class DatabaseChecksTest {
     Path options =
         Files.writeString(
             folder.resolve("options.json"),
-            "{columns: {table: patients, key_column: id, fields: {v: v}}}");
+            """
+            {"columns": {"table": "patients", "key_column": "id", "fields": {"v": "v"}}}
+            """);
 
     CommandRun init =
         CommandRun.here(

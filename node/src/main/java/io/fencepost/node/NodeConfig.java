@@ -1,9 +1,5 @@
 package io.fencepost.node;
 
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.collect.Iterables;
@@ -12,10 +8,10 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.cores.CoreSet;
 import io.fencepost.protocol.Member;
+import io.fencepost.protocol.TypedJson;
 import io.fencepost.protocol.tls.Tls;
 import io.fencepost.targets.AllowedHosts;
 import io.fencepost.targets.ConnectionPolicy;
-import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,27 +74,10 @@ public record NodeConfig(
           "reserved_cores",
           "settings");
 
-  private static final JsonMapper JSON =
-      JsonMapper.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .build();
-
   /** A relative folder is taken to be beside the file. */
   public static NodeConfig read(Path file) {
     try {
-      return of(JSON.readTree(Files.readAllBytes(file)), file.toAbsolutePath());
-    } catch (JsonProcessingException malformed) {
-      JsonLocation at = malformed.getLocation();
-      throw new StartException(
-          "%s is not valid JSON%s: %s"
-              .formatted(
-                  file,
-                  at == null ? "" : " at line " + at.getLineNr(),
-                  malformed.getOriginalMessage().replaceFirst("(?s) \\(start marker.*", "")),
-          malformed);
-    } catch (CharConversionException malformed) {
-      throw new StartException(file + " is not valid JSON. Save it as UTF-8.", malformed);
+      return of(TypedJson.read(Files.readAllBytes(file), "It"), file.toAbsolutePath());
     } catch (IOException unreadable) {
       throw new StartException(
           "Cannot read the config file %s. Check its path and permissions.".formatted(file),
@@ -110,7 +89,7 @@ public record NodeConfig(
 
   /** Takes the keys and values that a file would have. */
   public static NodeConfig of(Map<String, Object> keys) {
-    return of(JSON.valueToTree(keys), Path.of("config").toAbsolutePath());
+    return of(new JsonMapper().valueToTree(keys), Path.of("config").toAbsolutePath());
   }
 
   private static NodeConfig of(JsonNode json, Path file) {

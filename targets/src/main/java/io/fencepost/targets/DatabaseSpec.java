@@ -2,12 +2,15 @@ package io.fencepost.targets;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.protocol.TypedJson;
 import io.fencepost.targets.store.DividedStore;
 import java.io.IOException;
 import java.net.URI;
@@ -32,7 +35,6 @@ public final class DatabaseSpec {
   private static final int MAX_BYTES = 16 * 1024;
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
-  private static final Pattern PASSWORD_KEY = Pattern.compile("\"password\"\\s*:");
 
   private DatabaseSpec() {}
 
@@ -50,14 +52,20 @@ public final class DatabaseSpec {
   }
 
   /** Reads a JSON object whose keys are the fields of {@link JdbcOptions}. */
-  public static JdbcOptions options(String json) {
+  public static JdbcOptions options(Path file) throws IOException {
+    JsonNode json = TypedJson.read(Files.readAllBytes(file), file.toString());
     checkArgument(
-        !PASSWORD_KEY.matcher(json).find(),
+        json.findValue("password") == null,
         "The options must not hold a password. Give \"password_file\" or \"password_env\" instead.");
     // The parser would quote it, and it may be the password's file, named by mistake.
     checkArgument(
-        json.strip().matches("(?s)\\{.*}"),
-        "The options must be a JSON object. docs/configuration.md lists them.");
+        json.isObject(), "The options must be a JSON object. docs/configuration.md lists them.");
+    return options(json.toString());
+  }
+
+  /** Not for what a user has typed: this parser is lenient, and stops after the first value. */
+  @VisibleForTesting
+  public static JdbcOptions options(String json) {
     JdbcOptions.Builder options = JdbcOptions.newBuilder();
     try {
       JsonFormat.parser().merge(json, options);
@@ -68,10 +76,6 @@ public final class DatabaseSpec {
           malformed);
     }
     return options.build();
-  }
-
-  public static JdbcOptions options(Path file) throws IOException {
-    return options(Files.readString(file));
   }
 
   /** As {@link #options(String)} reads them. */

@@ -2,15 +2,23 @@ package io.fencepost.targets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DatabaseSpecTest {
+  @TempDir Path folder;
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -97,14 +105,23 @@ class DatabaseSpecTest {
   @Test
   void optionsAreReadAsTheyArePrinted() {
     JdbcOptions options =
-        DatabaseSpec.options(
+        read(
             """
             {"user": "me", "password_env": "LAB", "columns":
               {"table": "patients", "key_column": "id", "fields": {"ward": "/stay/ward"}}}
             """);
 
     assertThat(options.getColumns().getFieldsMap()).containsEntry("ward", "/stay/ward");
-    assertThat(DatabaseSpec.options(DatabaseSpec.toJson(options))).isEqualTo(options);
+    assertThat(read(DatabaseSpec.toJson(options))).isEqualTo(options);
+  }
+
+  @Test
+  void optionsWithAStrayBraceOrARepeatedNameAreRefused() {
+    assertThatThrownBy(() -> read("{\"user\": \"me\"}, \"columns\": {}}"))
+        .hasMessageContaining("closing brace too many");
+    assertThatThrownBy(
+            () -> read("{\"columns\": {\"fields\": {\"dose\": \"mg\", \"dose\": \"ml\"}}}"))
+        .hasMessageContaining("Duplicate field 'dose'");
   }
 
   @Test
@@ -130,13 +147,19 @@ class DatabaseSpecTest {
     assertThat(url.withoutPassword()).isEqualTo("jdbc:postgresql://db/lab?user=me");
   }
 
-  private static List<String> fences(String url, String options) {
+  private List<String> fences(String url, String options) {
     return DatabaseSpec.fences(described(url, options));
   }
 
-  private static Database described(String url, String options) {
-    return DatabaseSpec.parse("lab=" + url).toBuilder()
-        .setJdbc(DatabaseSpec.options(options))
-        .build();
+  private JdbcOptions read(String text) {
+    try {
+      return DatabaseSpec.options(Files.writeString(folder.resolve("options.json"), text));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Database described(String url, String options) {
+    return DatabaseSpec.parse("lab=" + url).toBuilder().setJdbc(read(options)).build();
   }
 }

@@ -11,7 +11,9 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.JsonParsers;
 import io.fencepost.protocol.Part;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,8 @@ final class Body {
               .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
               .build());
 
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
+
   private final Map<String, Long> numbers = new HashMap<>();
   private final List<Part> parts = new ArrayList<>();
 
@@ -47,6 +51,9 @@ final class Body {
   static Body parse(byte[] bytes, String... fields) {
     if (!Utf8.isWellFormed(bytes)) {
       throw Problem.invalid("The body is not UTF-8. Send JSON in UTF-8.");
+    }
+    if (Arrays.equals(Arrays.copyOf(bytes, BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
+      throw Problem.invalid("The body begins with a byte order mark. Send UTF-8 without one.");
     }
     Body body = new Body();
     try (JsonParser parser = JSON.of(bytes)) {

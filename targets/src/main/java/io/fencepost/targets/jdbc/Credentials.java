@@ -74,7 +74,8 @@ record Credentials(String url, JdbcOptions options, UnaryOperator<String> enviro
   private static String read(String file) throws SQLException {
     try {
       if (isSmallFile(Path.of(file))) {
-        return Files.readString(Path.of(file));
+        // Some editors begin a file with a byte order mark.
+        return CharMatcher.is('\uFEFF').trimLeadingFrom(Files.readString(Path.of(file)));
       }
     } catch (IOException failed) {
       // It gets the same words, since a decoder's might quote the password.

@@ -1,6 +1,7 @@
 package io.fencepost.harness.workload;
 
 import io.fencepost.harness.fault.Fault;
+import io.fencepost.protocol.TypedJson;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,11 +31,11 @@ public record Workload(
 
   /** Throws {@link IllegalArgumentException}, naming the key, if the file is not a workload. */
   public static Workload read(Path file) throws IOException {
-    return parse(Files.readString(file));
+    return WorkloadParser.parse(TypedJson.read(Files.readAllBytes(file), "The workload"));
   }
 
   public static Workload parse(String json) {
-    return WorkloadParser.parse(json);
+    return WorkloadParser.parse(TypedJson.read(json, "The workload"));
   }
 
   public List<String> databaseNames() {

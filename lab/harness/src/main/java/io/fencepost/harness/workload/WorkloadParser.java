@@ -1,10 +1,6 @@
 package io.fencepost.harness.workload;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.workload.TrafficStream.Op;
 import io.fencepost.harness.workload.Workload.Database;
@@ -70,19 +66,8 @@ final class WorkloadParser {
     durationSeconds = file.number("duration", 0.1, MAX_SECONDS);
   }
 
-  static Workload parse(String json) {
-    try {
-      JsonMapper mapper =
-          JsonMapper.builder()
-              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-              .build();
-      return new WorkloadParser(mapper.readTree(json)).workload();
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(
-          "Not valid JSON at line " + e.getLocation().getLineNr() + ": " + e.getOriginalMessage(),
-          e);
-    }
+  static Workload parse(JsonNode json) {
+    return new WorkloadParser(json).workload();
   }
 
   private Workload workload() {
