@@ -168,6 +168,17 @@ class OwnReadsTest extends OnEachServer {
   }
 
   @Test
+  void theManualsStatementsForPartsThatDoNotMatterGiveNothing() {
+    Target target = with("SELECT NULL", "SELECT NULL WHERE :after = '' AND FALSE");
+
+    assertThat(problemsOf(target)).isEmpty();
+    assertThat(target.ownKeys("", 5).join()).isEmpty();
+    assertThat(verdicts(target, order("patient/2").setFirst(true).build()))
+        .containsExactly(Verdict.APPLIED);
+    assertThat(target.read(List.of("patient/2"), true).join().get(0).getValue()).isEmpty();
+  }
+
+  @Test
   void aLookFindsRowsAndTokensAndMakesNoTable() {
     Target blind = with("", "");
     assertThat(with(read, KEYS).holdsAnything().join()).isTrue();
