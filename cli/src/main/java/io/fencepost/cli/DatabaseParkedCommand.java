@@ -92,6 +92,11 @@ final class DatabaseParkedCommand implements Callable<Integer> {
           "To see a row that was never adopted, and decide, run `fencepost database reconcile %s ENTITY`.%n",
           name);
     }
+    if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.ROW_CHANGED)) {
+      System.err.printf(
+          "To see a row that someone else changed, and decide, run `fencepost database reconcile %1$s ENTITY`. To keep whole columns, run `fencepost database set %1$s --adopt-columns A,B`.%n",
+          name);
+    }
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.DATABASE_BEHIND)) {
       System.err.printf(
           "For what the database has lost, run `fencepost database resync %s`.%n", name);

@@ -2,7 +2,6 @@ package io.fencepost.core.courier;
 
 import com.google.common.base.Ascii;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.MemoryQueue;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
@@ -100,10 +99,9 @@ final class DeliveryProgress {
     keepUntilReplayed(chain);
   }
 
-  /** An older leader would neither try it again nor let it be given up. */
-  void parkForConflict(Chain chain, QueueEntry entry, Answer answer) {
-    boolean isKnown = log.mayLog(Formats.CONFLICTS);
-    park(chain, entry, isKnown ? ParkedChain.Reason.CONFLICT : ParkedChain.Reason.REJECTED, answer);
+  /** Until every replica reads that format, and so knows the reason, it is parked as rejected. */
+  void park(Chain chain, QueueEntry entry, ParkedChain.Reason reason, int format, Answer answer) {
+    park(chain, entry, log.mayLog(format) ? reason : ParkedChain.Reason.REJECTED, answer);
   }
 
   /** The chain stays parked until that is replayed. */

@@ -1,6 +1,7 @@
 package io.fencepost.core.courier;
 
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.ParkedChain.Reason;
@@ -81,7 +82,10 @@ final class Verdicts {
         }
       }
       case REJECTED -> deliveryProgress.park(chain, entry, Reason.REJECTED, answer);
-      case CONFLICT -> deliveryProgress.parkForConflict(chain, entry, answer);
+      case CONFLICT ->
+          deliveryProgress.park(chain, entry, Reason.CONFLICT, Formats.CONFLICTS, answer);
+      case ROW_CHANGED ->
+          deliveryProgress.park(chain, entry, Reason.ROW_CHANGED, Formats.CHANGED_ROWS, answer);
       case UNADOPTED -> deliveryProgress.park(chain, entry, Reason.UNADOPTED_ROW, answer);
       case FAILED -> retries.take(chain, entry, answer);
       default -> {

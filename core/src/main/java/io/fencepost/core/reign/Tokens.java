@@ -1,6 +1,7 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.base.Failures;
+import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
@@ -21,6 +22,7 @@ final class Tokens {
   private final long block;
   private long next;
   private boolean reserving;
+  private boolean awaitsDigests;
 
   /**
    * The state has just replayed the reign's first block. If the disks went back in time, a lost
@@ -33,10 +35,16 @@ final class Tokens {
     this.block = block;
     long first = state.firstTokenOfReign();
     next = first == 1 ? first : first + Math.floorMod(noise, block / 4);
+    awaitsDigests = state.replacedParts().awaitsBeginning();
   }
 
   /** The first of that many tokens in a row, or 0 if the next block is not yet in the log. */
   long take(int count) {
+    if (awaitsDigests && proposals.mayLog(Formats.CHANGED_ROWS)) {
+      awaitsDigests = false;
+      long last = next - 1;
+      proposals.addOther(entry -> entry.setDigestsAfter(last), () -> {}, () -> {});
+    }
     long left = state.tokenCeiling() - next + 1;
     if (left - count < block / 2) {
       reserve(block);

@@ -2,6 +2,7 @@ package io.fencepost.core.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BacklogEntryId;
 import io.fencepost.protocol.Database;
@@ -231,7 +232,13 @@ public final class ApplyQueue {
             it -> givenUp.find(entity, it.previous()).map(GiveUp::getKeepsRow).orElse(!it.first()));
   }
 
-  void add(String entity, long token, StepPart part, long timeMillis, long wallMicros) {
+  void add(
+      String entity,
+      long token,
+      StepPart part,
+      @Nullable ByteString replaced,
+      long timeMillis,
+      long wallMicros) {
     line.add(
         new QueueEntry(
             line.end(),
@@ -241,7 +248,8 @@ public final class ApplyQueue {
             part.getFirst(),
             timeMillis,
             wallMicros,
-            part.getValue()));
+            part.getValue(),
+            replaced));
   }
 
   void replay(Progress progress) {

@@ -155,7 +155,8 @@ public final class Backlog {
         content.getFirst(),
         content.getTimeMs(),
         content.getWallUs(),
-        content.getValue());
+        content.getValue(),
+        content.hasReplaces() ? content.getReplaces() : null);
   }
 
   private byte[] key(String entity, long token) {

@@ -79,6 +79,12 @@ public final class Formats {
   /** The losses and decisions that repairs note, which an older replica would not keep. */
   public static final int REPAIR_NOTES = 6;
 
+  /**
+   * Chains that are parked for a changed row, updates that keep the part that they replace, and
+   * columns that are being adopted. An older leader would overwrite those rows.
+   */
+  public static final int CHANGED_ROWS = 6;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 6;
 
@@ -114,6 +120,9 @@ public final class Formats {
   }
 
   public static int neededBy(Database database) {
+    if (database.getAdoptingColumnsCount() > 0) {
+      return CHANGED_ROWS;
+    }
     boolean readsStatements =
         database.getJdbc().hasStatements()
             && (database.getImporting() || !database.getJdbc().getStatements().getRead().isBlank());
@@ -148,7 +157,7 @@ public final class Formats {
    * Nor does the note that a fence was made, which a leader that lacks it logs again.
    */
   private static int neededBy(LogEntry.Builder entry) {
-    int format = neededBy(entry.getBeginReign());
+    int format = entry.hasDigestsAfter() ? CHANGED_ROWS : neededBy(entry.getBeginReign());
     for (QueueControl control : entry.getControlsList()) {
       format = Math.max(format, neededBy(control));
     }
@@ -176,6 +185,10 @@ public final class Formats {
     if (progress.getParkedList().stream()
         .anyMatch(chain -> chain.getReason() == ParkedChain.Reason.CONFLICT)) {
       return CONFLICTS;
+    }
+    if (progress.getParkedList().stream()
+        .anyMatch(chain -> chain.getReason() == ParkedChain.Reason.ROW_CHANGED)) {
+      return CHANGED_ROWS;
     }
     for (ParkedChain chain : progress.getParkedList()) {
       if (chain.getReason() == ParkedChain.Reason.FAILING) {

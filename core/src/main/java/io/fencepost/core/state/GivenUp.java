@@ -59,11 +59,16 @@ public final class GivenUp {
     return !undelivered.isEmpty() && undelivered.getOrDefault(entry.entity(), 0L) == entry.token();
   }
 
-  /** The first record of a decision stands. */
+  /** It looks at the list only for the few updates that say what their row should hold. */
   public Write toWrite(QueueEntry entry) {
-    return isTokenOnly(entry) ? entry.toTokenOnlyWrite() : entry.toWrite();
+    Write write = isTokenOnly(entry) ? entry.toTokenOnlyWrite() : entry.toWrite();
+    boolean speaksOfRow = entry.previous() > 0 && (entry.first() || entry.replaces() != null);
+    return speaksOfRow && contains(entry.entity(), entry.previous())
+        ? write.toBuilder().setAfterGiveUp(true).build()
+        : write;
   }
 
+  /** The first record of a decision stands. */
   void add(GiveUp giveUp) {
     if (!contains(giveUp.getEntity(), giveUp.getToken())) {
       storage.put(Table.PARKED, key(giveUp), giveUp.toByteArray());

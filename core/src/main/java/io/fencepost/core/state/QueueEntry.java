@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.BacklogEntryId;
 import io.fencepost.protocol.StoredQueueEntry;
 import io.fencepost.protocol.Write;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One update that waits for one database.
@@ -13,6 +14,7 @@ import io.fencepost.protocol.Write;
  * @param first whether the record had no part for this database, so that it must have no row
  * @param timeMillis when it was committed: log time, plus the gaps between reigns
  * @param wallMicros the same by its leader's wall clock, or 0 if an earlier version queued it
+ * @param replaces the part that it began from, if {@link ReplacedParts} keeps that
  */
 public record QueueEntry(
     long position,
@@ -22,7 +24,8 @@ public record QueueEntry(
     boolean first,
     long timeMillis,
     long wallMicros,
-    ByteString value) {
+    ByteString value,
+    @Nullable ByteString replaces) {
 
   public static final long SHELVED = -1;
 
@@ -38,22 +41,27 @@ public record QueueEntry(
         stored.getFirst(),
         stored.getTimeMs(),
         stored.getWallUs(),
-        stored.getValue());
+        stored.getValue(),
+        stored.hasReplaces() ? stored.getReplaces() : null);
   }
 
   /** What it counts for in lag and against the budget. */
   public int bytes() {
-    return OVERHEAD_BYTES + entity.length() + value.size();
+    return OVERHEAD_BYTES
+        + entity.length()
+        + value.size()
+        + (replaces == null ? 0 : replaces.size());
   }
 
   public Write toWrite() {
-    return Write.newBuilder()
-        .setEntity(entity)
-        .setToken(token)
-        .setPrevious(previous)
-        .setFirst(first)
-        .setValue(value)
-        .build();
+    Write.Builder write =
+        Write.newBuilder()
+            .setEntity(entity)
+            .setToken(token)
+            .setPrevious(previous)
+            .setFirst(first)
+            .setValue(value);
+    return (replaces == null ? write : write.setReplaces(replaces)).build();
   }
 
   public Write toTokenOnlyWrite() {
@@ -72,12 +80,14 @@ public record QueueEntry(
 
   /** All but the position, the entity and the token. */
   StoredQueueEntry.Builder content() {
-    return StoredQueueEntry.newBuilder()
-        .setPrevious(previous)
-        .setFirst(first)
-        .setTimeMs(timeMillis)
-        .setWallUs(wallMicros)
-        .setValue(value);
+    StoredQueueEntry.Builder content =
+        StoredQueueEntry.newBuilder()
+            .setPrevious(previous)
+            .setFirst(first)
+            .setTimeMs(timeMillis)
+            .setWallUs(wallMicros)
+            .setValue(value);
+    return replaces == null ? content : content.setReplaces(replaces);
   }
 
   StoredQueueEntry toStored() {

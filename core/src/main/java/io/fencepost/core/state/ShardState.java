@@ -2,6 +2,7 @@ package io.fencepost.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BeginReign;
@@ -43,6 +44,7 @@ public final class ShardState {
   private final Records records;
   private final Receipts receipts;
   private final ApplyQueues queues;
+  private final ReplacedParts replacedParts;
   private HashRange range;
   private long reign;
   private long nextSequence;
@@ -63,6 +65,7 @@ public final class ShardState {
     format = Math.max(Formats.USUAL, Formats.checked(image.getFormat()));
     queues = new ApplyQueues(storage, image);
     records = new Records(storage, queues::isListed);
+    replacedParts = new ReplacedParts(queues, records, image);
     receipts = new Receipts(storage, image.getReceipts());
     range = image.getRange();
     reign = image.getReign();
@@ -94,6 +97,10 @@ public final class ShardState {
 
   public ApplyQueues queues() {
     return queues;
+  }
+
+  public ReplacedParts replacedParts() {
+    return replacedParts;
   }
 
   public HashRange range() {
@@ -164,6 +171,7 @@ public final class ShardState {
     wallMillis = entry.getWallMs();
     timeMillis = Math.max(timeMillis, entry.getTimeMs());
     reserve(entry.getReserveTokens());
+    replacedParts.replay(entry);
     boolean allSaved = true;
     for (Intent intent : entry.getIntentsList()) {
       if (!save(intent, entry.getWallMs() * 1_000 + entry.getWallMoreUs())) {
@@ -200,6 +208,7 @@ public final class ShardState {
             .setRefusedAnIntent(refusedAnIntent)
             .setDatabasesVersion(queues.version())
             .setReceipts(receipts.image());
+    replacedParts.addTo(image);
     List<Supplier<QueueImage>> queueImages = queues.all().stream().map(ApplyQueue::image).toList();
     return () -> image.addAllQueues(queueImages.stream().map(Supplier::get).toList()).build();
   }
@@ -261,6 +270,7 @@ public final class ShardState {
     if (reign == 0 || begin.getDatabasesVersion() > queues.version()) {
       List<ApplyQueue> before = queues.all();
       queues.relist(begin.getDatabasesVersion(), begin.getDatabasesList(), tokenCeiling);
+      replacedParts.relisted(tokenCeiling);
       if (!queues.all().containsAll(before)) {
         removedADatabase = true;
         records.dropUnlistedParts();
@@ -319,18 +329,20 @@ public final class ShardState {
   }
 
   private boolean update(Intent intent, long wallMicros) {
+    RecordDraft before = replacedParts.before(intent);
     if (!records.amend(intent)) {
       return false;
     }
     long queuedMillis = timeMillis + leaderlessMillis;
     for (Step step : intent.getStepsList()) {
       for (StepPart part : step.getPartsList()) {
+        ByteString replaced = replacedParts.replace(before, step.getToken(), part);
         if (part.getAdopted()) {
           continue;
         }
         queues
             .withId(part.getDatabase())
-            .add(intent.getEntity(), step.getToken(), part, queuedMillis, wallMicros);
+            .add(intent.getEntity(), step.getToken(), part, replaced, queuedMillis, wallMicros);
       }
     }
     return true;

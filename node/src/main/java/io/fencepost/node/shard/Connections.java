@@ -5,6 +5,7 @@ import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.ConnectionPolicy;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.Target;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,9 +17,13 @@ import java.util.stream.Stream;
 /** This node's way to each database, which all its shards share. Any thread may call it. */
 final class Connections implements AutoCloseable {
   /** A change of anything else keeps the connections. */
-  private record Way(int database, String address, JdbcOptions options) {
+  private record Way(int database, String address, JdbcOptions options, List<String> adopting) {
     static Way to(Database database) {
-      return new Way(database.getId(), database.getAddress(), database.getJdbc());
+      return new Way(
+          database.getId(),
+          database.getAddress(),
+          database.getJdbc(),
+          database.getAdoptingColumnsList());
     }
   }
 

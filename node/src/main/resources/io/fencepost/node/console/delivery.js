@@ -37,6 +37,11 @@ const REASONS = {
     "database ahead",
     "Something else wrote to the database. Save what it holds, and find out why.",
   ],
+  ROW_CHANGED: [
+    "alarm",
+    "row changed",
+    "The update would replace what someone else wrote. See `fencepost database reconcile --help`.",
+  ],
   UNADOPTED_ROW: [
     "alarm",
     "row not adopted",

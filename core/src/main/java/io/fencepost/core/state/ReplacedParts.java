@@ -1,0 +1,93 @@
+package io.fencepost.core.state;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.Step;
+import io.fencepost.protocol.StepPart;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which queued updates keep the part that they replace. A table tells by a digest whether
+ * someone else has changed a row, but has none for a row that was imported, or that was last
+ * written by an earlier version or under another mapping. That entity's next update lets it compare
+ * the row with the part instead. See journal/changed-rows.md.
+ */
+public final class ReplacedParts {
+  private static final long NOT_BEGUN = -1;
+
+  private final ApplyQueues queues;
+  private final Records records;
+
+  /** The parts with higher tokens were committed under the present list, and get their digests. */
+  private long digestsAfter;
+
+  ReplacedParts(ApplyQueues queues, Records records, ShardImage image) {
+    this.queues = queues;
+    this.records = records;
+    digestsAfter = image.hasDigestsAfter() ? image.getDigestsAfter() : NOT_BEGUN;
+  }
+
+  /** Whether a leader is to log {@code digests_after}, as soon as every replica can follow. */
+  public boolean awaitsBeginning() {
+    return digestsAfter == NOT_BEGUN
+        && queues.all().stream().anyMatch(queue -> keepsDigests(queue.database()));
+  }
+
+  void replay(LogEntry entry) {
+    if (entry.hasDigestsAfter()) {
+      digestsAfter = entry.getDigestsAfter();
+    }
+  }
+
+  /** A mapping may have changed, or an import may have ended. */
+  void relisted(long tokenCeiling) {
+    if (digestsAfter != NOT_BEGUN) {
+      digestsAfter = tokenCeiling;
+    }
+  }
+
+  /** The record that the intent is about to change. It is read only if some update needs it. */
+  @Nullable RecordDraft before(Intent intent) {
+    for (Step step : intent.getStepsList()) {
+      for (StepPart part : step.getPartsList()) {
+        if (isNeededBy(part)) {
+          return new RecordDraft(records.read(intent.getEntity()));
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Takes the result of {@link #before} and each of the intent's parts in turn. */
+  @Nullable ByteString replace(@Nullable RecordDraft record, long token, StepPart part) {
+    if (record == null) {
+      return null;
+    }
+    ByteString replaced = record.value(part.getDatabase());
+    record.put(token, part);
+    // A copy, since the value would keep its whole record in memory.
+    return isNeededBy(part) ? ByteString.copyFrom(replaced.asReadOnlyByteBuffer()) : null;
+  }
+
+  void addTo(ShardImage.Builder image) {
+    if (digestsAfter != NOT_BEGUN) {
+      image.setDigestsAfter(digestsAfter);
+    }
+  }
+
+  private boolean isNeededBy(StepPart part) {
+    if (digestsAfter == NOT_BEGUN || part.getFirst() || part.getAdopted()) {
+      return false;
+    }
+    Database database = queues.withId(part.getDatabase()).database();
+    return (part.getPrevious() <= digestsAfter || database.getImporting())
+        && keepsDigests(database);
+  }
+
+  private static boolean keepsDigests(Database database) {
+    return database.getAddress().startsWith("jdbc:") && !database.getJdbc().hasStatements();
+  }
+}
