@@ -15,6 +15,9 @@ final class Alterations {
   /** One that fails may have held its table for long, or kept a batch waiting for it. */
   private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** That is an outage, and no reason to rest once it is over. */
+  private static final String READ_ONLY = "25006";
+
   private final Dialect dialect;
   private final WriteStrategy strategy;
   private final StampTable stamps;
@@ -43,7 +46,7 @@ final class Alterations {
     if (isResting()) {
       return;
     }
-    // That is an outage, and no reason to rest once it is over.
+    // MariaDB would let an account with every right alter a replica.
     dialect.requirePrimary(connection);
     try {
       List<String> statements = strategy.alterations(connection);
@@ -71,6 +74,9 @@ final class Alterations {
   }
 
   private void restAfter(SQLException failure) throws SQLException {
+    if (READ_ONLY.equals(failure.getSQLState())) {
+      throw failure;
+    }
     restsUntilNanos = System.nanoTime() + REST_NANOS;
     if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {
       throw failure;

@@ -1,7 +1,5 @@
 package io.fencepost.targets.jdbc;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.fencepost.protocol.Answer;
@@ -19,8 +17,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * One transaction: hold the stamp, lock the fences, judge the writes, advance the fences, change
- * the data, commit.
+ * One transaction: hold the stamp, lock the fences and the rows, judge the writes, advance the
+ * fences, change the data, note what was applied, commit.
  *
  * <p>Couriers cannot deadlock on PostgreSQL, since each locks existing rows in order, then makes
  * first rows in order, and only then changes any row. A first row has no lock to take; the primary
@@ -46,12 +44,13 @@ final class Attempt {
     atomicity.requireBeforeWriting(connection);
     boolean neverHadRows = stamps.holdFor(connection, writes);
     tokens.lock(connection);
+    RowChanges rows = strategy.changes(connection, tokens, writes);
     Restores restores = new Restores(strategy, connection, writes);
     Map<String, Long> advanced = new HashMap<>();
     List<Answer> answers = new ArrayList<>(writes.size());
     List<Write> passed = new ArrayList<>(writes.size());
     List<Write> withData = new ArrayList<>(writes.size());
-    Set<String> withRows = firstsWithRows(connection);
+    Set<String> taken = tokens.takenByRivals(connection, rows.doubted());
     Set<Write> falseRepeats =
         unlikeTheirRows(
             connection,
@@ -62,7 +61,12 @@ final class Attempt {
           FenceRule.seemsRepeated(write, held)
               ? falseRepeats.contains(write)
               : restores.differs(write);
-      Answer answer = FenceRule.judge(write, held, withRows.contains(write.getEntity()), differs);
+      boolean isTaken = taken.contains(write.getEntity());
+      Answer answer =
+          FenceRule.judge(write, held, !isTaken && rows.hasRow(write.getEntity()), differs);
+      if (answer.getVerdict() == Verdict.APPLIED && !isTaken) {
+        answer = rows.refusal(write, held).orElse(answer);
+      }
       answers.add(answer);
       if (answer.getVerdict() == Verdict.APPLIED) {
         advanced.put(write.getEntity(), write.getToken());
@@ -74,9 +78,8 @@ final class Attempt {
         }
       }
     }
-    keepMisreadRows(connection, passed);
     tokens.advance(connection, passed);
-    strategy.write(connection, withData);
+    tokens.note(connection, rows.write(passed, withData));
     restores.requireRepaired();
     if (neverHadRows) {
       stamps.noteRows(connection);
@@ -104,33 +107,6 @@ final class Attempt {
 
   long tokenBefore(Write write) {
     return tokens.of(write.getEntity());
-  }
-
-  /** An earlier version adopted some rows as deletions, under the token that they had. */
-  private void keepMisreadRows(Connection connection, List<Write> passed) throws SQLException {
-    Map<String, Write> afterDeletion = new HashMap<>();
-    for (Write write : passed) {
-      if (write.getFirst()
-          && write.getKind() != Write.Kind.TOKEN_ONLY
-          && write.getPrevious() > 0
-          && write.getPrevious() == tokenBefore(write)) {
-        afterDeletion.put(write.getEntity(), write);
-      }
-    }
-    if (afterDeletion.isEmpty()) {
-      return;
-    }
-    List<String> undeleted = strategy.neverDeleted(connection, List.copyOf(afterDeletion.keySet()));
-    if (undeleted.isEmpty()) {
-      return;
-    }
-    for (HeldRow row : strategy.read(connection, undeleted, /* withValues= */ true)) {
-      Write write = requireNonNull(afterDeletion.get(row.getEntity()));
-      if (!row.getValue().isEmpty() && !strategy.matches(write.getValue(), row.getValue())) {
-        throw new RejectedValue(
-            "It began from a deleted part, but no deletion was ever delivered, so the row is kept. An earlier import may have misread it. Commit what the row should be, and give this update up.");
-      }
-    }
   }
 
   private Set<Write> unlikeTheirRows(Connection connection, List<Write> some) throws SQLException {
@@ -167,22 +143,5 @@ final class Attempt {
           unlikeTheirRows(connection, some.subList(0, half)),
           unlikeTheirRows(connection, some.subList(half, some.size())));
     }
-  }
-
-  private Set<String> firstsWithRows(Connection connection) throws SQLException {
-    List<String> firsts =
-        writes.stream()
-            .filter(write -> write.getFirst() && tokenBefore(write) == 0)
-            .map(Write::getEntity)
-            .toList();
-    Set<String> found =
-        new HashSet<>(firsts.isEmpty() ? Set.of() : strategy.withRows(connection, firsts));
-    if (!found.isEmpty()) {
-      // A rival courier may just have made the row. Making its fence row will then fail, as ever.
-      strategy.fence().read(connection, List.copyOf(found), /* withValues= */ false).stream()
-          .filter(row -> row.getToken() > 0)
-          .forEach(row -> found.remove(row.getEntity()));
-    }
-    return found;
   }
 }

@@ -90,8 +90,25 @@ record Checkup(
                   .formatted(
                       givenUp.name(), String.join("; ", givenUp.definition()).replace('\n', ' '))));
     }
+    if (strategy.applied().isPresent()) {
+      findings.addAll(checkMigration(connection, strategy.applied().get()));
+    }
     findings.add(Findings.good("rights", name + " may be read and written."));
     return findings;
+  }
+
+  private List<Finding> checkMigration(Connection connection, AppliedTable applied)
+      throws SQLException {
+    List<String> migration = applied.migration(connection);
+    if (migration.isEmpty()) {
+      dialect.inspector().vet(connection, applied.table().noting(1));
+      return List.of();
+    }
+    return List.of(
+        Findings.warning(
+            "rights",
+            "Fencepost's tables are an earlier version's, and updates are kept until it has upgraded them. If the account may not do that, "
+                + applied.advice(migration)));
   }
 
   private List<Finding> checkReach(Connection connection) throws SQLException {

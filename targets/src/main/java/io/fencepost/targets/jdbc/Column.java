@@ -7,6 +7,9 @@ interface Column {
   /** As quoted. */
   String name();
 
+  /** Its type as the table has it, with its length. */
+  String declared();
+
   ValueForm form();
 
   /**

@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The table of each entity's token. In the default way of writing it keeps the value too. */
@@ -20,11 +22,30 @@ interface FenceTable {
   /** No more of a value is fetched. It is then too large for a part, and so matches none. */
   int MAX_VALUE_CHARS = Limits.MAX_PART_BYTES + 1;
 
+  /** What is read beside a row's token. */
+  enum Detail {
+    NONE,
+    /**
+     * The text of what was {@link Applied}. Without that column, it fails as {@link Unmigrated}.
+     */
+    APPLIED,
+    /** The SHA-256 of the value in UTF-8, in hexadecimal digits. Null if there is no value. */
+    HASH_OF_VALUE
+  }
+
+  record Entry(long token, @Nullable String detail) {}
+
   /** As quoted. */
   String name();
 
   /** Statements that make whatever is missing. */
   List<String> definition();
+
+  /** The last of those, but with a column for what was {@link Applied}. */
+  String definitionWithApplied();
+
+  /** The statement that adds that column. An earlier version goes on working beside it. */
+  String addApplied();
 
   /** Whether it exists, and this user may read it. The transaction goes on either way. */
   boolean isReadable(Connection connection) throws SQLException;
@@ -38,8 +59,16 @@ interface FenceTable {
   /** The statements that a delivery needs the rights for. */
   List<String> statements();
 
-  /** Locks the rows that exist, in one order for all couriers, and returns their tokens. */
-  Map<String, Long> lock(Connection connection, List<String> sortedEntities) throws SQLException;
+  /** Of the rows that exist. Sorted entities are locked in one order for all couriers. */
+  Map<String, Entry> entries(
+      Connection connection, List<String> entities, Detail detail, boolean locking)
+      throws SQLException;
+
+  /** The statement with which {@link #note} writes that many rows. */
+  String noting(int rows);
+
+  /** Makes the rows that are missing. The entities' tokens are locked, and have been advanced. */
+  void note(Connection connection, SortedMap<String, Applied> applied) throws SQLException;
 
   /** Makes first rows, in order. Fails as a duplicate if a rival has made one meanwhile. */
   void insert(Connection connection, List<Write> writes) throws SQLException;
@@ -76,14 +105,14 @@ interface FenceTable {
   /**
    * Gives each write's token to its entity's row. Takes the tokens of the rows that were locked.
    */
-  default void advance(Connection connection, Map<String, Long> locked, List<Write> writes)
+  default void advance(Connection connection, Map<String, Entry> locked, List<Write> writes)
       throws SQLException {
     List<Write> sorted = new ArrayList<>(writes);
     // The sort is stable, so each entity's writes keep their order.
     sorted.sort(Comparator.comparing(Write::getEntity));
     List<Write> firsts = new ArrayList<>();
     List<Write> others = new ArrayList<>();
-    Map<String, Long> held = new HashMap<>(locked);
+    Map<String, Long> held = new HashMap<>(Maps.transformValues(locked, Entry::token));
     for (Write write : sorted) {
       Long before = held.put(write.getEntity(), write.getToken());
       if (before == null) {

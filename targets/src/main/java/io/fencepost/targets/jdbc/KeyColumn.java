@@ -6,6 +6,8 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import java.math.BigInteger;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,11 @@ record KeyColumn(String prefix, Kind kind, int maxLength) {
           case BYTES -> fitsLength(bytesOf(key).length) && spell(bytesOf(key)).equals(key);
         };
     return fits ? key : null;
+  }
+
+  /** Of those entities that can have a row. */
+  List<String> keysOf(List<String> entities) {
+    return entities.stream().map(this::keyOf).filter(Objects::nonNull).distinct().toList();
   }
 
   /** Takes a key as the server prints it, perhaps with zeros in front or spaces behind. */

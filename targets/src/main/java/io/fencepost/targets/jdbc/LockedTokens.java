@@ -1,45 +1,91 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.FenceTable.Detail;
+import io.fencepost.targets.jdbc.FenceTable.Entry;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens of one transaction's entities, as it found them under their locks. */
 final class LockedTokens {
+  private static final Entry NONE = new Entry(0, null);
+
   private final WriteStrategy strategy;
   private final FenceTable fence;
   private final @Nullable FenceTable givenUp;
+  private final @Nullable AppliedTable applied;
   private final List<Write> writes;
   private final List<String> entities;
-  private Map<String, Long> inFence = Map.of();
+  private Map<String, Entry> inFence = Map.of();
   private List<String> soughtInGivenUp = List.of();
-  private Map<String, Long> inGivenUp = Map.of();
+  private Map<String, Entry> inGivenUp = Map.of();
+  private Map<String, Entry> inApplied = Map.of();
 
   LockedTokens(WriteStrategy strategy, List<Write> writes) {
     this.strategy = strategy;
     this.writes = writes;
     fence = strategy.fence();
     givenUp = strategy.givenUpTokens().orElse(null);
+    applied = strategy.applied().orElse(null);
     entities = writes.stream().map(Write::getEntity).sorted().distinct().toList();
   }
 
   void lock(Connection connection) throws SQLException {
-    inFence = fence.lock(connection, entities);
+    if (applied != null && applied.isFence()) {
+      inFence = applied.require(connection, entities, /* locking= */ true);
+      inApplied = inFence;
+      return;
+    }
+    inFence = fence.entries(connection, entities, Detail.NONE, /* locking= */ true);
     // A write that needs the table has to miss it, so that its failure says so. Any other may be a
     // late copy of an update that was given up, and still follow the fence's own token.
     if (givenUp != null
         && (writes.stream().anyMatch(LockedTokens::isGivenUp) || givenUp.mayShowRows(connection))) {
       soughtInGivenUp = entities;
-      inGivenUp = givenUp.lock(connection, entities);
+      inGivenUp = givenUp.entries(connection, entities, Detail.NONE, /* locking= */ true);
+    }
+    if (applied != null) {
+      inApplied = applied.require(connection, entities, /* locking= */ false);
     }
   }
 
   long of(String entity) {
-    return Math.max(inFence.getOrDefault(entity, 0L), inGivenUp.getOrDefault(entity, 0L));
+    return Math.max(
+        inFence.getOrDefault(entity, NONE).token(), inGivenUp.getOrDefault(entity, NONE).token());
+  }
+
+  /** Null unless it was noted under the token that the entity has. */
+  @Nullable Applied applied(String entity) {
+    return Applied.at(of(entity), inApplied.getOrDefault(entity, NONE).detail());
+  }
+
+  /**
+   * Those of the entities that had no fence row to lock, and have been given a token since. What
+   * was seen of their data may be a rival courier's. Making their fence rows will fail, as ever.
+   */
+  Set<String> takenByRivals(Connection connection, Collection<String> some) throws SQLException {
+    List<String> unlocked = some.stream().filter(it -> !inFence.containsKey(it)).toList();
+    return unlocked.isEmpty()
+        ? Set.of()
+        : fence.read(connection, unlocked, /* withValues= */ false).stream()
+            .filter(row -> row.getToken() > 0)
+            .map(HeldRow::getEntity)
+            .collect(Collectors.toSet());
+  }
+
+  void note(Connection connection, SortedMap<String, Applied> facts) throws SQLException {
+    if (applied != null && !facts.isEmpty()) {
+      applied.table().note(connection, facts);
+    }
   }
 
   void advance(Connection connection, List<Write> passed) throws SQLException {
@@ -63,7 +109,7 @@ final class LockedTokens {
   }
 
   private static boolean hasAppeared(
-      Connection connection, FenceTable table, List<String> sought, Map<String, Long> found)
+      Connection connection, FenceTable table, List<String> sought, Map<String, Entry> found)
       throws SQLException {
     List<String> missing = sought.stream().filter(each -> !found.containsKey(each)).toList();
     return !missing.isEmpty() && !table.read(connection, missing, false).isEmpty();

@@ -22,10 +22,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -45,17 +44,27 @@ final class MappedTable implements WriteStrategy {
   private final Layout layout;
   private final String prefix;
   private final List<JsonPointer> fields;
+  private final List<String> names;
+  private final Set<String> adopting;
+  private final AppliedTable applied;
 
   /** The columns' forms at the latest reading of values, which {@link #matches} is about. */
   private volatile List<ValueForm> forms;
 
   MappedTable(Dialect dialect, String fenceName, ColumnMapping mapping) {
+    this(dialect, fenceName, mapping, List.of());
+  }
+
+  MappedTable(Dialect dialect, String fenceName, ColumnMapping mapping, List<String> adopting) {
     Map<String, String> columns = new TreeMap<>(mapping.getFieldsMap());
     checkArgument(
         !columns.isEmpty() && !columns.containsKey(mapping.getKeyColumn()),
         "Map at least one column, and not the key column, which takes the entity's key.");
     this.dialect = dialect;
     fence = dialect.fenceTable(fenceName, false);
+    applied = new AppliedTable(fence, /* isFence= */ true);
+    names = List.copyOf(columns.keySet());
+    this.adopting = Set.copyOf(Lists.transform(adopting, name -> Names.column(dialect, name)));
     prefix = mapping.getKeyPrefix();
     fields = columns.values().stream().map(Fields::pointer).toList();
     forms = Collections.nCopies(fields.size(), ValueForm.Scalar.JSON);
@@ -74,8 +83,21 @@ final class MappedTable implements WriteStrategy {
 
   @Override
   public List<String> definition() {
-    return Stream.concat(Stream.of(dialect.defineDeleted(layout)), fence.definition().stream())
-        .toList();
+    List<String> statements = new ArrayList<>(fence.definition());
+    statements.set(statements.size() - 1, fence.definitionWithApplied());
+    statements.add(0, dialect.defineDeleted(layout));
+    return statements;
+  }
+
+  @Override
+  public Optional<AppliedTable> applied() {
+    return Optional.of(applied);
+  }
+
+  @Override
+  public RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
+      throws SQLException {
+    return new RowGuard(new MappedRows(open(connection), layout, fields, adopting), tokens, writes);
   }
 
   @Override
@@ -105,37 +127,18 @@ final class MappedTable implements WriteStrategy {
   public List<String> neverDeleted(Connection connection, List<String> entities)
       throws SQLException {
     TableSql table = open(connection);
-    Set<String> deleted = Set.copyOf(table.findDeleted(keysOf(table, entities)));
-    return keysOf(table, entities).stream()
+    Set<String> deleted = Set.copyOf(table.findDeleted(table.key().keysOf(entities)));
+    return table.key().keysOf(entities).stream()
         .filter(key -> !deleted.contains(key))
         .map(prefix::concat)
         .toList();
-  }
-
-  @Override
-  public Set<String> withRows(Connection connection, List<String> entities) throws SQLException {
-    TableSql table = open(connection);
-    return Set.copyOf(Lists.transform(table.find(keysOf(table, entities)), prefix::concat));
-  }
-
-  @Override
-  public void write(Connection connection, List<Write> writes) throws SQLException {
-    if (writes.isEmpty()) {
-      return;
-    }
-    TableSql table = open(connection);
-    RowWriter writer = new RowWriter(table, layout.table(), keysOf(table, mayHaveRows(writes)));
-    for (List<Write> round : Rounds.of(writes)) {
-      writeRound(table.key(), writer, round);
-    }
-    writer.finish();
   }
 
   /** The key may be the very thing that was rejected. No row can have it, so none is missed. */
   @Override
   public void keepListed(Connection connection, List<String> entities) throws SQLException {
     TableSql table = open(connection);
-    for (String key : keysOf(table, entities)) {
+    for (String key : table.key().keysOf(entities)) {
       Savepoint before = connection.setSavepoint();
       try {
         table.noteDeleted(List.of(key));
@@ -158,17 +161,25 @@ final class MappedTable implements WriteStrategy {
     TableSql table = open(connection);
     List<ValueForm> current = table.columns().stream().map(Column::form).toList();
     forms = current;
+    MappedRows rows = new MappedRows(table, layout, fields, adopting);
     Map<String, HeldRow> values = new HashMap<>();
-    for (Row row : table.read(keysOf(table, entities), new ReadBudget(/* bounded= */ true))) {
+    Map<String, RowDigest> digests = new HashMap<>();
+    entities.forEach(entity -> digests.put(entity, rows.noRow()));
+    for (Row row : table.read(table.key().keysOf(entities), new ReadBudget(/* bounded= */ true))) {
+      digests.replace(prefix + row.key(), rows.digestOf(row));
       values.merge(
           prefix + row.key(),
           valueOf(row, current),
           (one, other) -> unfit("Several rows have its key."));
     }
     HeldRow none = HeldRow.newBuilder().setValue(ByteString.EMPTY).build();
-    return tokens.stream()
-        .map(row -> row.toBuilder().mergeFrom(values.getOrDefault(row.getEntity(), none)).build())
-        .toList();
+    List<HeldRow> held =
+        tokens.stream()
+            .map(
+                row ->
+                    row.toBuilder().mergeFrom(values.getOrDefault(row.getEntity(), none)).build())
+            .toList();
+    return applied.judge(connection, held, digests, names::get);
   }
 
   @Override
@@ -214,7 +225,7 @@ final class MappedTable implements WriteStrategy {
     }
   }
 
-  /** A column that is NULL may have been mapped since the row was written. */
+  /** A column that is NULL may have been mapped since, and one that is being adopted was spared. */
   @Override
   public boolean contradicts(ByteString part, ByteString held) {
     if (part.isEmpty() || held.isEmpty()) {
@@ -225,6 +236,7 @@ final class MappedTable implements WriteStrategy {
       List<JsonNode> found = Fields.split(held, fields);
       List<ValueForm> current = forms;
       return IntStream.range(0, current.size())
+          .filter(i -> !adopting.contains(layout.columns().get(i)))
           .anyMatch(
               i -> !found.get(i).isNull() && !current.get(i).same(wanted.get(i), found.get(i)));
     } catch (RejectedValue unreadable) {
@@ -301,16 +313,6 @@ final class MappedTable implements WriteStrategy {
         : !Sql.text(connection, "SELECT 1 FROM " + layout.table() + " LIMIT 1").isEmpty();
   }
 
-  /**
-   * A first write was found to have no row, and is not looked for again. So it can only insert, and
-   * a row that someone has inserted since then makes it fail on the table's own key.
-   */
-  private static List<String> mayHaveRows(List<Write> writes) {
-    Set<String> entities = new LinkedHashSet<>(Lists.transform(writes, Write::getEntity));
-    writes.stream().filter(Write::getFirst).map(Write::getEntity).forEach(entities::remove);
-    return List.copyOf(entities);
-  }
-
   /** Deleted keys with neither row nor token, as when only the fence table was dropped. */
   private Set<String> leftoversAmong(Connection connection, TableSql table, List<String> keys)
       throws SQLException {
@@ -324,27 +326,6 @@ final class MappedTable implements WriteStrategy {
           .forEach(row -> leftovers.remove(row.getEntity().substring(prefix.length())));
     }
     return leftovers;
-  }
-
-  /** Deletions go first, since they may free a unique value for the others. */
-  private void writeRound(KeyColumn keys, RowWriter writer, List<Write> round) throws SQLException {
-    List<String> deletes = new ArrayList<>();
-    List<Row> rows = new ArrayList<>();
-    for (Write write : round) {
-      String key = keys.keyOf(write.getEntity());
-      if (write.getValue().isEmpty()) {
-        if (key != null) {
-          deletes.add(key);
-        }
-      } else if (key == null) {
-        throw new RejectedValue(
-            "For %s, an entity's key must be %s.".formatted(layout.table(), keys.rule()));
-      } else {
-        rows.add(new Row(key, Fields.split(write.getValue(), fields)));
-      }
-    }
-    writer.delete(deletes);
-    writer.put(rows);
   }
 
   /** The part that would leave this very row, or why there is none. */
@@ -372,10 +353,6 @@ final class MappedTable implements WriteStrategy {
   private static boolean same(List<ValueForm> forms, List<JsonNode> wanted, List<JsonNode> held) {
     return IntStream.range(0, forms.size())
         .allMatch(i -> forms.get(i).same(wanted.get(i), held.get(i)));
-  }
-
-  private static List<String> keysOf(TableSql table, List<String> entities) {
-    return entities.stream().map(table.key()::keyOf).filter(Objects::nonNull).distinct().toList();
   }
 
   /** The query also keeps the table from being altered until the transaction ends. */

@@ -15,11 +15,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Each statement lists its rows. */
 final class MariaDbFence implements FenceTable {
   static final int NO_RIGHT = 1142;
+  private static final int NO_SUCH_COLUMN = 1054;
+  private static final String APPLIED = Applied.COLUMN + " TEXT CHARACTER SET ascii";
 
   /** The server goes through an update's cases for each of its rows. */
   private static final int MAX_CASES = 32;
@@ -46,12 +49,24 @@ final class MariaDbFence implements FenceTable {
   @Override
   public List<String> definition() {
     String value = keepsValues ? ", value LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin" : "";
-    return List.of(
-        defineSync(syncTable),
-        """
+    return List.of(defineSync(syncTable), definition(value));
+  }
+
+  @Override
+  public String definitionWithApplied() {
+    return definition(", " + APPLIED);
+  }
+
+  @Override
+  public String addApplied() {
+    return "ALTER TABLE %s ADD COLUMN %s".formatted(name, APPLIED);
+  }
+
+  private String definition(String moreColumns) {
+    return """
         CREATE TABLE IF NOT EXISTS %s (entity VARBINARY(%s) PRIMARY KEY, token BIGINT NOT NULL%s)
         ENGINE = InnoDB"""
-            .formatted(name, Limits.MAX_KEY_BYTES, value));
+        .formatted(name, Limits.MAX_KEY_BYTES, moreColumns);
   }
 
   static String defineSync(String table) {
@@ -87,17 +102,50 @@ final class MariaDbFence implements FenceTable {
   }
 
   @Override
-  public Map<String, Long> lock(Connection connection, List<String> sortedEntities)
+  public Map<String, Entry> entries(
+      Connection connection, List<String> entities, Detail detail, boolean locking)
       throws SQLException {
-    Map<String, Long> tokens = new HashMap<>();
-    for (List<String> piece : Sql.pieces(sortedEntities)) {
-      Sql.query(
-          connection,
-          selectIn(piece.size(), false) + " FOR UPDATE",
-          Lists.transform(piece, MariaDbFence::keyOf),
-          row -> tokens.put(entityOf(row), row.getLong(2)));
+    String third =
+        switch (detail) {
+          case NONE -> "NULL";
+          case APPLIED -> Applied.COLUMN;
+          case HASH_OF_VALUE ->
+              "IF(LENGTH(value) > 0, SHA2(CONVERT(value USING utf8mb4), 256), NULL)";
+        };
+    Map<String, Entry> entries = new HashMap<>();
+    try {
+      for (List<String> piece : Sql.pieces(entities)) {
+        Sql.query(
+            connection,
+            "SELECT entity, token, %s FROM %s FORCE INDEX (PRIMARY) WHERE entity IN (%s)%s"
+                .formatted(
+                    third, name, Sql.repeat("?", piece.size()), locking ? " FOR UPDATE" : ""),
+            Lists.transform(piece, MariaDbFence::keyOf),
+            row -> entries.put(entityOf(row), new Entry(row.getLong(2), row.getString(3))));
+      }
+    } catch (SQLException failure) {
+      boolean lacksColumn = detail == Detail.APPLIED && failure.getErrorCode() == NO_SUCH_COLUMN;
+      throw lacksColumn ? new Unmigrated(name) : failure;
     }
-    return tokens;
+    return entries;
+  }
+
+  @Override
+  public String noting(int rows) {
+    return "INSERT INTO %1$s (entity, token, %2$s) VALUES %3$s ON DUPLICATE KEY UPDATE token = VALUES(token), %2$s = VALUES(%2$s)"
+        .formatted(name, Applied.COLUMN, Sql.repeat("(?,?,?)", rows));
+  }
+
+  @Override
+  public void note(Connection connection, SortedMap<String, Applied> applied) throws SQLException {
+    for (List<Map.Entry<String, Applied>> piece : Sql.pieces(List.copyOf(applied.entrySet()))) {
+      List<Object> parameters = new ArrayList<>();
+      piece.forEach(
+          it ->
+              parameters.addAll(
+                  List.of(keyOf(it.getKey()), it.getValue().token(), it.getValue().text())));
+      Sql.update(connection, noting(piece.size()), parameters);
+    }
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,6 +91,32 @@ final class MariaDbRows implements TableSql {
       throws SQLException {
     return select(
         allSelected(), layout.table(), keys, ration, row -> kept.apply(rowOf(row, ration)));
+  }
+
+  /**
+   * Each key is locked by a query of its own, and all go as one. For a list of keys the planner may
+   * scan the table, and so wait for rows that are none of this batch's.
+   */
+  @Override
+  public void lock(List<String> keys, RowVisitor visitor) throws SQLException {
+    String one =
+        "(SELECT %s FROM %s WHERE %s = %s FOR UPDATE)"
+            .formatted(keyColumn.selected(), layout.table(), layout.key(), keyToFind());
+    Set<String> locked = new HashSet<>();
+    for (List<String> piece : Sql.pieces(keys.stream().sorted().toList())) {
+      String sql = String.join(" UNION ALL ", Collections.nCopies(piece.size(), one));
+      locked.addAll(Sql.query(connection, sql, Lists.transform(piece, this::bound), this::keyIn));
+    }
+    ReadBudget ration = ReadBudget.inPassing();
+    select(
+        allSelected(),
+        layout.table(),
+        List.copyOf(locked),
+        ration,
+        row -> {
+          visitor.visit(rowOf(row, ration));
+          return true;
+        });
   }
 
   @Override

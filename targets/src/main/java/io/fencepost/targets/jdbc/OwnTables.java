@@ -24,8 +24,10 @@ record OwnTables(Dialect dialect, WriteStrategy strategy, StampTable stamps, Fen
     connection.rollback();
     Usage usage = usageIfMissing(connection).orElse(null);
     if (usage == null) {
-      // Not the fence as well, which may be dropped at this very moment.
-      dialect.createTables(connection, besideFence(strategy.definition()));
+      if (!migrate(connection)) {
+        // Not the fence as well, which may be dropped at this very moment.
+        dialect.createTables(connection, besideFence(strategy.definition()));
+      }
     } else if (makesFence.contains(usage)) {
       // The answer may have grown old, but a first use changes the stamp. Where a CREATE cannot be
       // rolled back, an empty fence may slip through. The stamp then keeps updates out of it.
@@ -68,6 +70,43 @@ record OwnTables(Dialect dialect, WriteStrategy strategy, StampTable stamps, Fen
 
   void createAll(Connection connection) throws SQLException {
     dialect.createTables(connection, strategy.definition());
+    migrate(connection);
+  }
+
+  /** Fails as {@link Unmigrated} where a delivery would. */
+  void requireMigrated(Connection connection) throws SQLException {
+    if (strategy.applied().isPresent()) {
+      strategy.applied().get().require(connection, List.of(""), /* locking= */ false);
+    }
+  }
+
+  /** Gives an earlier version's tables a place for what was applied. False if they have one. */
+  private boolean migrate(Connection connection) throws SQLException {
+    AppliedTable applied = strategy.applied().orElse(null);
+    List<String> migration = applied == null ? List.of() : applied.migration(connection);
+    connection.rollback();
+    if (applied == null || migration.isEmpty()) {
+      return false;
+    }
+    String why = "The account may not use the new table.";
+    try {
+      dialect.createTables(connection, migration);
+    } catch (SQLException failure) {
+      if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {
+        throw failure;
+      }
+      why = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+    }
+    connection.rollback();
+    // Another node may have been quicker.
+    boolean isDone = applied.migration(connection).isEmpty();
+    connection.rollback();
+    if (!isDone) {
+      throw new SQLException(
+          "Its updates are kept until Fencepost's tables are upgraded. If that goes on failing, %s (%s)"
+              .formatted(applied.advice(migration), why));
+    }
+    return true;
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.fencepost.targets.jdbc;
 
-import com.google.common.collect.Sets;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import java.sql.Connection;
@@ -9,22 +8,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The default way: the fence's own row holds the value. Any change of that row fires the
  * department's triggers, so the token of an update that was given up goes into a second table, and
- * an entity's token is the higher of the two. That table may be missing until it is needed.
+ * an entity's token is the higher of the two. That table may be missing until it is needed. For the
+ * same reason, what was {@link Applied} goes into a third.
  */
 final class PartsTable implements WriteStrategy {
   private final FenceTable fence;
   private final FenceTable givenUp;
+  private final AppliedTable applied;
 
   PartsTable(Dialect dialect, String name) {
     fence = dialect.fenceTable(name, true);
     givenUp = dialect.tableBeside(name, "_given_up");
+    applied = new AppliedTable(dialect.tableBeside(name, "_applied"), /* isFence= */ false);
   }
 
   @Override
@@ -34,7 +34,11 @@ final class PartsTable implements WriteStrategy {
 
   @Override
   public List<String> definition() {
-    return Stream.concat(givenUp.definition().stream(), fence.definition().stream())
+    return Stream.of(
+            givenUp.definition(),
+            List.of(applied.table().definitionWithApplied()),
+            fence.definition())
+        .flatMap(List::stream)
         .distinct()
         .toList();
   }
@@ -44,26 +48,33 @@ final class PartsTable implements WriteStrategy {
     return Optional.of(givenUp);
   }
 
-  /** Advancing the fence has written them, unless a trigger put the old row back unnoticed. */
   @Override
-  public void write(Connection connection, List<Write> writes) throws SQLException {
-    if (writes.isEmpty()) {
-      return;
-    }
-    Map<String, Long> wanted = new HashMap<>();
-    writes.forEach(write -> wanted.put(write.getEntity(), write.getToken()));
-    for (HeldRow row : fence.readEach(connection, List.copyOf(wanted.keySet()), false)) {
-      if (row.getToken() < wanted.getOrDefault(row.getEntity(), 0L)) {
-        throw new RejectedValue(
-            "After the write, %s did not have its token. A trigger or rule kept the old row without an error."
-                .formatted(fence.name()));
-      }
-    }
+  public Optional<AppliedTable> applied() {
+    return Optional.of(applied);
+  }
+
+  @Override
+  public RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
+      throws SQLException {
+    return new RowGuard(new PartsRows(connection, fence), tokens, writes);
   }
 
   @Override
   public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException {
+    List<HeldRow> rows = readWithTokens(connection, entities, withValues);
+    return withValues ? judged(connection, rows) : rows;
+  }
+
+  private List<HeldRow> judged(Connection connection, List<HeldRow> rows) throws SQLException {
+    Map<String, RowDigest> digests = new HashMap<>();
+    rows.forEach(
+        it -> digests.put(it.getEntity(), PartsRows.digestOfValue(it.getEntity(), it.getValue())));
+    return applied.judge(connection, rows, digests, place -> PartsRows.COLUMN);
+  }
+
+  private List<HeldRow> readWithTokens(
+      Connection connection, List<String> entities, boolean withValues) throws SQLException {
     List<HeldRow> rows = fence.readEach(connection, entities, withValues);
     // A hidden token passes for a lost one, which raises an alarm. A hidden value would raise none.
     if (withValues && rows.stream().anyMatch(row -> row.getToken() == 0)) {
@@ -91,7 +102,7 @@ final class PartsTable implements WriteStrategy {
             ? givenUp.page(connection, after, mostRows, false)
             : List.of();
     if (others.isEmpty()) {
-      return rows;
+      return withValues ? judged(connection, rows) : rows;
     }
     List<String> entities =
         Stream.concat(rows.stream(), others.stream())
@@ -105,21 +116,5 @@ final class PartsTable implements WriteStrategy {
 
   private static HeldRow atLeast(long token, HeldRow row) {
     return token > row.getToken() ? row.toBuilder().setToken(token).build() : row;
-  }
-
-  /** A row that is inserted after this collides with the fence's own insert. */
-  @Override
-  public Set<String> withRows(Connection connection, List<String> entities) throws SQLException {
-    try {
-      return fence.read(connection, entities, /* withValues= */ true).stream()
-          .filter(row -> !row.getValue().isEmpty())
-          .map(HeldRow::getEntity)
-          .collect(Collectors.toSet());
-    } catch (ReadBudget.Exceeded tooMany) {
-      int half = entities.size() / 2;
-      return Sets.union(
-          withRows(connection, entities.subList(0, half)),
-          withRows(connection, entities.subList(half, entities.size())));
-    }
   }
 }

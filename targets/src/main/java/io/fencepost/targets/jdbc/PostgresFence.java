@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.postgresql.util.PSQLWarning;
@@ -24,10 +25,10 @@ import org.postgresql.util.PSQLWarning;
 /** Each statement takes its rows as arrays. */
 final class PostgresFence implements FenceTable {
   private static final Pattern ESCAPED = Pattern.compile("\1\4(\\p{XDigit}{6})");
+  private static final String NO_SUCH_COLUMN = "42703";
 
   private final String name;
   private final boolean keepsValues;
-  private final String lock;
   private final String insert;
   private final String update;
 
@@ -37,7 +38,6 @@ final class PostgresFence implements FenceTable {
   PostgresFence(String name, boolean keepsValues) {
     this.name = name;
     this.keepsValues = keepsValues;
-    lock = select(false) + " WHERE entity = ANY(?::text[]) ORDER BY entity FOR NO KEY UPDATE";
     insert =
         (keepsValues
                 ? """
@@ -66,11 +66,17 @@ final class PostgresFence implements FenceTable {
   /** Not jsonb, which reorders fields and refuses an escaped NUL. Spare room spares the index. */
   @Override
   public List<String> definition() {
-    return List.of(
-        """
-        CREATE TABLE IF NOT EXISTS %s (entity text COLLATE "C" PRIMARY KEY, token bigint NOT NULL%s)
-        WITH (fillfactor = 80)"""
-            .formatted(name, keepsValues ? ", value json" : ""));
+    return List.of(definition(keepsValues ? ", value json" : ""));
+  }
+
+  @Override
+  public String definitionWithApplied() {
+    return definition(", " + Applied.COLUMN + " text");
+  }
+
+  @Override
+  public String addApplied() {
+    return "ALTER TABLE %s ADD COLUMN IF NOT EXISTS %s text".formatted(name, Applied.COLUMN);
   }
 
   @Override
@@ -96,20 +102,48 @@ final class PostgresFence implements FenceTable {
 
   @Override
   public List<String> statements() {
-    return List.of(lock, insert, update);
+    return List.of(selectEntries(Detail.NONE, /* locking= */ true), insert, update);
   }
 
   @Override
-  public Map<String, Long> lock(Connection connection, List<String> sortedEntities)
+  public Map<String, Entry> entries(
+      Connection connection, List<String> entities, Detail detail, boolean locking)
       throws SQLException {
     encoding = PostgresEncoding.of(connection);
-    Map<String, Long> tokens = new HashMap<>();
-    Sql.query(
+    Map<String, Entry> entries = new HashMap<>();
+    try {
+      Sql.query(
+          connection,
+          selectEntries(detail, locking),
+          Collections.singletonList(keys(entities)),
+          row ->
+              entries.put(entityOf(row.getString(1)), new Entry(row.getLong(2), row.getString(3))));
+    } catch (SQLException failure) {
+      boolean lacksColumn =
+          detail == Detail.APPLIED && NO_SUCH_COLUMN.equals(failure.getSQLState());
+      throw lacksColumn ? new Unmigrated(name) : failure;
+    }
+    return entries;
+  }
+
+  @Override
+  public String noting(int rows) {
+    return """
+        INSERT INTO %1$s (entity, token, %2$s) SELECT * FROM unnest(?::text[], ?::bigint[], ?::text[])
+        ON CONFLICT (entity) DO UPDATE SET token = excluded.token, %2$s = excluded.%2$s"""
+        .formatted(name, Applied.COLUMN);
+  }
+
+  @Override
+  public void note(Connection connection, SortedMap<String, Applied> applied) throws SQLException {
+    encoding = PostgresEncoding.of(connection);
+    Sql.update(
         connection,
-        lock,
-        Collections.singletonList(keys(sortedEntities)),
-        row -> tokens.put(entityOf(row.getString(1)), row.getLong(2)));
-    return tokens;
+        noting(applied.size()),
+        List.of(
+            keys(List.copyOf(applied.keySet())),
+            applied.values().stream().mapToLong(Applied::token).toArray(),
+            applied.values().stream().map(Applied::text).toArray(String[]::new)));
   }
 
   @Override
@@ -181,6 +215,25 @@ final class PostgresFence implements FenceTable {
       throw new RejectedValue(
           "A trigger, rule or policy on " + name + " dropped the row without an error.");
     }
+  }
+
+  private String definition(String moreColumns) {
+    return """
+        CREATE TABLE IF NOT EXISTS %s (entity text COLLATE "C" PRIMARY KEY, token bigint NOT NULL%s)
+        WITH (fillfactor = 80)"""
+        .formatted(name, moreColumns);
+  }
+
+  private String selectEntries(Detail detail, boolean locking) {
+    String third =
+        switch (detail) {
+          case NONE -> "NULL";
+          case APPLIED -> Applied.COLUMN;
+          case HASH_OF_VALUE ->
+              "encode(sha256(convert_to(NULLIF(value::text, ''), 'UTF8')), 'hex')";
+        };
+    return "SELECT entity, token, %s FROM %s WHERE entity = ANY(?::text[])%s"
+        .formatted(third, name, locking ? " ORDER BY entity FOR NO KEY UPDATE" : "");
   }
 
   private String select(boolean withValues) {

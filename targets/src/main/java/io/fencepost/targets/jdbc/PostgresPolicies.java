@@ -38,7 +38,8 @@ final class PostgresPolicies {
 
   private PostgresPolicies() {}
 
-  static void requireAllRowsShown(Connection connection, String table) throws SQLException {
+  /** Returns whether it is a view. */
+  static boolean requireAllRowsShown(Connection connection, String table) throws SQLException {
     String kind = Sql.text(connection, KIND_OF_SUSPECT, table);
     if (kind.equals("v")) {
       if (!Sql.text(connection, HIDING_BEHIND_VIEW, table).isEmpty()) {
@@ -51,5 +52,6 @@ final class PostgresPolicies {
           "A policy may hide rows of %s from this account, and they would pass for absent. Give it BYPASSRLS, or let its policies for SELECT say USING (true)."
               .formatted(table));
     }
+    return kind.equals("v");
   }
 }

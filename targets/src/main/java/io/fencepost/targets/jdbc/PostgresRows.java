@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows travel as one JSON array, which the server converts to the columns' types. */
 final class PostgresRows implements TableSql {
+  private static final long CHARS_AT_ONCE = 4 << 20;
+
   private final Connection connection;
   private final Layout layout;
+  private final boolean isView;
   private final KeyColumn key;
   private final String declaredKeyType;
   private final String keyType;
@@ -30,7 +34,7 @@ final class PostgresRows implements TableSql {
       throws SQLException {
     this.connection = connection;
     this.layout = layout;
-    PostgresPolicies.requireAllRowsShown(connection, layout.table());
+    isView = PostgresPolicies.requireAllRowsShown(connection, layout.table());
     PostgresTypes types = new PostgresTypes(connection, layout.table());
     PostgresColumn keyColumn = types.column(layout.key(), true);
     key = new KeyColumn(prefix, kindOf(keyColumn), keyLength);
@@ -83,6 +87,41 @@ final class PostgresRows implements TableSql {
   public <T> List<T> read(List<String> keys, ReadBudget ration, Function<Row, T> kept)
       throws SQLException {
     return ration.query(connection, readSql(), array(keys), row -> kept.apply(rowOf(row, ration)));
+  }
+
+  /** The lock tells the rows' sizes, so that small ones are read in one round trip. */
+  @Override
+  public void lock(List<String> keys, RowVisitor visitor) throws SQLException {
+    String size =
+        columns.stream()
+            .map(it -> "coalesce(octet_length(%s::text), 0)::bigint".formatted(it.name()))
+            .collect(joining(" + "));
+    String sql = "SELECT %s, %s%s".formatted(layout.key(), size, fromKeys());
+    List<Map.Entry<String, Long>> sizes =
+        Sql.query(
+            connection,
+            sql + (canLock() ? " ORDER BY 1 FOR NO KEY UPDATE" : ""),
+            array(keys),
+            row -> Map.entry(keyIn(row), row.getLong(2)));
+    List<String> some = new ArrayList<>();
+    long chars = 0;
+    for (int i = 0; i < sizes.size(); i++) {
+      some.add(sizes.get(i).getKey());
+      chars += sizes.get(i).getValue();
+      if (chars >= CHARS_AT_ONCE || i + 1 == sizes.size()) {
+        for (Row row : read(some, new ReadBudget(/* bounded= */ false))) {
+          visitor.visit(row);
+        }
+        some.clear();
+        chars = 0;
+      }
+    }
+  }
+
+  /** The server refuses to lock the rows of many a view that only its triggers can write. */
+  private boolean canLock() throws SQLException {
+    String sql = "SELECT pg_relation_is_updatable(?::regclass, false) & 4";
+    return !isView || Sql.text(connection, sql, layout.table()).equals("4");
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.fencepost.targets.jdbc.TableSql.Row;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -31,22 +33,28 @@ final class RowWriter {
 
   private final Map<String, Row> lastPut = new HashMap<>();
   private final Set<String> deleted = new HashSet<>();
+  private final Map<String, Set<Integer>> spared = new HashMap<>();
+  private final Map<String, RowDigest> asReadBack = new HashMap<>();
+  private final Function<Row, RowDigest> digestOf;
 
-  /**
-   * A row that the collation finds under another spelling is not this key's. Inserting beside it
-   * then fails on the table's own key.
-   */
-  RowWriter(TableSql table, String name, List<String> keys) throws SQLException {
+  RowWriter(TableSql table, String name, Function<Row, RowDigest> digestOf) {
     this.table = table;
     this.name = name;
+    this.digestOf = digestOf;
     columns = table.columns();
-    if (columns.stream().anyMatch(Column::isIrreplaceable)) {
-      table
-          .read(keys, ReadBudget.inPassing(), row -> Map.entry(row.key(), digestsOf(row)))
-          .forEach(row -> held.put(row.getKey(), row.getValue()));
-    } else {
-      table.find(keys).forEach(key -> held.put(key, Map.of()));
-    }
+  }
+
+  /**
+   * Only the rows that it is told of are replaced or deleted. Inserting beside another fails on the
+   * table's own key.
+   */
+  void noteHeld(Row row) {
+    held.put(row.key(), digestsOf(row));
+  }
+
+  /** From now on, the columns in those places of that row keep what they hold. */
+  void spare(String key, Set<Integer> places) {
+    spared.put(key, places);
   }
 
   /** An empty statement would still fire a statement's triggers, so none is sent. */
@@ -60,6 +68,7 @@ final class RowWriter {
       requireGone(present);
       present.forEach(held::remove);
       present.forEach(lastPut::remove);
+      present.forEach(asReadBack::remove);
       deleted.addAll(present);
     }
   }
@@ -92,12 +101,17 @@ final class RowWriter {
     }
   }
 
-  /** After the last write, since a deferred trigger that has been run is deferred no longer. */
-  void finish() throws SQLException {
+  /**
+   * After the last write, since a deferred trigger that has been run is deferred no longer.
+   *
+   * @return by their keys, the rows that were put and not deleted again
+   */
+  Map<String, RowDigest> finish() throws SQLException {
     if (table.runDeferredTriggers()) {
       requireGone(List.copyOf(deleted));
       readBack(List.copyOf(lastPut.values()));
     }
+    return asReadBack;
   }
 
   /** An outdated field that means what its column holds is written as the column gives it. */
@@ -149,7 +163,12 @@ final class RowWriter {
   }
 
   private Set<Integer> unchanged(Row row, Map<Integer, HashCode> before) {
-    return Set.copyOf(Maps.difference(digestsOf(row), before).entriesInCommon().keySet());
+    Set<Integer> alike = Maps.difference(digestsOf(row), before).entriesInCommon().keySet();
+    return Set.copyOf(Sets.union(alike, sparedIn(row)));
+  }
+
+  private Set<Integer> sparedIn(Row row) {
+    return spared.getOrDefault(row.key(), Set.of());
   }
 
   /** Of its irreplaceable columns, by their place. */
@@ -171,7 +190,8 @@ final class RowWriter {
     Map<String, List<JsonNode>> values = new HashMap<>();
     for (Row row : written) {
       values.put(row.key(), row.values());
-      held.put(row.key(), digestsOf(row));
+      noteHeld(row);
+      asReadBack.put(row.key(), digestOf.apply(row));
     }
     for (Row row : rows) {
       List<JsonNode> found = values.get(row.key());
@@ -181,7 +201,8 @@ final class RowWriter {
                 .formatted(name));
       }
       for (int i = 0; i < columns.size(); i++) {
-        if (!columns.get(i).form().same(row.values().get(i), found.get(i))) {
+        if (!sparedIn(row).contains(i)
+            && !columns.get(i).form().same(row.values().get(i), found.get(i))) {
           throw new RejectedValue(
               "The column %s would not keep its field exactly. The server rounds it or spells it otherwise (see docs/column-types.md), or a trigger, rule or policy changes it."
                   .formatted(columns.get(i).name()));

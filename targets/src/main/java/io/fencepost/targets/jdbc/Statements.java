@@ -11,12 +11,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +63,39 @@ final class Statements implements WriteStrategy {
         .toList();
   }
 
-  /** Neighbours that need the same statement travel together. */
   @Override
-  public void write(Connection connection, List<Write> writes) throws SQLException {
+  public RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
+      throws SQLException {
+    List<String> firsts =
+        writes.stream()
+            .filter(it -> it.getFirst() && tokens.of(it.getEntity()) == 0)
+            .map(Write::getEntity)
+            .toList();
+    Set<String> withRows =
+        reads == null || firsts.isEmpty() ? Set.of() : reads.present(connection, firsts);
+    return new RowChanges() {
+      @Override
+      public Set<String> doubted() {
+        return withRows;
+      }
+
+      @Override
+      public boolean hasRow(String entity) {
+        return withRows.contains(entity);
+      }
+
+      /** The department changes its rows itself, so no digest of them would last. */
+      @Override
+      public SortedMap<String, Applied> write(List<Write> passed, List<Write> withData)
+          throws SQLException {
+        run(connection, withData);
+        return Collections.emptySortedMap();
+      }
+    };
+  }
+
+  /** Neighbours that need the same statement travel together. */
+  private void run(Connection connection, List<Write> writes) throws SQLException {
     NamedStatement current = write;
     List<List<JsonNode>> runs = new ArrayList<>();
     Map<Positions, List<Enumeration>> judgedBy = new HashMap<>();
@@ -105,14 +137,6 @@ final class Statements implements WriteStrategy {
     if (reads != null) {
       dialect.forbidWrites(connection);
     }
-  }
-
-  @Override
-  public Set<String> withRows(Connection connection, List<String> entities) throws SQLException {
-    if (reads == null) {
-      return Set.of();
-    }
-    return reads.present(connection, entities);
   }
 
   @Override

@@ -12,6 +12,10 @@ interface TableSql {
   /** Has a value for each mapped column. One that was too large to be read is a missing node. */
   record Row(String key, List<JsonNode> values) {}
 
+  interface RowVisitor {
+    void visit(Row row) throws SQLException;
+  }
+
   KeyColumn key();
 
   List<? extends Column> columns();
@@ -28,6 +32,9 @@ interface TableSql {
 
   /** Of each row, only what the function makes of it stays in memory. */
   <T> List<T> read(List<String> keys, ReadBudget ration, Function<Row, T> kept) throws SQLException;
+
+  /** Keeps others from changing the rows until the transaction ends. Few are in memory at once. */
+  void lock(List<String> keys, RowVisitor visitor) throws SQLException;
 
   /** False if the key column has got another order, and its copy has not followed yet. */
   boolean sortsLikeDeleted() throws SQLException;

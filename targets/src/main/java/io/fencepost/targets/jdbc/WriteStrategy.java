@@ -8,7 +8,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Where a database keeps its values. Its methods run within a transaction that others end. */
 interface WriteStrategy {
@@ -39,16 +38,14 @@ interface WriteStrategy {
     return List.of("UPDATE " + fence().name());
   }
 
-  /** Which of these entities have a row. None, if the database cannot be read. */
-  default Set<String> withRows(Connection connection, List<String> entities) throws SQLException {
-    return Set.of();
+  /** Empty if it cannot tell when others change its rows. */
+  default Optional<AppliedTable> applied() {
+    return Optional.empty();
   }
 
-  /**
-   * Changes the data for writes that have passed the fence, each entity's in order. None is
-   * TOKEN_ONLY.
-   */
-  void write(Connection connection, List<Write> writes) throws SQLException;
+  /** Begins a transaction's work on the data, once the writes' tokens are locked. */
+  RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
+      throws SQLException;
 
   /** Sees to it that pages list these entities, which have just got a token without data. */
   default void keepListed(Connection connection, List<String> entities) throws SQLException {}

@@ -33,7 +33,11 @@ class ConditionalFenceTest extends OnEachServer {
     try (ConnectionPool pool = new ConnectionPool(dialect, JdbcOptions.getDefaultInstance(), 1);
         Connection connection = pool.borrow()) {
       assertThatThrownBy(
-              () -> fence.advance(connection, Map.of("a", 1L), List.of(write("a", 2, 1))))
+              () ->
+                  fence.advance(
+                      connection,
+                      Map.of("a", new FenceTable.Entry(1, null)),
+                      List.of(write("a", 2, 1))))
           .as("Advancing from a token that is gone")
           .isInstanceOf(SQLException.class);
       connection.commit();

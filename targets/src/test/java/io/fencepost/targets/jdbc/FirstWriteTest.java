@@ -40,7 +40,9 @@ class FirstWriteTest extends OnEachServer {
   void aRowThatAppearsAfterTheLookIsNeitherReplacedNorDeleted() {
     Target target = connect(MAPPED);
     offer(target);
-    addTrigger("fencepost_fence", "INSERT INTO beds VALUES (NEW.token, 99)");
+    addTrigger(
+        "fencepost_fence",
+        "IF NEW.applied IS NULL THEN INSERT INTO beds VALUES (NEW.token, 99); END IF");
 
     assertThat(verdicts(target, first(write("1", 1, 0, "5")))).doesNotContain(APPLIED);
     offer(target, first(write("2", 2, 0, "")));

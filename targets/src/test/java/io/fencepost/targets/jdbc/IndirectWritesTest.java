@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.protocol.Answer.Verdict.REJECTED;
+import static io.fencepost.protocol.Answer.Verdict.ROW_CHANGED;
 import static io.fencepost.protocol.Answer.Verdict.STALE;
 import static io.fencepost.targets.TargetConformance.first;
 import static io.fencepost.targets.TargetConformance.write;
@@ -312,6 +313,7 @@ class IndirectWritesTest extends OnEachServer {
     String five = json("{'v':5}");
     offer(target, write("1", 7, 0, five), write("2", 7, 0, five), write("3", 7, 0, ""));
     offer(target, write("4", 7, 0, five));
+    server.execute("UPDATE fencepost_fence SET applied = NULL");
 
     assertThat(
             verdicts(
@@ -322,7 +324,7 @@ class IndirectWritesTest extends OnEachServer {
                 first(write("4", 9, 8, five))))
         .containsOnly(APPLIED);
     assertThat(verdicts(target, first(write("1", 8, 7, "{}")), first(write("1", 8, 7, ""))))
-        .containsOnly(REJECTED);
+        .containsOnly(ROW_CHANGED);
     assertThat(server.query("SELECT v FROM t")).containsExactly("5", "5", "5", "5");
   }
 

@@ -230,22 +230,33 @@ class KeyColumnTest extends OnEachServer {
 
   @Test
   void theDeletedKeysFollowAsSoonAsAReadOnlyServerIsWritableAgain() throws SQLException {
-    if (server == Server.MARIADB) {
-      createTable("varchar(2)");
-      Target target = connect(MAPPING);
-      offer(target, write("p/1", 1, 0));
-      server.execute("ALTER TABLE t MODIFY id varchar(9)");
-      server.executeAsAdmin("SET GLOBAL read_only = 1");
-      try {
-        assertThatThrownBy(() -> offer(target, write("p/1", 2, 1, "")))
-            .hasMessageContaining("read-only");
-      } finally {
-        server.executeAsAdmin("SET GLOBAL read_only = 0");
-      }
+    createTable("varchar(2)");
+    Target target = connect(MAPPING);
+    offer(target, write("p/1", 1, 0));
+    server.execute("ALTER TABLE t " + server.either("ALTER id TYPE", "MODIFY id") + " varchar(9)");
+    makeReadOnly("on");
+    try {
+      assertThatThrownBy(() -> offer(target, write("p/1", 2, 1, "")))
+          .hasMessageContaining("read-only");
+    } finally {
+      makeReadOnly("off");
+    }
 
-      assertThat(verdicts(target, write("p/longer", 1, 0), write("p/longer", 2, 1, "")))
-          .as("Verdicts after the maintenance")
-          .containsExactly(APPLIED, APPLIED);
+    assertThat(verdicts(target, write("p/longer", 1, 0), write("p/longer", 2, 1, "")))
+        .as("Verdicts after the maintenance")
+        .containsExactly(APPLIED, APPLIED);
+  }
+
+  /** PostgreSQL has told its sessions by the time that a new one shows the setting. */
+  private void makeReadOnly(String onOrOff) throws SQLException {
+    if (server == Server.MARIADB) {
+      server.executeAsAdmin("SET GLOBAL read_only = " + onOrOff);
+      return;
+    }
+    server.executeAsAdmin(
+        "ALTER SYSTEM SET default_transaction_read_only = " + onOrOff, "SELECT pg_reload_conf()");
+    while (!server.query("SHOW default_transaction_read_only").contains(onOrOff)) {
+      Thread.onSpinWait();
     }
   }
 

@@ -241,6 +241,7 @@ class OutageTest extends OnEachServer {
     assertFails(target, "denied");
     server.executeAsAdmin(
         "GRANT SELECT, INSERT, UPDATE ON fencepost_parts TO " + user,
+        "GRANT SELECT, INSERT, UPDATE ON fencepost_parts_applied TO " + user,
         "GRANT SELECT, INSERT, UPDATE ON fencepost_parts%s TO %s"
             .formatted(server.either("", "_sync"), user));
     assertThat(verdicts(target, write("a", 1, 0))).containsExactly(APPLIED);

@@ -109,6 +109,7 @@ class OwnTablesTest extends OnEachServer {
     server.executeAsAdmin(
         "CREATE USER " + user + server.either(" PASSWORD ", " IDENTIFIED BY ") + "'secret'",
         grant.formatted("", user),
+        grant.formatted("_applied", user),
         server.either("GRANT USAGE ON SCHEMA public TO " + user, grant.formatted("_sync", user)));
     Target target = connectAs(Usage.USED, server.process().url("porter") + "&password=secret");
     Write givenUp = of(Write.Kind.TOKEN_ONLY, write("a", 1, 0));

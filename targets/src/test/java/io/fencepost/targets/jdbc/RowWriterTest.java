@@ -8,10 +8,8 @@ import com.google.common.reflect.Reflection;
 import io.fencepost.targets.jdbc.TableSql.Row;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class RowWriterTest {
@@ -19,21 +17,13 @@ class RowWriterTest {
 
   /** A batch of small updates may meet rows of megabytes. */
   @Test
-  @SuppressWarnings("unchecked")
-  void keepsNoValueOfTheRowsThatItIsAboutToChange() throws SQLException {
+  void keepsNoValueOfTheRowsThatItIsAboutToChange() {
     Column irreplaceable = Reflection.newProxy(Column.class, (proxy, method, arguments) -> true);
     TableSql table =
-        Reflection.newProxy(
-            TableSql.class,
-            (proxy, method, arguments) ->
-                method.getName().equals("columns")
-                    ? List.of(irreplaceable)
-                    : List.of(
-                        arguments.length < 3
-                            ? row()
-                            : ((Function<Row, Object>) arguments[2]).apply(row())));
+        Reflection.newProxy(TableSql.class, (proxy, method, arguments) -> List.of(irreplaceable));
 
-    RowWriter writer = new RowWriter(table, "letters", List.of("1"));
+    RowWriter writer = new RowWriter(table, "letters", row -> RowDigest.NO_ROW);
+    writer.noteHeld(row());
     for (int n = 0; n < 20 && !values.get(0).refersTo(null); n++) {
       System.gc();
     }

@@ -178,6 +178,9 @@ class StampTableTest extends OnEachServer implements Ownership {
     offer(connect("{}"), write("a", 1, 0));
     owner.predatesStamps = true;
     String url = addAccount("veteran", server.either("", "_sync"));
+    server.executeAsAdmin(
+        "GRANT SELECT, INSERT, UPDATE ON fencepost_parts_applied TO veteran"
+            + server.either("", "@'127.%'"));
     Target target = connectAs(owner, url);
     if (server == Server.POSTGRES) {
       assertDenied(target);

@@ -1,0 +1,52 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.base.Splitter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What Fencepost last applied for an entity. It is kept as text, such as {@code 17 12 deleted}, in
+ * the column {@link #COLUMN}.
+ *
+ * @param token the entity's when this was written. An earlier version advances the token and leaves
+ *     the column, which then says nothing
+ * @param dataToken that of the last update that brought its data. Those after it were given up
+ * @param row as it was read back. Null if an update was given up while that was not known
+ */
+record Applied(long token, long dataToken, @Nullable RowDigest row) {
+  static final String COLUMN = "applied";
+
+  private static final String DELETED = "deleted";
+  private static final String UNKNOWN = "unknown";
+
+  /** Null unless the text is about that very token. */
+  static @Nullable Applied at(long token, @Nullable String text) {
+    List<String> words = text == null ? List.of() : Splitter.on(' ').splitToList(text);
+    if (words.size() != 3 || !words.get(0).equals(Long.toString(token))) {
+      return null;
+    }
+    try {
+      RowDigest row =
+          switch (words.get(2)) {
+            case DELETED -> RowDigest.NO_ROW;
+            case UNKNOWN -> null;
+            default -> RowDigest.decode(words.get(2));
+          };
+      return new Applied(token, Long.parseLong(words.get(1)), row);
+    } catch (IllegalArgumentException garbled) {
+      return null;
+    }
+  }
+
+  boolean isGivenUp() {
+    return dataToken != token;
+  }
+
+  String text() {
+    return token
+        + " "
+        + dataToken
+        + " "
+        + (row == null ? UNKNOWN : row.hasRow() ? row.encoded() : DELETED);
+  }
+}

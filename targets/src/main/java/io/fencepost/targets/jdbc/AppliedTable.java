@@ -1,0 +1,86 @@
+package io.fencepost.targets.jdbc;
+
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.targets.jdbc.FenceTable.Detail;
+import io.fencepost.targets.jdbc.FenceTable.Entry;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/**
+ * Where a way of writing keeps what it last {@link Applied}.
+ *
+ * @param isFence whether that is the fence itself, and not a table beside it
+ */
+record AppliedTable(FenceTable table, boolean isFence) {
+  /** The statements that an earlier version's tables need first. None, if they are ready. */
+  List<String> migration(Connection connection) throws SQLException {
+    if (!isFence && !table.isReadable(connection)) {
+      return List.of(table.definitionWithApplied());
+    }
+    try (Statement statement = connection.createStatement();
+        ResultSet none = statement.executeQuery("SELECT * FROM " + table.name() + " WHERE 1 = 0")) {
+      for (int i = 1; i <= none.getMetaData().getColumnCount(); i++) {
+        if (none.getMetaData().getColumnName(i).equalsIgnoreCase(Applied.COLUMN)) {
+          return List.of();
+        }
+      }
+    }
+    return List.of(table.addApplied());
+  }
+
+  /** Takes the result of {@link #migration}. */
+  String advice(List<String> migration) {
+    return "have the owner of the tables run this%s: %s;"
+        .formatted(
+            isFence ? "" : ", and grant SELECT, INSERT and UPDATE on the new table",
+            String.join("; ", migration).replace('\n', ' '));
+  }
+
+  /** For a delivery. It fails as {@link Unmigrated}, whatever the entities. */
+  Map<String, Entry> require(Connection connection, List<String> sortedEntities, boolean locking)
+      throws SQLException {
+    if (!isFence && !table.isReadable(connection)) {
+      throw new Unmigrated(table.name());
+    }
+    return table.entries(connection, sortedEntities, Detail.APPLIED, locking);
+  }
+
+  /**
+   * Adds to each row whether it has changed since it was applied. It needs no migration.
+   *
+   * @param digests of the rows as they are
+   */
+  List<HeldRow> judge(
+      Connection connection,
+      List<HeldRow> rows,
+      Map<String, RowDigest> digests,
+      IntFunction<String> nameOfColumn)
+      throws SQLException {
+    Map<String, Entry> entries =
+        migration(connection).isEmpty()
+            ? table.entries(connection, List.copyOf(digests.keySet()), Detail.APPLIED, false)
+            : Map.of();
+    List<HeldRow> judged = new ArrayList<>();
+    for (HeldRow row : rows) {
+      Entry entry = entries.get(row.getEntity());
+      Applied applied = entry == null ? null : Applied.at(row.getToken(), entry.detail());
+      RowDigest found = digests.get(row.getEntity());
+      HeldRow.Builder result = row.toBuilder().setSince(HeldRow.Since.UNRECORDED);
+      if (applied != null && found != null) {
+        Baseline baseline = Baseline.of(found, applied.row(), null);
+        baseline.changedColumns().stream()
+            .filter(place -> applied.row() != null && applied.row().covers(found, place))
+            .forEach(place -> result.addChangedColumns(nameOfColumn.apply(place)));
+        result.setSince(baseline.since());
+      }
+      judged.add(result.build());
+    }
+    return judged;
+  }
+}

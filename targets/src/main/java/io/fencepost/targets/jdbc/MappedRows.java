@@ -1,0 +1,162 @@
+package io.fencepost.targets.jdbc;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.RowDigest.Cell;
+import io.fencepost.targets.jdbc.TableSql.Row;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A mapped table's rows within one transaction. */
+final class MappedRows implements LockedRows {
+  private final class FoundRow implements Found {
+    private final String key;
+    private final @Nullable Row row;
+
+    FoundRow(String key, @Nullable Row row) {
+      this.key = key;
+      this.row = row;
+    }
+
+    @Override
+    public RowDigest digest() {
+      return row == null ? noRow() : digestOf(row);
+    }
+
+    @Override
+    public RowDigest digestWith(ByteString part) {
+      if (part.isEmpty()) {
+        return noRow();
+      }
+      List<JsonNode> values = fieldsOf(part);
+      for (int i = 0; row != null && i < values.size(); i++) {
+        if (!values.get(i).isMissingNode()
+            && table.columns().get(i).form().same(values.get(i), row.values().get(i))) {
+          values.set(i, row.values().get(i));
+        }
+      }
+      return digestOf(new Row(key, values));
+    }
+  }
+
+  private final TableSql table;
+  private final Layout layout;
+  private final List<JsonPointer> fields;
+  private final Set<String> adopting;
+  private final List<String> types;
+  private final String identity;
+  private final RowWriter writer;
+
+  /**
+   * @param adopting the quoted names of the columns that are being adopted
+   */
+  MappedRows(TableSql table, Layout layout, List<JsonPointer> fields, Set<String> adopting) {
+    this.table = table;
+    this.layout = layout;
+    this.fields = fields;
+    this.adopting = adopting;
+    types = table.columns().stream().map(Spelling::ofType).toList();
+    identity = layout.table() + layout.key() + table.key().prefix();
+    writer = new RowWriter(table, layout.table(), this::digestOf);
+  }
+
+  /** A row that the collation finds under another spelling is not the entity's. */
+  @Override
+  public void lock(List<String> entities, Visitor visitor) throws SQLException {
+    Set<String> unseen = new HashSet<>(entities);
+    table.lock(
+        table.key().keysOf(entities),
+        row -> {
+          String entity = table.key().prefix() + row.key();
+          if (unseen.remove(entity)) {
+            writer.noteHeld(row);
+            visitor.visit(entity, new FoundRow(row.key(), row));
+          }
+        });
+    for (String entity : unseen) {
+      String key = table.key().keyOf(entity);
+      visitor.visit(entity, new FoundRow(key == null ? "" : key, null));
+    }
+  }
+
+  @Override
+  public Map<String, RowDigest> write(List<Write> writes, Function<Write, Set<Integer>> spared)
+      throws SQLException {
+    for (List<Write> round : Rounds.of(writes)) {
+      writeRound(round, spared);
+    }
+    Map<String, RowDigest> byKey = writer.finish();
+    Map<String, RowDigest> written = new HashMap<>();
+    for (Write write : writes) {
+      String key = table.key().keyOf(write.getEntity());
+      written.put(write.getEntity(), byKey.getOrDefault(key, RowDigest.NO_ROW));
+    }
+    return written;
+  }
+
+  @Override
+  public String nameOfColumn(int place) {
+    return layout.columns().get(place);
+  }
+
+  @Override
+  public boolean isBeingAdopted(int place) {
+    return adopting.contains(nameOfColumn(place));
+  }
+
+  RowDigest noRow() {
+    return RowDigest.of(identity, List.of());
+  }
+
+  RowDigest digestOf(Row row) {
+    List<Cell> cells = new ArrayList<>();
+    for (int i = 0; i < types.size(); i++) {
+      String value = Spelling.of(table.columns().get(i).form(), row.values().get(i));
+      cells.add(Cell.of(nameOfColumn(i), types.get(i), row.key(), value));
+    }
+    return RowDigest.of(identity, cells);
+  }
+
+  /** A part that cannot be taken apart has no value that a column could hold. */
+  private List<JsonNode> fieldsOf(ByteString part) {
+    try {
+      return Fields.split(part, fields);
+    } catch (RejectedValue unreadable) {
+      return new ArrayList<>(Collections.nCopies(fields.size(), MissingNode.getInstance()));
+    }
+  }
+
+  /** Deletions go first, since they may free a unique value for the others. */
+  private void writeRound(List<Write> round, Function<Write, Set<Integer>> spared)
+      throws SQLException {
+    List<String> deletes = new ArrayList<>();
+    List<Row> rows = new ArrayList<>();
+    for (Write write : round) {
+      String key = table.key().keyOf(write.getEntity());
+      if (write.getValue().isEmpty()) {
+        if (key != null) {
+          deletes.add(key);
+        }
+      } else if (key == null) {
+        throw new RejectedValue(
+            "For %s, an entity's key must be %s.".formatted(layout.table(), table.key().rule()));
+      } else {
+        rows.add(new Row(key, Fields.split(write.getValue(), fields)));
+        writer.spare(key, spared.apply(write));
+      }
+    }
+    writer.delete(deletes);
+    writer.put(rows);
+  }
+}

@@ -1,0 +1,31 @@
+package io.fencepost.targets.jdbc;
+
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Write;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+
+/** What one transaction finds in a database's data, and does to it. */
+interface RowChanges {
+  /** The entities with a write that their data may stop. */
+  Set<String> doubted();
+
+  /** It need only be right for an entity with a first write, and without a token. */
+  boolean hasRow(String entity);
+
+  /** The answer to a write that has passed the fence, if it may not go on. */
+  default Optional<Answer> refusal(Write write, long heldToken) {
+    return Optional.empty();
+  }
+
+  /**
+   * Changes the data, and returns what is to be noted of each entity, if anything is.
+   *
+   * @param passed the writes that have advanced their tokens, each entity's in order
+   * @param withData those of them that are to change the data
+   */
+  SortedMap<String, Applied> write(List<Write> passed, List<Write> withData) throws SQLException;
+}

@@ -1,0 +1,91 @@
+package io.fencepost.targets.jdbc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a row holds in its mapped columns, as one hash for each. It names its table and its columns,
+ * so it still speaks for the other columns when one is mapped, renamed or given another type.
+ *
+ * <p>It is stored in the databases, so neither the hashes nor the encoding may ever change.
+ *
+ * @param cells in the order of the mapping. None, if there is no row
+ */
+record RowDigest(int table, List<Cell> cells) {
+  static final RowDigest NO_ROW = new RowDigest(0, List.of());
+
+  private static final int TYPE_BITS = 16;
+  private static final int CELL_BYTES = Integer.BYTES + Long.BYTES;
+
+  /**
+   * @param type the same for types that spell their values alike
+   * @param value 0 for NULL
+   */
+  record Cell(int column, int type, long value) {
+    /** The key is hashed too, so that a digest does not show which rows have the same value. */
+    static Cell of(String column, String type, String key, @Nullable String value) {
+      long hash = value == null ? 0 : hashOf(key + '\0' + value) >>> TYPE_BITS | 1;
+      return new Cell((int) hashOf(column), (char) hashOf(type), hash);
+    }
+
+    boolean isNull() {
+      return value == 0;
+    }
+
+    Cell holding(long otherValue) {
+      return new Cell(column, type, otherValue);
+    }
+  }
+
+  static RowDigest of(String table, List<Cell> cells) {
+    return new RowDigest((int) hashOf(table), cells);
+  }
+
+  /**
+   * @throws IllegalArgumentException unless {@link #encoded} made the text
+   */
+  static RowDigest decode(String text) {
+    ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(text));
+    if (bytes.remaining() % CELL_BYTES != Integer.BYTES) {
+      throw new IllegalArgumentException("That is no digest.");
+    }
+    int table = bytes.getInt();
+    List<Cell> cells = new ArrayList<>();
+    while (bytes.hasRemaining()) {
+      int column = bytes.getInt();
+      long both = bytes.getLong();
+      cells.add(new Cell(column, (char) both, both >>> TYPE_BITS));
+    }
+    return new RowDigest(table, cells);
+  }
+
+  String encoded() {
+    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + cells.size() * CELL_BYTES).putInt(table);
+    cells.forEach(it -> bytes.putInt(it.column).putLong(it.value << TYPE_BITS | it.type));
+    return Base64.getEncoder().withoutPadding().encodeToString(bytes.array());
+  }
+
+  boolean hasRow() {
+    return !cells.isEmpty();
+  }
+
+  /** Every column of a row that is missing counts as NULL. */
+  long valueAt(int place) {
+    return hasRow() ? cells.get(place).value : 0;
+  }
+
+  /** Whether it has the column that the other has in that place. */
+  boolean covers(RowDigest other, int place) {
+    return cells.stream().anyMatch(it -> it.column == other.cells.get(place).column);
+  }
+
+  private static long hashOf(String text) {
+    return Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong();
+  }
+}
