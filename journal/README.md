@@ -27,6 +27,8 @@ that it is arithmetic or somebody else's.
 | [Verify and resync](resync.md) | The queue tells behind from lagging exactly, if things are read in the order in which an update passes them. The command keeps the place |
 | [Importing](import.md) | A row is current for as long as its record has no part, so requests wait in front of the locks. Nine million rows in half a minute |
 | [Rows that were never adopted](unadopted-rows.md) | `previous = 0` cannot tell a new entity from an adopted one, so the leader marks first updates. After an override, only the databases know how far tokens had come |
+| [Reading a department's own tables](reading-statements.md) | `read` and `keys`, what the fence tells without them, and a founding that looks first |
+| [One parser for typed JSON](typed-json.md) | Why the options lost what followed a stray brace, and what strictness cost |
 | [Unknown parts](unknown-parts.md) | A third answer beside present and absent, so that an importing database that is away stops nobody who can do without it |
 | [Following shards](following.md) | A map that only grows, and clients that need the charter only for addresses |
 | [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |

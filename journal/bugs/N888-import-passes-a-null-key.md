@@ -1,4 +1,4 @@
-# N888. An import passes over a row whose key is `NULL` (open)
+# N888. An import passes over a row whose key is `NULL`
 
 **How it showed.** `import` ended with "every row is adopted", though such a row was neither adopted nor listed.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The listing of a mapped table's keys leaves `NULL` out, since no page can begin after it.
 
-**Still open.** No fix was built. No request can name such a row, so no read is wrong, and Fencepost never touches it.
+**Fix.** Before an import ends, it asks whether any key is `NULL`. If so, it lists that, and stays open. To fail the listing instead, as for an empty key, would also have stopped `verify` on tables that were imported long ago.
 
-**Test.** The case N888, which is expected to fail.
+**Cost.** One query for each import. A table in which some rows rightly have no key must be mapped through a view without them.
+
+**Test.** `ImportCommandTest.aRowWithoutAKeyKeepsTheImportOpen`, and the case N888.

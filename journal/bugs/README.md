@@ -245,7 +245,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N885. An import passed over rows when its keys got another order](N885-import-goes-on-in-another-order.md)
 - [N886. Resync runs `delete` for an entity that the backup has deleted already (open)](N886-resync-deletes-what-the-backup-lacks.md)
 - [N887. `database check` misses a sequence behind a function or a domain (open)](N887-check-misses-a-sequence-behind-a-function.md)
-- [N888. An import passes over a row whose key is `NULL` (open)](N888-import-passes-a-null-key.md)
+- [N888. An import passes over a row whose key is `NULL`](N888-import-passes-a-null-key.md)
 - [N889. Without a network card, a refused start said more than one line](N889-warning-without-a-network-card.md)
 - [N890. A backlog did not drain through MariaDB's second host](N890-backlog-behind-a-silent-host.md)
 - [N891. After a fail-over, a few failing entities stopped all others](N891-failing-entities-behind-a-silent-host.md)
