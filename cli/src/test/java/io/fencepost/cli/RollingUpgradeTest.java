@@ -5,7 +5,6 @@ import static io.fencepost.cli.TestCluster.eventually;
 import static io.fencepost.cli.TestCluster.patients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.fencepost.client.Fencepost;
 import io.fencepost.client.Options;
@@ -16,37 +15,30 @@ import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.PlacementChange;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The last version of the previous format founds a cluster, and this one takes its folders over,
- * node by node. That version is built from the repository's history, and without it the test is
- * skipped. Writers throw if any one update fails.
+ * The last version of an earlier format founds a cluster, and this one takes its folders over, node
+ * by node. That version is built from the repository's history, and without it the test is skipped.
+ * Writers throw if any one update fails.
  */
 class RollingUpgradeTest {
-  private static final String PREVIOUS = "cffc0f2";
-  private static final int LACKS_HISTORY = 3;
+  private static final String FORMAT_4 = "cffc0f2";
+  private static final String PREVIOUS = "37e73a2e";
   private static final List<String> DATABASES = List.of("records", "pharmacy");
 
   @TempDir Path folder;
-  private Path previousJars;
-  private LocalCluster cluster;
 
-  @BeforeEach
-  void foundWithThePreviousVersion() throws Exception {
-    CommandRun build = CommandRun.of(new ProcessBuilder("../lab/harness/earlier-build", PREVIOUS));
-    assumeFalse(build.exitCode() == LACKS_HISTORY, "No upgrade was tested. " + build.err());
-    previousJars = Path.of(build.assertSucceeded().out().strip());
-    previous("cluster", "up", "--port=0", "--databases=" + String.join(",", DATABASES))
-        .assertSucceeded();
-    cluster = LocalCluster.open(folder);
-  }
+  @SuppressWarnings("NullAway.Init")
+  private EarlierVersion previous;
+
+  @SuppressWarnings("NullAway.Init")
+  private LocalCluster cluster;
 
   @AfterEach
   void killWhatIsLeft() {
@@ -56,7 +48,21 @@ class RollingUpgradeTest {
   }
 
   @Test
+  void aLoadedClusterOfThePreviousFormatIsUpgraded() throws Exception {
+    upgradeFrom(PREVIOUS, oldNodes -> patients(12).forEach(it -> retry(it).assertSucceeded()));
+  }
+
+  @Test
   void aLoadedClusterIsUpgradedAndMeanwhileRefusesWhatOldNodesCouldNotFollow() throws Exception {
+    upgradeFrom(FORMAT_4, this::assertRefusedFor);
+  }
+
+  private void upgradeFrom(String commit, Consumer<String> besideOldNodes) throws Exception {
+    previous = EarlierVersion.of(commit);
+    previous
+        .run(folder, "cluster", "up", "--port=0", "--databases=" + String.join(",", DATABASES))
+        .assertSucceeded();
+    cluster = LocalCluster.open(folder);
     Audit audit = new Audit();
     Options patient = Options.DEFAULTS.withTimeout(PATIENCE);
     try (Fencepost client = Fencepost.builder(cluster.endpoints()).options(patient).connect()) {
@@ -65,9 +71,9 @@ class RollingUpgradeTest {
         long version = keyedPatch();
 
         upgrade("node-1", writers);
-        assertRefusedFor("node-2, node-3");
+        besideOldNodes.accept("node-2, node-3");
         upgrade("node-2", writers);
-        assertRefusedFor("node-3");
+        besideOldNodes.accept("node-3");
         assertThat(status().warnings()).anyMatch(it -> it.contains("Upgrade and start node-3,"));
         upgrade("node-3", writers);
         eventually().until(() -> status().format() == Formats.NEWEST);
@@ -113,7 +119,7 @@ class RollingUpgradeTest {
       eventually().until(() -> links.charter(last).getFormat() == Formats.NEWEST);
     }
     cluster.kill("node-3");
-    assertThat(previous("cluster", "start", "node-3").err())
+    assertThat(previous.run(folder, "cluster", "start", "node-3").err())
         .contains("The data folder has format " + Formats.NEWEST);
 
     patients(12).forEach(entity -> retry(entity).assertSucceeded());
@@ -138,12 +144,5 @@ class RollingUpgradeTest {
   private ClusterStatus status() {
     HttpNode node = new HttpNode(cluster.process("node-1"));
     return ClusterStatus.fromJson(node.send("GET", "/v1/status", "").ok().toString());
-  }
-
-  private CommandRun previous(Object... arguments) throws IOException, InterruptedException {
-    ProcessBuilder command = CommandRun.builder(arguments);
-    command.command().add("--dir=" + folder);
-    command.environment().put("CLASSPATH", previousJars + "/*");
-    return CommandRun.of(command);
   }
 }

@@ -4,7 +4,6 @@ import static io.fencepost.cli.TestCluster.PATIENCE;
 import static io.fencepost.cli.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -37,17 +36,14 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class StoppedByEarlierVersionTest {
   private static final String EARLIER = "cffc0f2";
-  private static final int LACKS_HISTORY = 3;
 
   @TempDir Path folder;
-  private Path earlierJars;
+  private EarlierVersion earlierVersion;
   private LocalCluster cluster;
 
   @BeforeEach
   void foundWithTheEarlierVersion() throws Exception {
-    CommandRun build = CommandRun.of(new ProcessBuilder("../lab/harness/earlier-build", EARLIER));
-    assumeFalse(build.exitCode() == LACKS_HISTORY, "No earlier folder was tested. " + build.err());
-    earlierJars = Path.of(build.assertSucceeded().out().strip());
+    earlierVersion = EarlierVersion.of(EARLIER);
     CommandRun.of(earlier("cluster", "up", "--port=0", "--shards=1", "--databases=records"))
         .assertSucceeded();
     cluster = LocalCluster.open(folder);
@@ -175,9 +171,6 @@ class StoppedByEarlierVersionTest {
   }
 
   private ProcessBuilder earlier(Object... arguments) throws IOException {
-    ProcessBuilder command = CommandRun.builder(arguments);
-    command.command().add("--dir=" + folder);
-    command.environment().put("CLASSPATH", earlierJars + "/*");
-    return command;
+    return earlierVersion.command(folder, arguments);
   }
 }

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
@@ -117,7 +119,9 @@ class ConsoleTest {
 
   private boolean showsAQueueWhileItLasts() {
     BooleanSupplier shown =
-        () -> page.text("#busiest tbody tr").matches("(?s).*patient/9 \\S+ 1 127.0.0.1:.*");
+        () ->
+            page.text("#busiest tbody tr").matches("(?s).*patient/9 \\S+ 1 127.0.0.1:.*")
+                && page.text("#findings").contains("Callers have been waiting for a lock");
     CompletableFuture<Long> waiter;
     boolean wasShown;
     try (Grant unused =
@@ -197,6 +201,19 @@ class ConsoleTest {
     page.photograph("no-majority");
 
     ward.cluster.up();
+    awaitWell();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"billing", "pharmacy"})
+  void aDatabaseThatGetsNoUpdatesIsShownAsDownToo(String database) {
+    ward.awaitDelivery();
+    ward.cluster.kill(database);
+    try {
+      awaitText("#verdict", database + " is down", "2 of 3 databases up");
+    } finally {
+      ward.cluster.start(database);
+    }
     awaitWell();
   }
 

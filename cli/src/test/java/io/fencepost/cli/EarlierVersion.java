@@ -1,0 +1,29 @@
+package io.fencepost.cli;
+
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The fencepost command of an earlier commit, built from the repository's history. */
+record EarlierVersion(Path jars) {
+  private static final int LACKS_HISTORY = 3;
+
+  /** Skips the test in a copy that lacks the history. */
+  static EarlierVersion of(String commit) throws IOException, InterruptedException {
+    CommandRun build = CommandRun.of(new ProcessBuilder("../lab/harness/earlier-build", commit));
+    assumeFalse(build.exitCode() == LACKS_HISTORY, "No upgrade was tested. " + build.err());
+    return new EarlierVersion(Path.of(build.assertSucceeded().out().strip()));
+  }
+
+  CommandRun run(Path cluster, Object... arguments) throws IOException, InterruptedException {
+    return CommandRun.of(command(cluster, arguments));
+  }
+
+  ProcessBuilder command(Path cluster, Object... arguments) {
+    ProcessBuilder command = CommandRun.builder(arguments);
+    command.command().add("--dir=" + cluster);
+    command.environment().put("CLASSPATH", jars + "/*");
+    return command;
+  }
+}

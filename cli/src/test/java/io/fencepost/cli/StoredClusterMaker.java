@@ -1,0 +1,215 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.StoredCluster.DATABASES;
+import static io.fencepost.cli.StoredCluster.ORIGIN;
+import static io.fencepost.cli.StoredCluster.PATIENTS;
+import static io.fencepost.cli.StoredCluster.shell;
+import static io.fencepost.cli.TestCluster.eventually;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.testbed.DatabaseServer;
+import io.fencepost.testbed.DatabaseServer.Kind;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Has an earlier version make a {@link StoredCluster}. {@code lab/fixtures/README.md} says how. */
+final class StoredClusterMaker {
+  private static final String TABLE =
+      "CREATE TABLE %s (id int PRIMARY KEY, n int, note varchar(40), CONSTRAINT sane CHECK (n < 100))";
+  private static final String MAPPING =
+      """
+      {"columns": {"table": "%s", "key_column": "id", "key_prefix": "patient/",
+                   "fields": {"n": "n", "note": "note"}}}""";
+  private static final String STATEMENT =
+      """
+      {"statements": {"write": "INSERT INTO charges VALUES (:entity, :value.n)"}}""";
+
+  private final EarlierVersion earlier;
+  private final DatabaseServer postgres;
+  private final DatabaseServer mariadb;
+  private final LocalCluster cluster;
+  private final HttpNode node;
+  private final ObjectNode told = JsonNodeFactory.instance.objectNode();
+
+  private StoredClusterMaker(StoredCluster stored, DatabaseServer postgres, DatabaseServer mariadb)
+      throws Exception {
+    this.postgres = postgres;
+    this.mariadb = mariadb;
+    earlier = EarlierVersion.of(stored.commit);
+    run("cluster", "up", "--port=" + stored.basePort, "--shards=2", "--databases=records,billing");
+    cluster = LocalCluster.open(ORIGIN);
+    node = new HttpNode(cluster.process("node-1"));
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    StoredCluster stored = StoredCluster.valueOf(arguments[0]);
+    Path servers = Files.createTempDirectory("fencepost-servers");
+    try (DatabaseServer postgres = stored.startServer(Kind.POSTGRES, servers);
+        DatabaseServer mariadb = stored.startServer(Kind.MARIADB, servers)) {
+      new StoredClusterMaker(stored, postgres, mariadb).make();
+      shell("tar", "-czf", stored.archive(), "--exclude=./logs/*", "-C", ORIGIN, ".");
+    } finally {
+      if (LocalCluster.existsIn(ORIGIN)) {
+        LocalCluster.open(ORIGIN).close();
+      }
+      shell("rm", "-rf", ORIGIN, servers);
+    }
+  }
+
+  private void make() throws Exception {
+    takeSnapshotsOften();
+    addRealDatabases();
+    updateAll("first");
+    awaitPending(0, DATABASES);
+    giveOneUpAndParkAnother("clinic");
+    giveOneUpAndParkAnother("ward");
+    commit(PATIENTS, "{\"records\": null, \"clinic\": null, \"ward\": null, \"lab\": null}");
+    awaitPending(0, List.of("records", "lab"));
+    eventually().until(() -> figure("clinic", "pending") == 2 && figure("ward", "pending") == 2);
+
+    cluster.kill("billing");
+    run("database", "pause", "lab");
+    updateAll("second");
+    run("shards", "split", "0", "--yes", "--wait");
+    updateAll("third");
+    overrideWithoutNode3();
+    awaitPending(0, List.of("records", "charges"));
+    postgres.kill();
+    updateAll("last");
+    awaitPending(0, List.of("records"));
+    // Long enough for most backlogs to leave memory. The very last updates stay there.
+    Thread.sleep(4_000);
+    StoredCluster.increment(node, 1, DATABASES, "very-last").ok();
+
+    for (int patient = 1; patient <= PATIENTS + 1; patient++) {
+      told.withObject("/records").set("" + patient, StoredCluster.read(node, patient).ok());
+    }
+    run("cluster", "down");
+    Files.writeString(ORIGIN.resolve("told.json"), told.toPrettyString());
+    dumpTables();
+  }
+
+  private void takeSnapshotsOften() throws Exception {
+    run("cluster", "down");
+    for (ClusterProcess process : cluster.nodes()) {
+      Path config = ORIGIN.resolve("config/" + process.name() + ".json");
+      String settings = "\"settings\" : {\"snapshot_bytes\": 16384}";
+      Files.writeString(config, Files.readString(config).replace("\"settings\" : { }", settings));
+    }
+    run("cluster", "up");
+  }
+
+  /** The last patient's rows are adopted, and never updated. */
+  private void addRealDatabases() throws Exception {
+    postgres.execute("CREATE TABLE charges (entity text, n int)");
+    add("charges", postgres, STATEMENT, "--fence-table=charges_fence");
+    addMapped("clinic", postgres);
+    addMapped("ward", mariadb);
+    run("database", "add", "lab", mariadb.url());
+  }
+
+  private void addMapped(String name, DatabaseServer server) throws Exception {
+    server.execute(
+        TABLE.formatted(name),
+        "INSERT INTO %s VALUES (1, 0, 'allergic to nuts'), (%d, 7, 'only adopted')"
+            .formatted(name, PATIENTS + 1));
+    add(name, server, MAPPING.formatted(name), "--import");
+    run("import", name);
+  }
+
+  private void add(String name, DatabaseServer server, String options, String flag)
+      throws Exception {
+    Path file = Files.writeString(ORIGIN.resolve(name + ".json"), options);
+    run("database", "add", name, server.url(), "--options=" + file, flag);
+  }
+
+  /** The last patient has only the first round, and then loses most parts. */
+  private void updateAll(String round) {
+    int last = round.equals("first") ? PATIENTS : PATIENTS - 1;
+    for (int patient = 1; patient <= last; patient++) {
+      JsonNode answer = StoredCluster.increment(node, patient, DATABASES, round).ok();
+      told.withObject("/receipts/" + round).set("" + patient, answer);
+    }
+  }
+
+  /** Patient 2 has an update given up. Patient 3 stays parked, with a later one behind it. */
+  private void giveOneUpAndParkAnother(String database) throws Exception {
+    String rejected = "{\"%s\": {\"n\": 500}}".formatted(database);
+    String sane = "{\"%s\": {\"n\": 1}}".formatted(database);
+    long token = commit(2, rejected);
+    eventually().until(() -> figure(database, "parked") == 1);
+    run("database", "give-up", database, "patient/2", "--token=" + token, "--reason=typo", "--yes");
+    commit(2, sane);
+    awaitPending(0, List.of(database));
+    commit(3, rejected);
+    commit(3, sane);
+    eventually().until(() -> figure(database, "parked") == 1);
+  }
+
+  private long commit(int patient, String parts) {
+    String key = "patient%2F" + patient;
+    return node.commit(key, node.lock(key), parts).ok().path("version").asLong();
+  }
+
+  private void overrideWithoutNode3() throws Exception {
+    cluster.kill("node-3");
+    cluster.kill("node-2");
+    run("cluster", "start", "node-2");
+    eventually().until(() -> cluster.status().at("/nodes/1/state").asText().equals("waiting"));
+    // A version that reads the databases' tokens first needs each of them.
+    run("cluster", "start", "billing");
+    run("nodes", "override-guard", "--yes");
+    cluster.kill("billing");
+    updateAll("overridden");
+    run("cluster", "start", "node-3");
+    eventually().until(() -> cluster.status().at("/nodes/2/state").asText().equals("up"));
+  }
+
+  private void dumpTables() throws Exception {
+    postgres.restart();
+    String url = "postgresql://fencepost@127.0.0.1:" + postgres.port() + "/hospital";
+    String statements =
+        shell("pg_dump", "--inserts", "--no-owner", url)
+            .lines()
+            .filter(line -> !line.startsWith("\\"))
+            .collect(Collectors.joining("\n"));
+    Files.writeString(ORIGIN.resolve("POSTGRES.sql"), statements);
+    Files.writeString(
+        ORIGIN.resolve("MARIADB.sql"),
+        shell(
+            "mariadb-dump",
+            "--no-defaults",
+            "--compact",
+            "--hex-blob",
+            "--host=127.0.0.1",
+            "--port=" + mariadb.port(),
+            "--user=fencepost",
+            "hospital"));
+  }
+
+  private void awaitPending(int updates, List<String> databases) {
+    eventually().until(() -> databases.stream().allMatch(it -> figure(it, "pending") == updates));
+  }
+
+  /** It is -1 while some shard does not answer. */
+  private long figure(String database, String name) {
+    return cluster
+        .status()
+        .path("databases")
+        .valueStream()
+        .filter(it -> it.path("name").asText().equals(database) && it.path("complete").asBoolean())
+        .mapToLong(it -> it.path(name).asLong())
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private void run(Object... arguments) throws Exception {
+    earlier.run(ORIGIN, arguments).assertSucceeded();
+  }
+}

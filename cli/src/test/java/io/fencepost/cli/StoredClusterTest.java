@@ -1,0 +1,164 @@
+package io.fencepost.cli;
+
+import static io.fencepost.cli.StoredCluster.DATABASES;
+import static io.fencepost.cli.StoredCluster.PATIENTS;
+import static io.fencepost.cli.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fencepost.core.state.Formats;
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.testbed.DatabaseServer;
+import io.fencepost.testbed.DatabaseServer.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Data folders and tables that earlier versions wrote open whole: records, receipts, backlogs and
+ * parked entities, after a split and an override.
+ */
+class StoredClusterTest {
+  @TempDir Path folder;
+  @TempDir Path servers;
+
+  @ParameterizedTest
+  @EnumSource
+  void nothingIsLostAndEveryKeptUpdateArrivesOnce(StoredCluster stored) throws Exception {
+    unpack(stored);
+    JsonNode told = new ObjectMapper().readTree(folder.resolve("told.json").toFile());
+    try (DatabaseServer postgres = load(stored.startServer(Kind.POSTGRES, servers));
+        DatabaseServer mariadb = load(stored.startServer(Kind.MARIADB, servers));
+        LocalCluster cluster = LocalCluster.open(folder)) {
+      cluster.up();
+      HttpNode node = new HttpNode(cluster.process("node-1"));
+      eventually().until(() -> status(cluster).format() == Formats.NEWEST);
+      assertThat(status(cluster).shards()).hasSize(3);
+
+      assertThatItAnswersAsBefore(node, told);
+      eventually()
+          .untilAsserted(
+              () -> {
+                assertThat(parked(cluster)).containsExactly("clinic patient/3", "ward patient/3");
+                assertThat(database(cluster, "lab").state()).isEqualTo("paused");
+                assertThat(database(cluster, "lab").pending()).isEqualTo(4 * (PATIENTS - 1) + 1);
+              });
+
+      postgres.execute("ALTER TABLE clinic DROP CONSTRAINT sane");
+      mariadb.execute("ALTER TABLE ward DROP CONSTRAINT sane");
+      succeed("retry", "clinic");
+      succeed("retry", "ward");
+      succeed("resume", "lab");
+      List<String> charges = new ArrayList<>();
+      List<String> rows = new ArrayList<>();
+      for (int patient = 1; patient <= PATIENTS + 1; patient++) {
+        JsonNode before = told.at("/records/" + patient);
+        JsonNode after = StoredCluster.increment(node, patient, DATABASES, "upgraded").ok();
+        assertThat(after.path("version").asLong()).isGreaterThan(before.path("version").asLong());
+        String entity = "patient/" + patient;
+        IntStream.rangeClosed(1, before.at("/parts/charges/n").asInt() + 1)
+            .forEach(n -> charges.add(entity + " " + n));
+        JsonNode part = before.at("/parts/clinic");
+        rows.add(patient + " " + (part.path("n").asInt() + 1) + " " + part.path("note").asText(""));
+      }
+      eventually()
+          .untilAsserted(
+              () ->
+                  assertThat(status(cluster).databases())
+                      .allMatch(it -> it.complete() && it.pending() == 0));
+
+      assertThat(query(postgres, "SELECT concat(entity, ' ', n) FROM charges"))
+          .containsExactlyInAnyOrderElementsOf(charges);
+      String select = "SELECT concat(id, ' ', n, ' ', coalesce(note, '')) FROM %s ORDER BY id";
+      assertThat(query(postgres, select.formatted("clinic"))).isEqualTo(rows);
+      assertThat(query(mariadb, select.formatted("ward"))).isEqualTo(rows);
+      DATABASES.forEach(name -> succeed("verify", name));
+      assertThat(status(cluster).alarms()).isEmpty();
+    }
+  }
+
+  private static void assertThatItAnswersAsBefore(HttpNode node, JsonNode told) {
+    for (Map.Entry<String, JsonNode> round : told.path("receipts").properties()) {
+      for (Map.Entry<String, JsonNode> receipt : round.getValue().properties()) {
+        int patient = Integer.parseInt(receipt.getKey());
+        JsonNode again = StoredCluster.increment(node, patient, DATABASES, round.getKey()).ok();
+        assertThat(again.path("version")).isEqualTo(receipt.getValue().path("version"));
+      }
+    }
+    for (int patient = 1; patient <= PATIENTS + 1; patient++) {
+      assertThat(StoredCluster.read(node, patient).ok()).isEqualTo(told.at("/records/" + patient));
+    }
+  }
+
+  /** Only the files that say how to start it are changed, and no data folder. */
+  private void unpack(StoredCluster stored) throws IOException, InterruptedException {
+    StoredCluster.shell("tar", "-xzf", stored.archive(), "--no-same-owner", "-C", folder);
+    try (Stream<Path> config = Files.list(folder.resolve("config"))) {
+      for (Path file : Stream.concat(config, Stream.of(folder.resolve("cluster.json"))).toList()) {
+        Files.writeString(
+            file,
+            Files.readString(file)
+                .replace(StoredCluster.ORIGIN.toString(), folder.toString())
+                .replace("-Xmx2048m", "-Xmx512m"));
+      }
+    }
+  }
+
+  private DatabaseServer load(DatabaseServer server) throws IOException, SQLException {
+    try (Connection connection =
+            DriverManager.getConnection(server.url() + "&allowMultiQueries=true");
+        Statement statement = connection.createStatement()) {
+      statement.execute(Files.readString(folder.resolve(server.kind() + ".sql")));
+    }
+    return server;
+  }
+
+  private void succeed(String command, String database) {
+    CommandRun.here("database", command, database, "--dir", folder).assertSucceeded();
+  }
+
+  private static ClusterStatus status(LocalCluster cluster) {
+    return ClusterStatus.fromJson(cluster.status().toString());
+  }
+
+  private static ClusterStatus.Database database(LocalCluster cluster, String name) {
+    return status(cluster).databases().stream()
+        .filter(it -> it.name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<String> parked(LocalCluster cluster) {
+    return status(cluster).databases().stream()
+        .flatMap(it -> it.parkedChains().stream().map(chain -> it.name() + " " + chain.entity()))
+        .sorted()
+        .toList();
+  }
+
+  private static List<String> query(DatabaseServer server, String sql) throws SQLException {
+    List<String> texts = new ArrayList<>();
+    try (Connection connection = server.connect();
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      while (rows.next()) {
+        texts.add(rows.getString(1));
+      }
+    }
+    return texts;
+  }
+}
