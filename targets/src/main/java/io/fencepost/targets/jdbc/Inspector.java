@@ -46,6 +46,8 @@ interface Inspector {
     return Map.of();
   }
 
+  KeyCatalogue keys();
+
   /** Those that an insert must name. */
   List<String> requiredColumns(Connection connection, String table) throws SQLException;
 }

@@ -190,6 +190,11 @@ final class MariaDbInspector implements Inspector {
   }
 
   @Override
+  public KeyCatalogue keys() {
+    return new MariaDbKeys();
+  }
+
+  @Override
   public List<String> requiredColumns(Connection connection, String table) throws SQLException {
     String sql =
         "SHOW COLUMNS FROM " + table + " WHERE `Null` = 'NO' AND `Default` IS NULL AND Extra = ''";

@@ -131,6 +131,11 @@ final class PostgresInspector implements Inspector {
   }
 
   @Override
+  public KeyCatalogue keys() {
+    return new PostgresKeys();
+  }
+
+  @Override
   public List<String> requiredColumns(Connection connection, String table) throws SQLException {
     String sql =
         """

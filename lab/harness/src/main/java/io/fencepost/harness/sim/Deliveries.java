@@ -67,8 +67,13 @@ final class Deliveries {
   void checkCommitted(Write write, boolean givenUp) {
     Write due = dueFor(write).write();
     Rule.ORDER.require(
-        write.equals(
-            givenUp ? due.toBuilder().clearValue().setKind(Write.Kind.TOKEN_ONLY).build() : due),
+        write.toBuilder()
+            .clearCouldBeOrdered()
+            .build()
+            .equals(
+                givenUp
+                    ? due.toBuilder().clearValue().setKind(Write.Kind.TOKEN_ONLY).build()
+                    : due),
         "%s was offered update %d with the wrong value or predecessor",
         database,
         write.getToken());

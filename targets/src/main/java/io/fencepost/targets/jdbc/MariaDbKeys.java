@@ -1,0 +1,145 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Each query names one table, so that the server opens no other. */
+final class MariaDbKeys implements KeyCatalogue {
+  /** A duplicate entry, a missing parent and a remaining child, each under its several codes. */
+  private static final Set<Integer> CONFLICTS =
+      Set.of(1062, 1169, 1586, 1761, 1762, 1216, 1452, 1217, 1451);
+
+  private static final String OF_TABLE = " table_schema = ? AND table_name = ?";
+
+  private static final String GENERATED =
+      """
+      SELECT LOWER(column_name) FROM information_schema.columns
+      WHERE (extra LIKE '%auto_increment%' OR column_default LIKE 'nextval(%' OR column_default LIKE 'uuid%(%') AND"""
+          + OF_TABLE;
+
+  private static final String UNIQUE =
+      """
+      SELECT index_name, GROUP_CONCAT(LOWER(column_name) ORDER BY seq_in_index)
+      FROM information_schema.statistics WHERE non_unique = 0 AND%s GROUP BY 1"""
+          .formatted(OF_TABLE);
+
+  private static final String FOREIGN =
+      """
+      SELECT constraint_name, GROUP_CONCAT(LOWER(column_name)), referenced_table_schema,
+        referenced_table_name, GROUP_CONCAT(LOWER(referenced_column_name))
+      FROM information_schema.key_column_usage
+      WHERE referenced_table_name IS NOT NULL AND%s GROUP BY 1, 3, 4"""
+          .formatted(OF_TABLE);
+
+  private static final String TRIGGERS =
+      """
+      SELECT action_statement FROM information_schema.triggers
+      WHERE event_object_schema = ? AND event_object_table = ? AND action_statement IS NOT NULL""";
+
+  private static final String VIEW =
+      "SELECT view_definition FROM information_schema.views WHERE" + OF_TABLE;
+
+  private static final String ROUTINES =
+      """
+      SELECT routine_schema, routine_name, routine_definition FROM information_schema.routines
+      WHERE routine_schema = ? AND routine_name IN (%s)""";
+
+  private static final String PARAMETERS =
+      """
+      SELECT parameter_name FROM information_schema.parameters
+      WHERE specific_schema = ? AND specific_name = ? AND ordinal_position > 0
+      ORDER BY ordinal_position""";
+
+  @Override
+  public Optional<Table> table(Connection connection, Name given) throws SQLException {
+    Name name = new Name(schemaOr(connection, given.schema()), given.name());
+    List<String> which = List.of(name.schema(), name.name());
+    List<String> generated = Sql.query(connection, GENERATED, which, row -> row.getString(1));
+    List<Key> keys = new ArrayList<>();
+    keys.addAll(
+        Sql.query(
+            connection,
+            UNIQUE,
+            which,
+            row ->
+                new Key(
+                    name,
+                    row.getString(1),
+                    listAt(row, 2),
+                    null,
+                    List.of(),
+                    !Collections.disjoint(listAt(row, 2), generated),
+                    "")));
+    keys.addAll(
+        Sql.query(
+            connection,
+            FOREIGN,
+            which,
+            row ->
+                new Key(
+                    name,
+                    row.getString(1),
+                    listAt(row, 2),
+                    new Name(row.getString(3), row.getString(4)),
+                    listAt(row, 5),
+                    false,
+                    "")));
+    return Optional.of(
+        new Table(
+            name,
+            keys,
+            Sql.query(connection, TRIGGERS, which, row -> row.getString(1)),
+            keys.isEmpty() ? Sql.text(connection, VIEW, which.toArray()) : ""));
+  }
+
+  @Override
+  public List<Routine> routines(Connection connection, List<Name> names) throws SQLException {
+    List<Routine> found = new ArrayList<>();
+    for (String schema : names.stream().map(Name::schema).distinct().toList()) {
+      List<String> arguments = Lists.newArrayList(schemaOr(connection, schema));
+      names.stream()
+          .filter(it -> it.schema().equals(schema))
+          .map(Name::name)
+          .forEach(arguments::add);
+      for (Routine routine :
+          Sql.query(
+              connection,
+              ROUTINES.formatted(Sql.repeat("?", arguments.size() - 1)),
+              arguments,
+              row ->
+                  new Routine(
+                      new Name(row.getString(1), row.getString(2)),
+                      List.of(),
+                      Objects.toString(row.getString(3), "")))) {
+        List<String> which = List.of(routine.name().schema(), routine.name().name());
+        List<String> parameters = Sql.query(connection, PARAMETERS, which, row -> row.getString(1));
+        found.add(new Routine(routine.name(), parameters, routine.body()));
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public boolean isConflict(SQLException rejection) {
+    return Throwables.getCausalChain(rejection).stream()
+        .anyMatch(it -> it instanceof SQLException sql && CONFLICTS.contains(sql.getErrorCode()));
+  }
+
+  private static String schemaOr(Connection connection, String schema) throws SQLException {
+    return schema.isEmpty() ? Sql.text(connection, "SELECT DATABASE()") : schema;
+  }
+
+  private static List<String> listAt(ResultSet row, int column) throws SQLException {
+    return Splitter.on(',').splitToList(Objects.toString(row.getString(column), ""));
+  }
+}
