@@ -10,6 +10,10 @@
   <artifactId>fencepost-cli</artifactId>
   <description>The fencepost command, and the tests that run it on real processes.</description>
 
+  <properties>
+    <test.notes>off</test.notes>
+  </properties>
+
   <dependencies>
     <!-- Named here, because the client brings it without gRPC. -->
     <dependency>
@@ -56,6 +60,10 @@
         <configuration>
           <!-- Each test class runs a cluster of its own: one at a time for every four cores. -->
           <forkCount>0.25C</forkCount>
+          <!-- A restart in a test is then one after a reboot. Tests of the notes turn them on. -->
+          <environmentVariables>
+            <FENCEPOST_NOTES>${test.notes}</FENCEPOST_NOTES>
+          </environmentVariables>
           <!-- So that torture, which is the longest, does not begin last. -->
           <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>

@@ -10,6 +10,10 @@
   <artifactId>fencepost-node</artifactId>
   <description>The server around core: replication, storage, delivery and the API.</description>
 
+  <properties>
+    <test.notes>off</test.notes>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.fencepost</groupId>
@@ -86,6 +90,10 @@
         <configuration>
           <!-- Many test classes run several nodes, and mostly wait for them. -->
           <forkCount>0.2C</forkCount>
+          <!-- A restart in a test is then one after a reboot. Tests of the notes turn them on. -->
+          <environmentVariables>
+            <FENCEPOST_NOTES>${test.notes}</FENCEPOST_NOTES>
+          </environmentVariables>
         </configuration>
       </plugin>
     </plugins>

@@ -1,5 +1,5 @@
 """Drives Fencepost from outside, through its command and its HTTP API only. Shares no code with the rest of the project."""
-import http.client, json, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time
+import glob, http.client, json, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote, urlsplit
 
@@ -41,6 +41,12 @@ def eventually(what, probe, seconds=30):
     return result
 
 
+def forget_notes(*data_folders: str) -> None:
+    for link in glob.glob(f"{os.environ.get('FENCEPOST_NOTES') or '/dev/shm'}/fencepost-{os.getuid()}/*/data"):
+        if os.readlink(link) in map(os.path.abspath, data_folders):
+            shutil.rmtree(os.path.dirname(link))
+
+
 class Cluster:
     def __init__(self, databases="records,pharmacy,billing", *options):
         self.databases, self.options, self.dir = databases, options, tempfile.mkdtemp(prefix="case-")
@@ -76,6 +82,18 @@ class Cluster:
         for name in names:
             self.signal(name, signal.SIGKILL)
         time.sleep(0.5)
+
+    def data(self, name: str) -> str:
+        return self.find(name)["data"]
+
+    def forget(self, *names: str) -> None:
+        """Deletes the notes of stopped nodes, as a reboot or a power cut does."""
+        forget_notes(*map(self.data, names))
+
+    def reboot(self, *names: str) -> None:
+        """It leaves them stopped."""
+        self.kill(*names)
+        self.forget(*names)
 
     def start(self, *names):
         for name in names:

@@ -26,6 +26,7 @@ import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.FenceOwner;
+import io.fencepost.targets.rocks.NoteFolder;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -231,6 +232,7 @@ public final class Node implements Host, AutoCloseable {
             config.policy(),
             usages::ownerOf,
             shardsFolder,
+            NoteFolder.prepare(NoteFolder.place(), config.data()),
             health,
             founding,
             config.settings(),

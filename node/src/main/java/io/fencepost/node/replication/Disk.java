@@ -7,7 +7,10 @@ enum Disk {
    * has had nothing to lose.
    */
   NEW,
-  /** Found empty or damaged at a start, and the replica has not reached its floor since. */
+  /**
+   * Found empty, damaged or behind its note at a start, and the replica has not reached its floor
+   * since.
+   */
   LOST,
   /** Nothing is known against it. It may still be an old copy. */
   KEPT

@@ -42,6 +42,7 @@ final class EntryStore implements LogStorage {
   private final Configurations configurations;
   private final Activity writing = new Activity();
   private final EntryReads reads = new EntryReads();
+  private volatile ReplicaNote note = ReplicaNote.none();
   private volatile Mark end;
 
   /**
@@ -69,12 +70,17 @@ final class EntryStore implements LogStorage {
       throw e;
     }
     engineIndexesAtStart.forEach(index -> noteConfiguration(requireNonNull(getEntry(index))));
-    end = readEnd();
+    end = readEndAt(getLastLogIndex());
   }
 
   /** The last synced entry, with no term. It touches no file, so it outlives {@link #close}. */
   Mark end() {
     return end;
+  }
+
+  void keep(ReplicaNote note) {
+    this.note = note;
+    note.logEndsAt(end);
   }
 
   Activity writing() {
@@ -85,8 +91,8 @@ final class EntryStore implements LogStorage {
     return reads;
   }
 
-  private Mark readEnd() {
-    LogEntry last = getEntry(getLastLogIndex());
+  private Mark readEndAt(long index) {
+    LogEntry last = getEntry(index);
     return last == null ? Mark.ORIGIN : endAt(last);
   }
 
@@ -161,13 +167,18 @@ final class EntryStore implements LogStorage {
   }
 
   private void append(List<LogEntry> entries) throws IOException {
+    Mark next = entries.isEmpty() ? end : endAt(entries.get(entries.size() - 1));
+    note.logWillEndAt(next);
     entries.forEach(this::noteConfiguration);
     log.append(entries.stream().map(EntryStore::toRecord).toList());
     writing.begin(); // Two slow syncs are not one that is stuck.
     syncedEnd.write(log.syncedEnd());
-    if (!entries.isEmpty()) {
-      end = endAt(entries.get(entries.size() - 1));
-    }
+    moveEndTo(next);
+  }
+
+  private void moveEndTo(Mark synced) {
+    note.logEndsAt(synced);
+    end = synced;
   }
 
   @Override
@@ -192,8 +203,10 @@ final class EntryStore implements LogStorage {
     return write(
         "Could not cut the log",
         () -> {
+          Mark next = firstIndex < nextIndex ? readEndAt(nextIndex - 1) : Mark.ORIGIN;
+          note.logWillEndAt(next);
           log.keep(firstIndex, nextIndex);
-          end = readEnd();
+          moveEndTo(next);
           configurations.dropFrom(nextIndex);
         });
   }

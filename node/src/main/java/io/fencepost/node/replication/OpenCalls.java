@@ -31,13 +31,15 @@ final class OpenCalls implements Wire.Receiver {
   private static final Duration UNANSWERED = Duration.ofSeconds(6);
 
   final Wire wire;
+  private final Beats beats;
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final AtomicLong numbers = new AtomicLong();
   private volatile @Nullable ReplicaMark beat;
   private long answeredNanos = System.nanoTime();
   private long sweptNanos = System.nanoTime();
 
-  OpenCalls(Wire wire) {
+  OpenCalls(Wire wire, Beats beats) {
+    this.beats = beats;
     this.wire = wire;
   }
 
@@ -67,7 +69,7 @@ final class OpenCalls implements Wire.Receiver {
   @Override
   public void received(long number, Message answer) {
     if (number == PeerServer.BEAT) {
-      beat = answer instanceof ReplicaMark mark ? mark : ReplicaMark.getDefaultInstance();
+      hear(answer instanceof ReplicaMark mark ? mark : ReplicaMark.getDefaultInstance());
       return;
     }
     answeredNanos = System.nanoTime();
@@ -76,6 +78,16 @@ final class OpenCalls implements Wire.Receiver {
       call.callback().complete(answer, null);
     } else if (call != null) {
       complete(call, answer, null);
+    }
+  }
+
+  /** Both ends so check a beat before the first call. */
+  private void hear(ReplicaMark latest) {
+    if (beats.accept(latest)
+        && (latest.getSender() == 0 || wire.send(PeerServer.BEAT, beats.own()))) {
+      beat = latest;
+    } else {
+      wire.close();
     }
   }
 

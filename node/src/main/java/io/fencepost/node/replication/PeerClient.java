@@ -93,6 +93,7 @@ class PeerClient implements RpcClient {
   private volatile @Nullable ReplicaFolder fetchingInto;
   private volatile BooleanSupplier silent = () -> false;
   private volatile Consumer<Endpoint> turnedAway = peer -> {};
+  private volatile Beats beats = Beats.EMPTY;
   private volatile AllowedHosts hosts = AllowedHosts.ANY;
   private volatile Optional<Tls> tls = Optional.empty();
   private volatile @Nullable ReplicatorGroup replicators;
@@ -140,6 +141,10 @@ class PeerClient implements RpcClient {
   void connectOnlyTo(AllowedHosts allowed, Optional<Tls> tls) {
     this.tls = tls;
     hosts = allowed;
+  }
+
+  void exchange(Beats beats) {
+    this.beats = beats;
   }
 
   /** The listener gets the index of the snapshot's last entry, and must not block. */
@@ -260,7 +265,7 @@ class PeerClient implements RpcClient {
       if (Boolean.FALSE.equals(reached.put(peer, true))) {
         LOG.info("The replication connection to {} is back", peer);
       }
-      OpenCalls calls = new OpenCalls(new Wire(socket, seal));
+      OpenCalls calls = new OpenCalls(new Wire(socket, seal), beats);
       serve(route, calls);
       return calls.hasHeard() ? Ending.LOST : Ending.TURNED_AWAY;
     } catch (IOException e) {

@@ -41,13 +41,16 @@ final class PeerRequests implements Wire.Receiver {
   private final Executor handlers;
   private final Function<ReplicaCall, Optional<ReplicaMark>> answer;
   private final Consumer<String> leaderHeard;
+  private final Beats beats;
   private final Appends appends = new Appends();
 
   PeerRequests(
       Wire wire,
       Executor handlers,
       Function<ReplicaCall, Optional<ReplicaMark>> answer,
-      Consumer<String> leaderHeard) {
+      Consumer<String> leaderHeard,
+      Beats beats) {
+    this.beats = beats;
     this.wire = wire;
     this.handlers = handlers;
     this.answer = answer;
@@ -56,6 +59,12 @@ final class PeerRequests implements Wire.Receiver {
 
   @Override
   public void received(long call, Message request) {
+    if (call == PeerServer.BEAT && request instanceof ReplicaMark beat) {
+      if (!beats.accept(beat)) {
+        wire.close();
+      }
+      return;
+    }
     Reply reply = new Reply(wire, call);
     if (request instanceof AppendEntriesRequest
         || (request instanceof ReplicaCall own

@@ -29,7 +29,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +58,7 @@ final class PeerServer implements AutoCloseable {
   private final Optional<Tls> tls;
   private final Function<ReplicaCall, Optional<ReplicaMark>> answer;
   private final Consumer<String> leaderHeard;
-  private final Supplier<ReplicaMark> beat;
+  private final Beats beats;
   private final ServerSocketChannel port;
   private final Thread acceptor = new Thread(this::acceptAll, "replication-accept");
   private final Set<Wire> wires = ConcurrentHashMap.newKeySet();
@@ -69,7 +68,7 @@ final class PeerServer implements AutoCloseable {
   private final ExecutorService handlers = newPool("replication-call-", MOST_HANDLERS);
 
   /** Not the wires' own threads: one that waits for the disk is no reason to drop its wire. */
-  private final ScheduledExecutorService beats =
+  private final ScheduledExecutorService pulse =
       Executors.newSingleThreadScheduledExecutor(new NamedThreadFactory("replication-beat-", true));
 
   /**
@@ -81,8 +80,8 @@ final class PeerServer implements AutoCloseable {
       Optional<Tls> tls,
       Function<ReplicaCall, Optional<ReplicaMark>> answer,
       Consumer<String> leaderHeard,
-      Supplier<ReplicaMark> beat) {
-    this.beat = beat;
+      Beats beats) {
+    this.beats = beats;
     this.address = address;
     this.tls = tls;
     this.answer = answer;
@@ -91,7 +90,7 @@ final class PeerServer implements AutoCloseable {
     NodeManager.getInstance().addAddress(address);
     acceptor.setDaemon(true);
     acceptor.start();
-    beats.scheduleWithFixedDelay(this::tendWires, BEAT_MS, BEAT_MS, TimeUnit.MILLISECONDS);
+    pulse.scheduleWithFixedDelay(this::tendWires, BEAT_MS, BEAT_MS, TimeUnit.MILLISECONDS);
   }
 
   private void tendWires() {
@@ -117,7 +116,7 @@ final class PeerServer implements AutoCloseable {
 
   /** It also ends, once TCP gives up, the wire of a peer that lost its power and closed nothing. */
   private void beat(Wire wire) {
-    wire.send(BEAT, beat.get());
+    wire.send(BEAT, beats.own());
   }
 
   private static ThreadPoolExecutor newPool(String name, int mostThreads) {
@@ -185,7 +184,7 @@ final class PeerServer implements AutoCloseable {
         wire.close();
       }
       beat(wire);
-      wire.serve(new PeerRequests(wire, handlers, answer, leaderHeard));
+      wire.serve(new PeerRequests(wire, handlers, answer, leaderHeard, beats));
     } finally {
       wires.remove(wire);
     }
@@ -198,7 +197,7 @@ final class PeerServer implements AutoCloseable {
     // The port is free only once that thread has left it.
     Uninterruptibles.joinUninterruptibly(acceptor);
     wires.forEach(Wire::close);
-    beats.shutdown();
+    pulse.shutdown();
     wireThreads.shutdown();
     handlers.shutdown();
   }

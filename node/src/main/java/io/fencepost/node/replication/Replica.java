@@ -34,6 +34,7 @@ final class Replica implements ReplicatedLog {
 
   private final Group group;
   private final ReplicaFolder folder;
+  private final ReplicaNote note;
   private final ReplicaStorage storage;
   private final RestartGuard guard;
   private final Leadership leadership;
@@ -74,6 +75,7 @@ final class Replica implements ReplicatedLog {
   Replica(
       Group group,
       ReplicaFolder folder,
+      ReplicaNote note,
       LogListener listener,
       RateLimiter copyLimit,
       Executor steps,
@@ -82,12 +84,13 @@ final class Replica implements ReplicatedLog {
       throws IOException {
     this.group = group;
     this.folder = folder;
+    this.note = note;
     Participation part = new Participation(group.shard(), health.latch());
     participation = part;
     CopyPace pace = new CopyPace(copyLimit, group, folder, () -> part.bytesForCopy(health.room()));
     NodeOptions options = Engine.options(folder, pace);
     options.setInitialConf(folder.founders().toConfiguration());
-    storage = new ReplicaStorage(folder, options.getRaftOptions());
+    storage = new ReplicaStorage(folder, options.getRaftOptions(), note);
     guard =
         new RestartGuard(
             group.self(),
@@ -104,7 +107,7 @@ final class Replica implements ReplicatedLog {
     leaderCalls = new LeaderCalls(group, node, leadership, quorums, storage, machine);
     answers = new Answers(group, node, guard, folder, storage);
     try {
-      armGuard(start);
+      new Arming(group, folder, storage, note, guard).arm(start, answers);
     } catch (IOException | RuntimeException e) {
       storage.close();
       throw e;
@@ -136,27 +139,9 @@ final class Replica implements ReplicatedLog {
   }
 
   /** Call it before the first tick, which makes the first connection. */
-  void connectOnlyTo(AllowedHosts hosts, Optional<Tls> tls) {
+  void connectOnlyTo(AllowedHosts hosts, Optional<Tls> tls, Beats beats) {
+    client.exchange(beats);
     client.connectOnlyTo(hosts, tls);
-  }
-
-  /** Before JRaft starts, which is when a sole voter elects itself. */
-  private void armGuard(Start start) throws IOException {
-    folder.judgeDisk(storage.syncedMark().logIndex() == 0);
-    storage.voteForSelfOnlyIf(group.self(), guard::mayVoteFor);
-    folder.floorOfRebuild().ifPresent(floor -> guard.recall(floor.merge(storage.syncedMark())));
-    if (start.markBeforeLoss() != null) {
-      guard.recall(start.markBeforeLoss());
-    }
-    if (start.founding()) {
-      guard.founding();
-    }
-    if (start.guarded()) {
-      guard.askIfAlone(group.wishedVoters());
-      guard.hear(group.self(), answers.fromDisk());
-    } else {
-      guard.waive();
-    }
   }
 
   private void start(NodeOptions options) throws IOException {
@@ -336,6 +321,7 @@ final class Replica implements ReplicatedLog {
       if (!close()) {
         throw new IOException("It does not stop");
       }
+      note.delete();
       return removal.carryOut(group.self(), answers.fromDisk(), !guard.isWaiting(), folder);
     } catch (IOException e) {
       throw folder.stop("Could not delete a removed replica", e);

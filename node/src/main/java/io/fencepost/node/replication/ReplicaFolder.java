@@ -137,6 +137,17 @@ final class ReplicaFolder {
     mark(REBUILDING);
   }
 
+  /**
+   * For a disk that is known to be an old copy, which it must still know after a reboot.
+   *
+   * @param recalled bounds all that the replica has promised
+   */
+  void markOld(Mark recalled) throws IOException {
+    Mark known = recalled.merge(floorOfRebuild().orElse(Mark.ORIGIN));
+    MarkFile.write(root.resolve(REBUILDING), known.toMessage(Disk.LOST).build());
+    disk = Disk.LOST;
+  }
+
   /** So that a crash of all nodes in mid-rebuild needs no operator. */
   void noteFloorIfRebuilding(Mark floor) {
     try {

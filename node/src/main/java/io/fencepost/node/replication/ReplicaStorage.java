@@ -20,12 +20,13 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
   private final EntryStore log;
   private final CheckedSnapshots snapshots;
   private final Configurations configurations = new Configurations();
+  private final ReplicaNote note;
   private volatile Mark snapshotEnd;
 
   /**
    * @throws DamagedDataException if the files are not what was written
    */
-  ReplicaStorage(ReplicaFolder folder, RaftOptions options) throws IOException {
+  ReplicaStorage(ReplicaFolder folder, RaftOptions options, ReplicaNote note) throws IOException {
     if (folder.isMarkedDamaged()) {
       throw new DamagedDataException("damage was found before the last stop");
     }
@@ -40,6 +41,10 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
       // Only now, because a vote without a log would pass for damage.
       vote.setTerm(snapshotEnd.logTerm());
     }
+    this.note = note;
+    vote.keep(note);
+    log.keep(note);
+    note.snapshotEndsAt(snapshotEnd);
   }
 
   /** How far a damaged replica had come, if its vote and its log are sound and can tell. */
@@ -101,7 +106,9 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
   /** Called once the snapshot is synced. */
   synchronized void snapshotStored(SnapshotMeta snapshot) {
     configurations.settle(snapshot);
-    snapshotEnd = snapshotEnd.merge(CheckedSnapshots.endOf(snapshot));
+    Mark end = snapshotEnd.merge(CheckedSnapshots.endOf(snapshot));
+    note.snapshotEndsAt(end);
+    snapshotEnd = end;
   }
 
   long snapshotBytes() {

@@ -62,6 +62,8 @@ public final class Replication implements AutoCloseable {
   private final Member self;
   private final ConnectionPolicy policy;
   private final Health health;
+  private final Notes notes;
+  private final Echoes echoes;
   private final Map<String, Replica> replicasByGroup = new ConcurrentHashMap<>();
   private final Map<String, ReplicaMark> tombstonesByGroup = new ConcurrentHashMap<>();
   private final RateLimiter copyLimit = CopyPace.newLimit();
@@ -78,25 +80,39 @@ public final class Replication implements AutoCloseable {
   private final PeerServer server;
 
   private Replication(
-      Charter charter, Member self, String listenHost, ConnectionPolicy policy, Health health) {
+      Charter charter,
+      Member self,
+      String listenHost,
+      ConnectionPolicy policy,
+      Health health,
+      Optional<Path> noteFolder) {
     this.policy = policy;
     this.health = health;
     this.roster = new Roster(charter);
     this.self = self;
+    notes = Notes.open(noteFolder, roster.fingerprintOf(Roster.addressOf(self)));
+    health.latch().whenTripped(notes::vouchForNothing);
+    echoes = new Echoes(roster, Roster.addressOf(self), notes, health.latch());
     Endpoint address = Group.peer(Roster.addressOf(self)).getEndpoint();
     this.server =
         new PeerServer(
-            address, listenHost, policy.tls(), this::answer, this::wantUnlessOpen, roster::beat);
+            address, listenHost, policy.tls(), this::answer, this::wantUnlessOpen, echoes);
   }
 
   /**
    * Listens on that host, at the port of the member's replication address.
    *
+   * @param noteFolder in memory, and this node's alone. Without one, every start is guarded.
    * @throws UncheckedIOException if the port is in use
    */
   public static Replication start(
-      Charter charter, Member self, String listenHost, ConnectionPolicy policy, Health health) {
-    return new Replication(charter, self, listenHost, policy, health);
+      Charter charter,
+      Member self,
+      String listenHost,
+      ConnectionPolicy policy,
+      Health health,
+      Optional<Path> noteFolder) {
+    return new Replication(charter, self, listenHost, policy, health, noteFolder);
   }
 
   /** Whether a replica can start at that address, and be known to the others by it. */
@@ -216,11 +232,12 @@ public final class Replication implements AutoCloseable {
       throws IOException {
     // From here on only the replica can tell whether its tombstone still holds.
     tombstonesByGroup.remove(group.id());
-    return new Replica(group, folder, listener, copyLimit, ticker, health, start);
+    return new Replica(
+        group, folder, notes.ofGroup(group.shard()), listener, copyLimit, ticker, health, start);
   }
 
   private Replica run(Group group, Replica replica, Path folder, LogListener listener) {
-    replica.connectOnlyTo(policy.hosts(), policy.tls());
+    replica.connectOnlyTo(policy.hosts(), policy.tls(), echoes);
     replicasByGroup.put(group.id(), replica);
     server.makeRoomFor(replicasByGroup.size());
     ticker.execute(

@@ -16,7 +16,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Distrusts the disk after every start, since an old disk looks like a good one.
+ * Distrusts the disk after every start, since an old disk looks like a good one, unless the {@link
+ * ReplicaNote} vouches for it.
  *
  * <p>Whatever this replica promised and forgot, a vote or an acknowledgement, it promised to
  * another replica, which had the term and the entry first. So the marks of <em>all</em> the others
@@ -34,6 +35,9 @@ final class RestartGuard {
   private static final long LEAST_SKIPPED_TERMS = Shard.FORGOTTEN_TERMS;
   private static final long RANDOM_TERMS = 300_000;
 
+  /** All that a guard must remember once it has a floor. */
+  record Standing(Mark floor, long firstFloorIndex, long firstUnusedTerm) {}
+
   private final String self;
   private final Consumer<Mark> beforeFloor;
   private final Survey survey = new Survey();
@@ -46,6 +50,7 @@ final class RestartGuard {
   private Set<String> idleBefore = Set.of();
   private Set<String> idleInLastRound = Set.of();
   private Predicate<Mark> databasesAllow = best -> true;
+  private Consumer<Standing> note = standing -> {};
   private List<String> lostBesideDoubted = List.of();
   private @Nullable Mark markBeforeLoss;
   private long firstFloorIndex = Long.MAX_VALUE;
@@ -74,6 +79,11 @@ final class RestartGuard {
   /** While a majority is in doubt, the best log must pass that test too. */
   synchronized void consult(Predicate<Mark> databasesAllow) {
     this.databasesAllow = databasesAllow;
+  }
+
+  /** It hears of each floor before the replica goes by that. */
+  synchronized void noteIn(Consumer<Standing> note) {
+    this.note = note;
   }
 
   /** This start founds the cluster, so there is no earlier one whose disk could have come back. */
@@ -151,7 +161,19 @@ final class RestartGuard {
 
   private void take(Mark first) {
     beforeFloor.accept(first);
-    floor = first;
+    setFloor(first);
+  }
+
+  private void setFloor(Mark next) {
+    note.accept(new Standing(next, firstFloorIndex, firstUnusedTerm));
+    floor = next;
+  }
+
+  /** The disk has forgotten nothing, so the replica goes on as after a pause. */
+  synchronized void resume(Standing before, Mark disk) {
+    firstFloorIndex = Math.max(before.firstFloorIndex(), disk.logIndex());
+    firstUnusedTerm = before.firstUnusedTerm();
+    take(before.floor());
   }
 
   /** Rule first_founding_needs_no_guard: a replica made just now has promised nothing. */
@@ -186,7 +208,9 @@ final class RestartGuard {
 
   private boolean tooManyDisksAreLost() {
     boolean nothingMissing = markBeforeLoss != null && !heard.logIsBehind(markBeforeLoss);
-    return lostDisks.contains(self) && !nothingMissing && lostVoters().size() >= 2;
+    return lostDisks.contains(self)
+        && !nothingMissing
+        && (lostVoters().size() >= 2 || survey.voters().equals(Set.of(self)));
   }
 
   private Set<String> lostVoters() {
@@ -225,9 +249,10 @@ final class RestartGuard {
     if (best.logIndex() == 0 && heard.logIndex() > 0) {
       return false;
     }
-    take(best.merge(leapFrom(heard.term())));
+    Mark leapt = best.merge(leapFrom(heard.term()));
     firstFloorIndex = best.logIndex();
-    firstUnusedTerm = floor().term();
+    firstUnusedTerm = leapt.term();
+    take(leapt);
     return true;
   }
 
@@ -236,9 +261,10 @@ final class RestartGuard {
     if (!lowerTo(overridden)) {
       return false;
     }
-    floor = floor().merge(leapFrom(Math.max(floor().term(), overridden.term())));
+    Mark leapt = floor().merge(leapFrom(Math.max(floor().term(), overridden.term())));
     firstFloorIndex = Math.min(firstFloorIndex, overridden.logIndex());
-    firstUnusedTerm = floor().term();
+    firstUnusedTerm = leapt.term();
+    setFloor(leapt);
     return true;
   }
 
@@ -285,10 +311,10 @@ final class RestartGuard {
    */
   synchronized boolean lowerTo(Mark later) {
     Mark known = floor;
-    if (known == null || later.logIndex() == 0 || !later.logIsBehind(known)) {
+    if (known == null || closed || later.logIndex() == 0 || !later.logIsBehind(known)) {
       return false;
     }
-    floor = new Mark(known.term(), later.logTerm(), later.logIndex());
+    setFloor(new Mark(known.term(), later.logTerm(), later.logIndex()));
     return true;
   }
 

@@ -3,6 +3,7 @@ package io.fencepost.node.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
@@ -103,6 +104,11 @@ final class Roster {
   /** Every message carries it, so a node of another cluster is never heard. */
   String idOf(int group) {
     return groupPrefix + group;
+  }
+
+  /** Stands for the node at that address in this founding of this cluster. */
+  long fingerprintOf(String address) {
+    return Hashing.sha256().hashString(groupPrefix + address, UTF_8).asLong();
   }
 
   /** Empty for a group of another cluster. */

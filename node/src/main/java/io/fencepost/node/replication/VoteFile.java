@@ -26,6 +26,7 @@ final class VoteFile implements RaftMetaStorage {
   private static final int HEADER_BYTES = Integer.BYTES + 1 + Long.BYTES;
 
   private final ReplicaFolder folder;
+  private volatile ReplicaNote note = ReplicaNote.none();
   private volatile long term;
   private volatile PeerId votedFor = PeerId.emptyPeer();
   private volatile Predicate<PeerId> counts = vote -> true;
@@ -46,6 +47,20 @@ final class VoteFile implements RaftMetaStorage {
    */
   void voteForSelfOnlyIf(PeerId self, BooleanSupplier condition) {
     counts = vote -> !vote.equals(self) || condition.getAsBoolean();
+  }
+
+  void keep(ReplicaNote note) {
+    this.note = note;
+    note.ballotIs(ballot(term, votedFor));
+  }
+
+  /** One number that rises with each term, and with the vote in it. */
+  static long ballot(long term, PeerId vote) {
+    return 2 * term + (vote.isEmpty() ? 0 : 1);
+  }
+
+  static long termOf(long ballot) {
+    return ballot / 2;
   }
 
   private void decode(byte[] bytes) throws IOException {
@@ -84,6 +99,7 @@ final class VoteFile implements RaftMetaStorage {
     if (folder.hasFailed()) {
       return false;
     }
+    note.ballotWillBe(ballot(newTerm, vote));
     Path draft = folder.vote().resolveSibling("vote.new");
     try {
       try (FileOutputStream out = new FileOutputStream(draft.toFile())) {
@@ -96,6 +112,7 @@ final class VoteFile implements RaftMetaStorage {
       folder.fail("Could not store a vote", e);
       return false;
     }
+    note.ballotIs(ballot(newTerm, vote));
     term = newTerm;
     votedFor = vote.copy();
     return counts.test(vote);

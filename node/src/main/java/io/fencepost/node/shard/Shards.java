@@ -91,6 +91,7 @@ public final class Shards implements AutoCloseable {
   }
 
   /**
+   * @param notes the folder for the replicas' notes, if there is one
    * @param founding true only when {@code fencepost init} has just made this node a member
    * @param onServing told, on a shard's thread, whenever this node begins to serve a shard
    */
@@ -101,6 +102,7 @@ public final class Shards implements AutoCloseable {
       ConnectionPolicy policy,
       Function<Database, FenceOwner> owners,
       Path data,
+      Optional<Path> notes,
       Health health,
       boolean founding,
       Settings settings,
@@ -108,7 +110,7 @@ public final class Shards implements AutoCloseable {
     try {
       Surroundings node =
           new Surroundings(self.getName(), settings, policy, owners, data, health, onServing);
-      Replication replication = Replication.start(charter, self, listenHost, policy, health);
+      Replication replication = Replication.start(charter, self, listenHost, policy, health, notes);
       Shards shards = new Shards(charter, data, node, replication);
       if (!shards.start(founding)) {
         return shards;

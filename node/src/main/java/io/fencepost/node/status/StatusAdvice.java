@@ -26,13 +26,16 @@ final class StatusAdvice {
   private static final int RESERVES_WORTH_A_WARNING = 3;
 
   private static final String TWO_LOST_DISKS =
-      "Shards %s wait, because %s have lost their disks, and acknowledged updates may have gone with them. Put one of those disks back if you can. If not, start every node and see `fencepost nodes override-guard --help`.";
+      "Shards %s wait, because %s have lost their disks or run on earlier copies, and acknowledged updates may have gone with them. Put one of those disks back if you can. If not, start every node and see `fencepost nodes override-guard --help`.";
   private static final String LOST_BESIDE_RESTARTED =
-      "Shards %s wait, because the disk of %s was lost while another node had restarted, and nobody can tell whether that one's disk is old. Put the lost disk back if you can. If not, start every node and see `fencepost nodes override-guard --help`. That loses nothing if the others have the disks that they stopped with.";
+      "Shards %s wait, because the disk of %s was lost while another node had restarted, and nobody can tell whether that one's disk is old. An earlier copy counts as lost. Put the lost disk back if you can. If not, start every node and see `fencepost nodes override-guard --help`. That loses nothing if the others have the disks that they stopped with.";
+  private static final String OLD_SOLE_DISK =
+      "Shards %s wait, because their only node, %s, runs on an earlier copy of its data folder. Put the right folder back if you can. If not, see `fencepost nodes override-guard --help`. What the copy lacks is then lost.";
 
   private final List<String> alarms = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private final Set<String> waitingNodes = new TreeSet<>();
+  private final boolean hasOneNode;
 
   StatusAdvice(
       List<ClusterStatus.Node> nodes,
@@ -43,8 +46,10 @@ final class StatusAdvice {
     checkShards(shards);
     shards.forEach(this::checkReceipts);
     checkLockQueues(shards);
+    hasOneNode = nodes.size() == 1;
     checkLostDisks(nodes, shards, lost -> lost.size() > 1, TWO_LOST_DISKS);
-    checkLostDisks(nodes, shards, lost -> lost.size() == 1, LOST_BESIDE_RESTARTED);
+    String oneLost = hasOneNode ? OLD_SOLE_DISK : LOST_BESIDE_RESTARTED;
+    checkLostDisks(nodes, shards, lost -> lost.size() == 1, oneLost);
     checkPlacement(placement);
     for (ClusterStatus.Database database : databases) {
       checkState(database);
@@ -191,7 +196,11 @@ final class StatusAdvice {
 
   /** A wait that the node's shards share has been told of already. */
   void checkPlacementReplica(String node, ReplicaReport replica) {
-    if (replica.getLostDisksCount() == 1) {
+    if (replica.getLostDisksCount() == 1 && hasOneNode) {
+      warnings.add(
+          "The placement group waits, because %s runs on an earlier copy of its data folder. See `fencepost nodes override-guard --help`."
+              .formatted(node));
+    } else if (replica.getLostDisksCount() == 1) {
       warnings.add(
           "%s takes no part in the placement group, because the disk of %s was lost while another node had restarted. Start them all, and if the group then has no leader, see `fencepost nodes override-guard --help`."
               .formatted(node, replica.getLostDisks(0)));

@@ -92,7 +92,7 @@ class FailedDiskTest {
   @Test
   void anEntryThatWasCutOffAsItWasReadIsNoDamage() throws IOException {
     Values state = new Values();
-    ReplicaStorage storage = new ReplicaStorage(folder, new RaftOptions());
+    ReplicaStorage storage = new ReplicaStorage(folder, new RaftOptions(), ReplicaNote.none());
     ListenerMachine machine =
         new ListenerMachine(
             state, new Leadership(state), new Quorums("a:1", List::of), folder, storage);

@@ -3,7 +3,6 @@ package io.fencepost.node.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.util.Endpoint;
-import io.fencepost.protocol.ReplicaMark;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -26,7 +25,7 @@ class ManyWiresTest {
                 Optional.empty(),
                 call -> Optional.empty(),
                 group -> {},
-                ReplicaMark::getDefaultInstance)) {
+                Beats.EMPTY)) {
       server.makeRoomFor(MOST_WIRES, 2);
 
       int served = 0;

@@ -12,7 +12,6 @@ import com.alipay.sofa.jraft.storage.snapshot.remote.RemoteFileCopier;
 import com.alipay.sofa.jraft.util.Endpoint;
 import io.fencepost.node.DeadeningProxy;
 import io.fencepost.node.routing.Peers;
-import io.fencepost.protocol.ReplicaMark;
 import io.fencepost.targets.AllowedHosts;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -48,7 +47,7 @@ class PeerClientTest {
                 Optional.empty(),
                 call -> Optional.empty(),
                 group -> {},
-                ReplicaMark::getDefaultInstance);
+                Beats.EMPTY);
         DeadeningProxy proxy = new DeadeningProxy(ports.get(0))) {
       Endpoint peer = new Endpoint("127.0.0.1", proxy.port());
       await().until(() -> connect(peer) && proxy.connections() >= 2);
@@ -95,7 +94,7 @@ class PeerClientTest {
               Optional.empty(),
               call -> Optional.empty(),
               group -> {},
-              ReplicaMark::getDefaultInstance)) {
+              Beats.EMPTY)) {
         await().until(() -> connect(peer));
         client.whenTurnedAway(turnedAway::add);
         assertThat(turnedAway).isEmpty();
@@ -115,7 +114,7 @@ class PeerClientTest {
               Optional.empty(),
               call -> Optional.empty(),
               group -> {},
-              ReplicaMark::getDefaultInstance)) {
+              Beats.EMPTY)) {
         await().until(() -> connect(peer));
         client.closeUnwanted(System.nanoTime() + Duration.ofMinutes(1).toNanos());
         await().until(() -> !client.checkConnection(peer));
@@ -151,7 +150,7 @@ class PeerClientTest {
               Optional.empty(),
               call -> Optional.empty(),
               group -> {},
-              ReplicaMark::getDefaultInstance)) {
+              Beats.EMPTY)) {
         await().until(() -> connect(leader));
         SnapshotCopierOptions options = new SnapshotCopierOptions();
         options.setRaftClientService(service);

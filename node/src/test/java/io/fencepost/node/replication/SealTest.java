@@ -8,7 +8,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import io.fencepost.protocol.ReplicaMark;
 import io.fencepost.protocol.tls.Tls;
 import io.fencepost.targets.AllowedHosts;
 import io.fencepost.testbed.Authority;
@@ -171,7 +170,7 @@ class SealTest {
         Optional.of(node),
         call -> Optional.empty(),
         group -> {},
-        ReplicaMark::getDefaultInstance);
+        Beats.EMPTY);
   }
 
   private boolean connect(Endpoint peer) {

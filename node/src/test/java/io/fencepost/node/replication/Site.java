@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class Site {
   /** Gets each new state before it hears anything. */
   Consumer<Values> onStart = fresh -> {};
 
+  private Optional<Path> notes = Optional.empty();
   private volatile @Nullable Replication replication;
   private volatile @Nullable ReplicatedLog log;
   private volatile Values state = new Values();
@@ -53,7 +55,7 @@ final class Site {
   }
 
   void start(Charter as, boolean founding) {
-    replication = Replication.start(as, member, "127.0.0.1", ConnectionPolicy.DEFAULT, health());
+    replication = listen(as);
     open(as.getShards(0), founding);
   }
 
@@ -62,8 +64,7 @@ final class Site {
     ShardLayout layout = charter.getShards(0);
     state = new Values();
     log = null;
-    Replication started =
-        Replication.start(charter, member, "127.0.0.1", ConnectionPolicy.DEFAULT, health());
+    Replication started = listen(charter);
     replication = started;
     if (started.recover(layout.getId(), folder)) {
       open(layout, false);
@@ -74,6 +75,22 @@ final class Site {
             open(layout, false);
           }
         });
+  }
+
+  private Replication listen(Charter as) {
+    return Replication.start(as, member, "127.0.0.1", ConnectionPolicy.DEFAULT, health(), notes);
+  }
+
+  /** Without this, each start is one after a reboot. Returns their folder. */
+  Path keepNotes() throws IOException {
+    notes =
+        Optional.of(Files.createDirectories(folder.resolveSibling(member.getName() + ".notes")));
+    return notes.get();
+  }
+
+  void reboot() throws IOException {
+    stop();
+    MoreFiles.deleteDirectoryContents(keepNotes(), RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
   private Health health() {

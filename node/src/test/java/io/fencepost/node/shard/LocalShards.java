@@ -220,6 +220,7 @@ final class LocalShards implements AutoCloseable {
             ConnectionPolicy.DEFAULT,
             database -> () -> Usage.NEW,
             data,
+            Optional.empty(),
             health,
             founding,
             settings,

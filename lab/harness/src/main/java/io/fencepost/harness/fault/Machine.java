@@ -3,6 +3,7 @@ package io.fencepost.harness.fault;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.fault.ControlFile.Dial;
+import io.fencepost.targets.rocks.NoteFolder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -81,6 +82,15 @@ public final class Machine {
     return release;
   }
 
+  /** Kills the process, and ends the memory in which a node keeps its notes. */
+  public synchronized Undo reboot() throws IOException {
+    Undo release = kill();
+    for (String place : List.of(NoteFolder.place(), NoteFolder.USUAL_PLACE)) {
+      NoteFolder.forget(place, data);
+    }
+    return release;
+  }
+
   /** SIGTERM. Other faults can strike while it shuts down. */
   public Undo stop() {
     Undo release = holdDown();
@@ -101,7 +111,7 @@ public final class Machine {
    * @param keptShare how much of what was not synced happens to have reached the disk
    */
   public synchronized Undo losePower(double keptShare, Random random) throws IOException {
-    Undo release = kill();
+    Undo release = reboot();
     disk.losePower(keptShare, random);
     return release;
   }

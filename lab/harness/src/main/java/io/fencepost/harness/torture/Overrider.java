@@ -28,15 +28,15 @@ final class Overrider {
   }
 
   /**
-   * Silences the victim, and restarts its peer, which then waits for it. Half the time the victim
-   * is only frozen, and thaws at some moment of the command.
+   * Silences the victim, and reboots its peer, which then waits for it. Half the time the victim is
+   * only frozen, and thaws at some moment of the command.
    */
   Undo strike(Step step, Timeline timeline, Random random)
       throws IOException, InterruptedException {
     boolean early = random.nextBoolean();
     Undo revive =
         early ? rigged.machine(step.victim()).pause() : rigged.machine(step.victim()).kill();
-    rigged.machine(step.peer()).kill().run();
+    rigged.machine(step.peer()).reboot().run();
     timeline.pass(START_SECONDS);
     Timeline operator = new Timeline(System.nanoTime());
     operator.run("operator", () -> insist(timeline));

@@ -205,7 +205,9 @@ final class Tormentor {
       case ROLLBACK, OLD_DISK -> {
         Tampering rollBack = victim.copyData(rigged.scratch(".copy" + step.seed()));
         timeline.pass((step.mischief() == Mischief.OLD_DISK ? 10 : 1) + random.nextInt(10));
-        yield victim.tamper(rollBack);
+        // Half the time no note is left to show the copy for what it is.
+        Undo reboot = step.seed() % 2 == 0 ? victim.reboot() : Undo.NOTHING;
+        yield Undo.all(List.of(reboot, victim.tamper(rollBack)));
       }
       case TEAR_LOG -> victim.tamper(data -> report(step, Damage.tearLog(data, random)));
       case FLIP_LOG_BITS -> victim.tamper(data -> report(step, Damage.flipLogBits(data, random)));

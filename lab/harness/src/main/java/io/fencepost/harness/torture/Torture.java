@@ -9,12 +9,14 @@ import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.fault.RiggedCluster;
 import io.fencepost.harness.fault.Rigging;
 import io.fencepost.harness.workload.Workload;
+import io.fencepost.targets.rocks.NoteFolder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -101,7 +103,7 @@ public record Torture(
         .basePort(basePort)
         .secure(secure)
         .history(ClusterSpec.History.BRIEF)
-        .environment(rigged::environment)
+        .environment(name -> withNotes(rigged.environment(name)))
         .nodeHeapMegabytes(1024)
         // Nodes restart too often for the optimising compiler to earn its cores back.
         .addNodeOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=4"))
@@ -109,6 +111,13 @@ public record Torture(
         .setting("shelve_millis", 500)
         .setting("token_block", 2_000)
         .build();
+  }
+
+  /** Whatever this process's own environment says. Power cuts and some old disks delete them. */
+  private static Map<String, String> withNotes(Map<String, String> environment) {
+    Map<String, String> all = new TreeMap<>(environment);
+    all.put(NoteFolder.VARIABLE, NoteFolder.USUAL_PLACE);
+    return all;
   }
 
   private static Set<Rigging> riggingOf(ClusterProcess process) {

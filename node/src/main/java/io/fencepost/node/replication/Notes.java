@@ -1,0 +1,90 @@
+package io.fencepost.node.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node keeps in memory that outlives its process, and not its machine's next boot: a {@link
+ * ReplicaNote} for each replica, and its {@link Echoes} (journal/evidence-outside-the-disks.md).
+ * Any thread may call.
+ *
+ * <p>The node's own note begins with an epoch. Only a replica's note of that epoch vouches for a
+ * disk, so one write withdraws them all, even those of replicas that are not open.
+ */
+final class Notes {
+  private static final Logger LOG = LoggerFactory.getLogger(Notes.class);
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  /** Raise it when a number changes its meaning. The upgrade is then like a reboot. */
+  private static final int FORMAT = 1;
+
+  private final @Nullable Path folder;
+  private final long owner;
+  private final NoteFile own;
+  private final long epochAtStart;
+  private long epoch;
+  private long[] echoes;
+
+  private Notes(@Nullable Path folder, long owner) {
+    this.folder = folder;
+    this.owner = owner;
+    own = file("node", 1 + Echoes.MOST_NUMBERS);
+    long[] numbers = own.read().orElseGet(() -> new long[] {new SecureRandom().nextLong()});
+    epochAtStart = epoch = numbers[0];
+    echoes = Arrays.copyOfRange(numbers, 1, numbers.length);
+    write();
+  }
+
+  /**
+   * @param node differs for each node of each founding of a cluster. Another's notes are not read.
+   */
+  static Notes open(Optional<Path> folder, long node) {
+    if (folder.isPresent()) {
+      try {
+        String owner = FORMAT + " " + node + " " + Files.readString(BOOT_ID);
+        return new Notes(folder.get(), Hashing.sha256().hashString(owner, UTF_8).asLong());
+      } catch (IOException e) {
+        LOG.warn("This node keeps no notes ({}), so each start waits for all peers", e.toString());
+      }
+    }
+    return new Notes(null, 0);
+  }
+
+  ReplicaNote ofGroup(int group) {
+    return new ReplicaNote(file("group-" + group, ReplicaNote.NUMBERS), epochAtStart);
+  }
+
+  /** The files or the memory may hold less than was promised, so the next start is guarded. */
+  synchronized void vouchForNothing() {
+    epoch = epochAtStart + 1;
+    write();
+  }
+
+  synchronized long[] echoes() {
+    return echoes.clone();
+  }
+
+  synchronized void keepEchoes(long[] numbers) {
+    echoes = numbers;
+    write();
+  }
+
+  private void write() {
+    own.write(Longs.concat(new long[] {epoch}, echoes));
+  }
+
+  private NoteFile file(String name, int mostNumbers) {
+    return new NoteFile(folder == null ? null : folder.resolve(name), owner, mostNumbers);
+  }
+}
