@@ -35,6 +35,7 @@ that it is arithmetic or somebody else's.
 | [Following shards](following.md) | A map that only grows, and clients that need the charter only for addresses |
 | [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |
 | [Writing to SQL databases](jdbc.md) | Lock, judge, write: slower than one conditional statement, but right for first rows. MariaDB shows a commit before it is synced |
+| [Sessions, poolers and calls that were given up](sessions.md) | Settings travel with each transaction, at no round trip. A closed connection counts until its server has ended it |
 | [Keeping every column's value](column-types.md) | Only types that are known to work, and each row is read back, since even strict servers round without an error |
 | [Once for each token](once-for-a-token.md) | Resync, giving up and a lost fence table could each repeat an effect. The checker had come to demand one of them |
 | [The example](example.md) | How a repeat is known, why a table cannot have both locks, and what `verify` misses |

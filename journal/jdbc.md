@@ -87,7 +87,7 @@ waiting with locks held, and no time-out ends that. So a courier whose lock time
   there too.
 - **No plan is kept on PostgreSQL**, since one made for an empty table would scan a full one.
 - **The pool is dropped in an outage.** HikariCP backs off for seconds, and keeps its first password. After six seconds down, the first
-  answer came 11 ms after PostgreSQL took connections again, and 6 ms after MariaDB did.
+  answer came 11 ms after PostgreSQL took connections again, and 6 ms after MariaDB did. HikariCP has [since gone](sessions.md).
 
 ## Can the tests fail?
 

@@ -10,4 +10,4 @@
 The pool now waits for as many hosts as the URL has, or a silent first one would hide the others. It costs the driver's balancing.
 It also broke fail-over under load and past a read-only host, which [N890](N890-backlog-behind-a-silent-host.md) and [N892](N892-read-only-first-host.md) mend.
 
-**Test.** `SeveralHostsTest`, the mutants `driver-replaces-a-session` and `pool-waits-for-one-host`, and the case N773.
+**Test.** `SeveralHostsTest`, the mutant `driver-replaces-a-session`, and the case N773.

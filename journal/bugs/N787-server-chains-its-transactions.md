@@ -8,4 +8,4 @@
 
 **Fix.** Each session sets `completion_type = NO_CHAIN`. It costs nothing.
 
-**Test.** `ExactValuesTest.aServerThatChainsItsTransactionsCanBeRead`, the mutant `commit-begins-a-transaction`, and the case N787.
+**Test.** `ExactValuesTest.aServerThatChainsItsTransactionsCanBeRead`, `TransactionsTest`, the mutant `commit-begins-a-transaction`, and the case N787.

@@ -320,6 +320,11 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [X12. A password with a slash in it passed the refusal](X12-password-in-url-reaches-logs.md)
 - [X13. A deleted part came back from a receipt](X13-deleted-part-comes-back-from-a-receipt.md)
 - [X15. A patient's value showed in status](X15-a-value-shows-in-status.md)
+- [E3. A correct change of password got the account blocked](E3-new-password-locks-the-account.md)
+- [E4 and E5. A pooler lost the settings](E4-pooler-loses-the-settings.md)
+- [E11. A node's time zone kept it out of PostgreSQL](E11-nodes-time-zone-keeps-it-out.md)
+- [E13. Giving a call up killed a stranger's session](E13-abort-kills-a-stranger.md)
+- [K4. A standby's outage filled PostgreSQL with connections](K4-standby-outage-fills-postgres.md)
 - [Races in tests that were found by reading](races-in-tests.md)
 
 ## What they cost together in speed
