@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
-/** Asks the databases how far tokens had come, which an override may make the logs forget. */
+/** Asks the databases how far tokens and histories had come, which the disks may have forgotten. */
 final class DatabaseTokens {
   private DatabaseTokens() {}
 
@@ -22,13 +22,15 @@ final class DatabaseTokens {
    * @param without the databases that need not answer
    * @throws IllegalStateException if another does not
    */
-  static long highest(NodeLinks links, List<Member> nodes, List<String> without)
+  static HighestToken highest(NodeLinks links, List<Member> nodes, List<String> without)
       throws InterruptedException {
-    long highest = 0;
+    HighestToken.Builder highest = HighestToken.newBuilder();
     Map<String, String> unread = new TreeMap<>();
     for (Map.Entry<Database, Future<HighestToken>> asked : ask(links, nodes).entrySet()) {
       try {
-        highest = Math.max(highest, asked.getValue().get().getToken());
+        HighestToken answer = asked.getValue().get();
+        highest.setToken(Math.max(highest.getToken(), answer.getToken()));
+        highest.setHistory(Math.max(highest.getHistory(), answer.getHistory()));
       } catch (ExecutionException failed) {
         unread.put(
             asked.getKey().getName(),
@@ -46,7 +48,7 @@ final class DatabaseTokens {
               .formatted(
                   String.join(" and ", needed), String.join(" --without-database=", needed)));
     }
-    return highest;
+    return highest.build();
   }
 
   /** All at once, each through the first node that knows of it. */

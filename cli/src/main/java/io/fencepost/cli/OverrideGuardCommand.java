@@ -7,6 +7,7 @@ import io.fencepost.node.replication.Overrides;
 import io.fencepost.node.shard.OverrideSurvey;
 import io.fencepost.protocol.AdminGrpc.AdminBlockingStub;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.HighestToken;
 import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
@@ -53,7 +54,9 @@ final class OverrideGuardCommand implements Callable<Integer> {
           + " LOST FOR GOOD, and databases that already have them are reported as ahead. Start the"
           + " silent nodes instead if you can. If you cannot, make sure that they are really stopped."
           + " It also lets a shard that has lost most of its disks go on from what is left, if all"
-          + " its nodes answer. WHAT ONLY THE LOST DISKS HELD IS LOST FOR GOOD.";
+          + " its nodes answer. WHAT ONLY THE LOST DISKS HELD IS LOST FOR GOOD."
+          + " And it lets a shard go on from old disks, such as a restored copy, which a database has"
+          + " shown to be old. WHAT WAS SAVED SINCE THE COPY IS THEN NO LONGER IN ITS RECORDS.";
 
   private static final String AFTERWARDS =
       "If any database was ever imported, run `fencepost import` for it again. Until then, an entity"
@@ -108,9 +111,10 @@ final class OverrideGuardCommand implements Callable<Integer> {
         return ExitCode.SOFTWARE;
       }
       Upgrade.checkOverride(reports(links, answering));
-      long highestToken = DatabaseTokens.highest(links, answering, withoutDatabases);
+      HighestToken highest = DatabaseTokens.highest(links, answering, withoutDatabases);
+      long highestToken = highest.getToken();
       prepare(links, answering, highestToken);
-      record(links, answering, silent);
+      record(links, answering, silent, highest.getHistory());
       long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
       Map<Member, Set<Integer>> goneOn = new LinkedHashMap<>();
       Set<String> unheard;
@@ -170,15 +174,20 @@ final class OverrideGuardCommand implements Callable<Integer> {
     return borders;
   }
 
-  /** Every node that goes on must first have the override in its stamp. */
-  private static void record(NodeLinks links, List<Member> answering, List<Member> silent) {
+  /**
+   * Every node that goes on must first have the override in its stamp.
+   *
+   * @param markedHistory the disks may have lost an earlier override, whose marks this must forgive
+   */
+  private static void record(
+      NodeLinks links, List<Member> answering, List<Member> silent, long markedHistory) {
     Charter newest = newestCharter(links, answering);
     long knownTerm =
         reports(links, answering).stream()
             .flatMap(
                 it -> Stream.concat(it.getReplicasList().stream(), Stream.of(it.getPlacement())))
             .mapToLong(ReplicaReport::getTerm)
-            .reduce(0, Math::max);
+            .reduce(markedHistory, Math::max);
     Charter next = Overrides.add(newest, silent.stream().map(Member::getName).toList(), knownTerm);
     for (Member member : answering) {
       Charter taken = ask(links, member, node -> node.share(next)).getCharter();

@@ -5,11 +5,13 @@ import static com.google.common.base.Preconditions.checkState;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.compare.Expectations;
+import io.fencepost.core.marks.Marking;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.reign.Reign;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
+import io.fencepost.core.state.Lineage;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.core.state.ShardState.Replayed;
 import io.fencepost.protocol.AdoptRequest;
@@ -68,6 +70,7 @@ public final class Shard {
   private long databasesVersion;
 
   private int formatLimit = Formats.NEWEST;
+  private Optional<Marking> marking = Optional.empty();
 
   /** Proposed but not yet replayed. */
   private @Nullable BeginReign claim;
@@ -133,7 +136,7 @@ public final class Shard {
       databasesVersion = version;
       databases = list;
     }
-    return claimForNewerDatabases();
+    return claimForNews();
   }
 
   /**
@@ -142,6 +145,16 @@ public final class Shard {
    */
   public void limitFormat(int reached) {
     formatLimit = reached;
+  }
+
+  /** Its reigns keep a mark in every database from now on. Call it before the replica leads. */
+  public void keepMarks(Marking way) {
+    marking = Optional.of(way);
+  }
+
+  /** As far as this replica has replayed. */
+  public Lineage lineage() {
+    return state.lineage();
   }
 
   /** As far as this replica has replayed. */
@@ -204,14 +217,17 @@ public final class Shard {
       leaderClock.forget();
       endReign();
       if (claim != null && claim.equals(entry.getBeginReign())) {
-        reign = new Reign(entry.getBeginReign(), state, settings, ports, this::allowedFormat);
+        reign =
+            new Reign(entry.getBeginReign(), state, settings, ports, marking, this::allowedFormat);
         endClaim(Optional.empty());
       }
     } else if (reign != null && entry.getReign() == state.reign()) {
       checkState(replayed != Replayed.REFUSED_INTENT, "Replay refused this leader's own intent");
       if (replayed == Replayed.APPLIED) {
-        reign.replayed(entry.getSequence());
-      } else {
+        reign.replayed(entry);
+      }
+      // Whatever a reign that has logged a loss has taken must not be answered from its records.
+      if (replayed != Replayed.APPLIED || Lineage.logsLoss(entry)) {
         beganLeading(reign.term(), 0);
       }
     }
@@ -232,6 +248,8 @@ public final class Shard {
       refuse(call, Failures.NOT_LEADER);
     } else if (!KeyHash.contains(state.range(), KeyHash.of(call.entity()))) {
       refuse(call, Failures.ofThisCopy(Code.NOT_LEADER, "Another shard owns this entity."));
+    } else if (reign.refusal().isPresent()) {
+      refuse(call, reign.refusal().get());
     } else {
       reign.handle(call);
     }
@@ -252,6 +270,8 @@ public final class Shard {
         || !request.getEntitiesList().stream()
             .allMatch(entity -> KeyHash.contains(state.range(), KeyHash.of(entity)))) {
       failed.accept(Failures.NOT_LEADER);
+    } else if (reign.refusal().isPresent()) {
+      failed.accept(reign.refusal().get());
     } else {
       reign.adopt(request, done, failed);
     }
@@ -294,7 +314,7 @@ public final class Shard {
 
   /** The same, but only so many locks, patches and reads begin from now until the next tick. */
   public long tick(int mostNewRequests) {
-    claimForNewerDatabases();
+    claimForNews();
     if (reign == null) {
       return IDLE_NANOS;
     }
@@ -332,17 +352,31 @@ public final class Shard {
     return split.toBuilder().setShedsLater(sheds).setLeaptTerm(leaps ? term : 0).build();
   }
 
-  private boolean claimForNewerDatabases() {
-    if (reign == null || databasesVersion <= state.queues().version()) {
+  private boolean claimForNews() {
+    if (reign == null || (databasesVersion <= state.queues().version() && !isHistoryDue())) {
       return false;
     }
     beganLeading(reign.term(), 0);
     return true;
   }
 
+  /** A shard that has never made a mark takes its history with its first name. */
+  private boolean isHistoryDue() {
+    return marking.isPresent()
+        && !state.lineage().isBlank()
+        && marking.get().history().getAsLong() > state.lineage().history();
+  }
+
   private void claim(BeginReign.Builder begin) {
     stoppedLeading();
     long wallMillis = ports.wallClock().getAsLong();
+    LogEntry.Builder entry = LogEntry.newBuilder();
+    if (isHistoryDue()) {
+      // It forgives the marks of lost reigns, so it must leave their tokens behind.
+      entry.addLineageNotesBuilder().setHistory(marking.orElseThrow().history().getAsLong());
+      long leap = marking.orElseThrow().leapAbove().applyAsLong(state.tokenCeiling());
+      begin.setSkipTokens(Math.max(begin.getSkipTokens(), Math.max(leap, FORGOTTEN_TOKENS)));
+    }
     begin
         .setAttempt(++attempts)
         .setReserveTokens(settings.tokenBlock())
@@ -366,9 +400,7 @@ public final class Shard {
     claim = begin.build();
     ports
         .log()
-        .propose(
-            claim.getTerm(),
-            Formats.stamp(LogEntry.newBuilder().setWallMs(wallMillis).setBeginReign(claim)));
+        .propose(claim.getTerm(), Formats.stamp(entry.setWallMs(wallMillis).setBeginReign(claim)));
   }
 
   private long nowMillis() {

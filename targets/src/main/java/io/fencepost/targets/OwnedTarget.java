@@ -11,6 +11,8 @@ import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import java.util.HashMap;
 import java.util.List;
@@ -36,8 +38,7 @@ public final class OwnedTarget implements Target {
     OWN(""),
     FREE(""),
     FOREIGN(
-        "Its fence belongs to another database or cluster. Give it another address or fence_table,"
-            + " or see `fencepost database take-over --help`."),
+        "Its fence belongs to another database or cluster. See `fencepost database take-over --help`."),
     LOST(
         "Its fence table is missing, or an empty one stands in its place. Put it back, or see"
             + " `fencepost database create-tables --help`."),
@@ -67,6 +68,7 @@ public final class OwnedTarget implements Target {
   private final StampedTarget fence;
   private final FenceOwner owner;
   private final FenceStamp own;
+  private final OwnedMarks marks;
 
   /** By whether it is for an empty batch. Calls that need one at the same time share it. */
   private final Map<Boolean, CompletableFuture<Boolean>> claims = new HashMap<>();
@@ -75,6 +77,7 @@ public final class OwnedTarget implements Target {
     this.fence = fence;
     this.owner = owner;
     this.own = own;
+    marks = new OwnedMarks(fence, own, this::asOwner, this::passPauseIfOwn);
   }
 
   public static Target of(StampedTarget fence, FenceOwner owner) {
@@ -197,6 +200,16 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public CompletableFuture<List<ShardMark>> marks() {
+    return marks.read();
+  }
+
+  @Override
+  public CompletableFuture<List<ShardMark>> mark(MarkChange change, boolean beforeDelivery) {
+    return marks.change(change, beforeDelivery);
+  }
+
+  @Override
   public void close() {
     fence.close();
   }
@@ -283,6 +296,20 @@ public final class OwnedTarget implements Target {
       owner.fenceIsMissing();
     }
     return new IllegalStateException(standing.refusal);
+  }
+
+  /** Says whether it is. */
+  private CompletableFuture<Boolean> passPauseIfOwn() {
+    return fence
+        .fenceState()
+        .thenApplyAsync(
+            state -> {
+              if (isOwn(state)) {
+                passPause(state);
+              }
+              return isOwn(state);
+            },
+            CLAIMS);
   }
 
   /** A mark is made after its pause was logged, so an answer that follows the look knows of it. */

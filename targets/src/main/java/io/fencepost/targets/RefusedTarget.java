@@ -3,6 +3,8 @@ package io.fencepost.targets;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import java.net.ConnectException;
 import java.util.List;
@@ -42,6 +44,16 @@ record RefusedTarget(String reason) implements Target {
 
   @Override
   public CompletableFuture<?> markPause() {
+    return refuse();
+  }
+
+  @Override
+  public CompletableFuture<List<ShardMark>> marks() {
+    return refuse();
+  }
+
+  @Override
+  public CompletableFuture<List<ShardMark>> mark(MarkChange change, boolean beforeDelivery) {
     return refuse();
   }
 

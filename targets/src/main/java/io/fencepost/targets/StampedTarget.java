@@ -2,6 +2,8 @@ package io.fencepost.targets;
 
 import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,16 @@ public interface StampedTarget extends Target {
    * has changed since it was seen. It no longer counts as emptied.
    */
   CompletableFuture<?> stamp(FenceState seen);
+
+  /** Every cluster's marks, whoever's the fence is. It makes no table. */
+  CompletableFuture<List<ShardMark>> readMarks();
+
+  /**
+   * Follows {@link MarkRule} in one durable transaction, and fails for the stamp or a pause as
+   * updates do. Returns the marks after it. If every change has a {@code seen}, other shards' may
+   * be left out.
+   */
+  CompletableFuture<List<ShardMark>> changeMarks(List<MarkChange> changes);
 
   /** The pause with that mark is over. */
   void passPause(long pause);

@@ -3,6 +3,8 @@ package io.fencepost.targets;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +111,22 @@ public interface Target extends RowSource, AutoCloseable {
    */
   default CompletableFuture<?> markPause() {
     return CompletableFuture.allOf();
+  }
+
+  /** The marks that this cluster's shards have left here. It changes nothing. */
+  default CompletableFuture<List<ShardMark>> marks() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  /**
+   * Follows {@link MarkRule}, and returns this cluster's marks once that is durable. If the change
+   * has a {@code seen}, other shards' may be left out. Only a cluster's own target can do it.
+   *
+   * @param beforeDelivery whether a batch waits for it. It then stamps the fence, or fails, as that
+   *     batch would. Otherwise a fence that would refuse the batch is only read.
+   */
+  default CompletableFuture<List<ShardMark>> mark(MarkChange change, boolean beforeDelivery) {
+    return CompletableFuture.failedFuture(new NotStamped());
   }
 
   @Override

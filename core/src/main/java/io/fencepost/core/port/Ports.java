@@ -58,6 +58,22 @@ public record Ports(
         OtherShards.none(wallClock));
   }
 
+  public Ports with(Databases others) {
+    return new Ports(
+        nanoClock,
+        wallClock,
+        log,
+        storage,
+        others,
+        workers,
+        patchers,
+        fetchers,
+        splits,
+        diskBudgetBytes,
+        noise,
+        otherShards);
+  }
+
   public Ports beside(OtherShards others) {
     return new Ports(
         nanoClock,

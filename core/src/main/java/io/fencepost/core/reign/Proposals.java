@@ -3,11 +3,13 @@ package io.fencepost.core.reign;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fencepost.core.courier.ProgressLog;
+import io.fencepost.core.marks.MarkLog;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.LineageNote;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
@@ -22,7 +24,7 @@ import java.util.function.LongConsumer;
  * Gathers what a reign decides into log entries, and says when each has been replayed. Under load
  * one entry and one sync carry many updates; when idle, an update leaves at once.
  */
-final class Proposals implements ProgressLog {
+final class Proposals implements ProgressLog, MarkLog {
   private static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
   private static final int MOST_GAPS = 4;
@@ -142,6 +144,11 @@ final class Proposals implements ProgressLog {
   @Override
   public void add(QueueControl control, Runnable replayed) {
     add(control, replayed, () -> {});
+  }
+
+  @Override
+  public void add(LineageNote note) {
+    addOther(entry -> entry.addLineageNotes(note), () -> {}, () -> {});
   }
 
   /** Likewise. It is logged even while a disk is short, since it may be what makes room. */

@@ -5,6 +5,8 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.courier.Courier;
 import io.fencepost.core.courier.FetchBudget;
+import io.fencepost.core.marks.Markers;
+import io.fencepost.core.marks.Marking;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
@@ -15,6 +17,7 @@ import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LeaderReport;
+import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.QueueControl;
@@ -53,6 +56,7 @@ public final class Reign {
   private final Imports imports;
   private final Expectations expectations;
   private final List<Courier> couriers = new ArrayList<>();
+  private final Optional<Markers> markers;
   private boolean movingHorizon;
 
   /**
@@ -65,6 +69,7 @@ public final class Reign {
       ShardState state,
       Settings settings,
       Ports shardPorts,
+      Optional<Marking> marking,
       IntSupplier allowedFormat) {
     term = begin.getTerm();
     Ports ports = guard.over(shardPorts);
@@ -98,15 +103,18 @@ public final class Reign {
         new Expectations(state, ports, term, this::expectRestores, context.tokens()::takeAbove);
     intake = new Intake(ports.nanoClock(), settings.maxWaiters(), this::begun, this::begin);
     imports = new Imports(context, intake::offer, patches::patch);
+    markers = marking.map(it -> new Markers(state, term, ports, it, proposals));
+    markers.ifPresent(it -> every(COURIER_TICK_MILLIS, it::tick));
+    Ports marked = markers.map(ports::with).orElse(ports);
     FetchBudget fetchBudget = new FetchBudget();
     for (ApplyQueue queue : state.queues().all()) {
       couriers.add(
           new Courier(
               queue,
               state.range(),
-              state.firstTokenOfReign(),
+              state.lineage().firstUnsentToken(queue.database().getId(), state.firstTokenOfReign()),
               settings,
-              ports,
+              marked,
               proposals,
               fetchBudget));
     }
@@ -128,6 +136,11 @@ public final class Reign {
 
   public Expectations expectations() {
     return expectations;
+  }
+
+  /** Why it must be given no request, if it must not. */
+  public Optional<Failure> refusal() {
+    return markers.flatMap(Markers::refusal);
   }
 
   public void handle(Call call) {
@@ -157,16 +170,19 @@ public final class Reign {
 
   /** Exactly one reply follows, unless the reign ends. */
   public void merge(MergeCall call, Consumer<MergeReply> reply) {
+    Consumer<MergeReply> covered =
+        markers.map(it -> it.covering(call.getDatabase(), reply)).orElse(reply);
     couriers.stream()
         .filter(it -> it.queue().database().getId() == call.getDatabase())
         .findFirst()
         .ifPresentOrElse(
-            it -> it.merge(call, reply), () -> reply.accept(MergeReply.getDefaultInstance()));
+            it -> it.merge(call, covered), () -> reply.accept(MergeReply.getDefaultInstance()));
   }
 
-  /** The state has just replayed this reign's entry with that sequence number. */
-  public void replayed(long sequence) {
-    context.proposals().replayed(sequence);
+  /** The state has just replayed that entry of this reign. */
+  public void replayed(LogEntry entry) {
+    markers.ifPresent(it -> it.replayed(entry));
+    context.proposals().replayed(entry.getSequence());
   }
 
   /** Returns the nanoseconds until something more is due. */
@@ -185,6 +201,7 @@ public final class Reign {
 
   public void end() {
     guard.end();
+    markers.ifPresent(Markers::end);
     imports.end();
     intake.end();
     context.confirmations().end();

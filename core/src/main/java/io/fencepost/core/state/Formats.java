@@ -85,6 +85,9 @@ public final class Formats {
    */
   public static final int CHANGED_ROWS = 6;
 
+  /** A reign's name, without which its marks in the databases would pass for a lost past's. */
+  public static final int MARKS = 6;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 6;
 
@@ -158,6 +161,9 @@ public final class Formats {
    */
   private static int neededBy(LogEntry.Builder entry) {
     int format = entry.hasDigestsAfter() ? CHANGED_ROWS : neededBy(entry.getBeginReign());
+    if (entry.getLineageNotesCount() > 0) {
+      format = Math.max(format, MARKS);
+    }
     for (QueueControl control : entry.getControlsList()) {
       format = Math.max(format, neededBy(control));
     }

@@ -45,6 +45,7 @@ public final class ShardState {
   private final Receipts receipts;
   private final ApplyQueues queues;
   private final ReplacedParts replacedParts;
+  private final Lineage lineage;
   private HashRange range;
   private long reign;
   private long nextSequence;
@@ -67,6 +68,7 @@ public final class ShardState {
     records = new Records(storage, queues::isListed);
     replacedParts = new ReplacedParts(queues, records, image);
     receipts = new Receipts(storage, image.getReceipts());
+    lineage = new Lineage(image.getLineage());
     range = image.getRange();
     reign = image.getReign();
     nextSequence = image.getNextSequence();
@@ -101,6 +103,10 @@ public final class ShardState {
 
   public ReplacedParts replacedParts() {
     return replacedParts;
+  }
+
+  public Lineage lineage() {
+    return lineage;
   }
 
   public HashRange range() {
@@ -158,6 +164,7 @@ public final class ShardState {
       leaderlessMillis += reign == 0 ? 0 : gapBefore(entry);
       wallMillis = entry.getWallMs();
       noteLeap(entry.getBeginReign().getSkipTokens());
+      entry.getLineageNotesList().forEach(note -> lineage.replay(note, reign));
       if (entry.getBeginReign().hasSplit()) {
         divide(entry.getBeginReign(), splits);
       }
@@ -168,6 +175,8 @@ public final class ShardState {
       return Replayed.SKIPPED;
     }
     nextSequence++;
+    entry.getLineageNotesList().forEach(note -> lineage.replay(note, reign));
+    lineage.reached(reign, nextSequence);
     wallMillis = entry.getWallMs();
     timeMillis = Math.max(timeMillis, entry.getTimeMs());
     reserve(entry.getReserveTokens());
@@ -209,6 +218,9 @@ public final class ShardState {
             .setDatabasesVersion(queues.version())
             .setReceipts(receipts.image());
     replacedParts.addTo(image);
+    if (format >= Formats.MARKS) {
+      image.setLineage(lineage.image());
+    }
     List<Supplier<QueueImage>> queueImages = queues.all().stream().map(ApplyQueue::image).toList();
     return () -> image.addAllQueues(queueImages.stream().map(Supplier::get).toList()).build();
   }
@@ -280,6 +292,7 @@ public final class ShardState {
     nextSequence = 0;
     reserve(begin.getSkipTokens());
     firstTokenOfReign = tokenCeiling + 1;
+    lineage.beganReign(queues.all(), firstTokenOfReign);
     reserve(begin.getReserveTokens());
   }
 

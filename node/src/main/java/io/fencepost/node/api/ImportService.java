@@ -19,6 +19,7 @@ import io.fencepost.protocol.ImportGrpc;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ListRowsRequest;
+import io.fencepost.protocol.ShardMark;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.RowSource;
 import io.fencepost.targets.Target;
@@ -113,18 +114,25 @@ final class ImportService extends ImportGrpc.ImportImplBase {
   public void findHighestToken(HighestTokenRequest request, StreamObserver<HighestToken> observer) {
     // A shard that has adopted the highest token that it may goes on counting from there.
     long below = Limits.ROW_TOKEN_LIMIT + Shard.FORGOTTEN_TOKENS;
+    Target target = targetOf(request.getDatabase());
     AdminService.reply(
         observer,
-        targetOf(request.getDatabase())
+        target
             .highestToken(below)
+            .thenCombine(target.marks(), ImportService::highestOf)
             .handle(
-                (token, failure) -> {
+                (highest, failure) -> {
                   if (failure != null) {
                     throw unavailable(
                         String.valueOf(Throwables.getRootCause(failure).getMessage()));
                   }
-                  return HighestToken.newBuilder().setToken(token).build();
+                  return highest;
                 }));
+  }
+
+  private static HighestToken highestOf(long token, List<ShardMark> marks) {
+    long history = marks.stream().mapToLong(ShardMark::getHistory).reduce(0, Math::max);
+    return HighestToken.newBuilder().setToken(token).setHistory(history).build();
   }
 
   private Target targetOf(Database database) {

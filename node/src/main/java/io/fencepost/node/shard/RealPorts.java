@@ -159,7 +159,7 @@ final class RealPorts {
     };
   }
 
-  private static <T> void bringBack(
+  static <T> void bringBack(
       CompletableFuture<T> call,
       Executor shardThread,
       Consumer<T> answered,

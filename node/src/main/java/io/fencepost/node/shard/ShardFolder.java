@@ -60,6 +60,11 @@ record ShardFolder(Path root) {
     return root.resolve("skip-tokens");
   }
 
+  /** See {@link MarkCheck}. */
+  Path lineage() {
+    return root.resolve("lineage");
+  }
+
   /** See {@link Newborns}. */
   Path neverHeld() {
     return root.resolve("never-held");
@@ -78,5 +83,6 @@ record ShardFolder(Path root) {
       MoreFiles.deleteRecursively(state(), RecursiveDeleteOption.ALLOW_INSECURE);
     }
     Files.deleteIfExists(tokenSkip());
+    Files.deleteIfExists(lineage());
   }
 }

@@ -71,6 +71,8 @@ final class Surroundings implements AutoCloseable {
   final ScheduledExecutorService scrubber =
       Executors.newSingleThreadScheduledExecutor(daemons("scrubber"));
 
+  final MarkSurvey marks = new MarkSurvey(database -> target(database).marks());
+
   private final Connections connections;
   private final Multiset<Integer> openCalls = ConcurrentHashMultiset.create();
   private final BacklogRoom backlogRoom;

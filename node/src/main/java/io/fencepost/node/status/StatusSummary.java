@@ -44,6 +44,7 @@ final class StatusSummary {
     ClusterStatus.Placement group = PlacementSummary.of(placement);
     StatusAdvice findings = new StatusAdvice(nodes, shards, group, databases);
     answers.forEach(node -> findings.checkPlacementReplica(node.getName(), node.getPlacement()));
+    findings.alarms().addAll(0, MarkAdvice.alarms(answers, shards));
     answers.forEach(findings::checkHealth);
     answers.stream()
         .filter(summary::onlySeemsUp)

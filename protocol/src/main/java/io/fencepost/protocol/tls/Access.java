@@ -64,6 +64,7 @@ public final class Access {
         "/fencepost.v1.Store/Scan",
         "/fencepost.v1.Store/History",
         "/fencepost.v1.Store/Stamp",
+        "/fencepost.v1.Store/Mark",
         "/fencepost.v1.Store/Stats");
     allow(
         Set.of(NODE),

@@ -10,6 +10,8 @@ import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceInUse;
@@ -88,6 +90,7 @@ public final class JdbcTarget implements StampedTarget {
   private final OwnTables tables;
   private final Alterations alterations;
   private final StampTable stamps;
+  private final MarkSlots marks;
   private final DatabaseCalls calls;
   private final Reading reading;
   private final NullKeys nullKeys;
@@ -109,6 +112,7 @@ public final class JdbcTarget implements StampedTarget {
     stamps =
         new StampTable(
             dialect, strategy, DatabaseSpec.fenceTable(database.getJdbc()), owner.stamp());
+    marks = new MarkSlots(dialect, stamps, strategy.fence());
     tables = new OwnTables(dialect, strategy, stamps, owner);
     alterations = new Alterations(dialect, strategy, stamps);
     calls = new DatabaseCalls(dialect, database);
@@ -270,6 +274,16 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   @Override
+  public CompletableFuture<List<ShardMark>> readMarks() {
+    return calls.submit(marks::read);
+  }
+
+  @Override
+  public CompletableFuture<List<ShardMark>> changeMarks(List<MarkChange> changes) {
+    return calls.submit(connection -> marks.change(connection, changes));
+  }
+
+  @Override
   public void passPause(long pause) {
     stamps.passPause(pause);
   }
@@ -303,6 +317,7 @@ public final class JdbcTarget implements StampedTarget {
   private List<Answer> touch(Connection connection) throws SQLException {
     strategy.fence().read(connection, List.of(""), false);
     stamps.requireOwn(connection);
+    tables.requireMigrated(connection);
     return List.of();
   }
 
@@ -356,7 +371,8 @@ public final class JdbcTarget implements StampedTarget {
     JdbcOptions options = database.getJdbc();
     String fence = DatabaseSpec.fenceTable(options);
     return switch (options.getWayCase()) {
-      case COLUMNS -> new MappedTable(dialect, fence, options.getColumns());
+      case COLUMNS ->
+          new MappedTable(dialect, fence, options.getColumns(), database.getAdoptingColumnsList());
       case STATEMENTS -> new Statements(dialect, fence, options.getStatements());
       case WAY_NOT_SET -> new PartsTable(dialect, fence);
     };

@@ -89,6 +89,17 @@ final class StampTable {
     return !hadRows(slots);
   }
 
+  /** The same for one that writes only marks. */
+  void holdUnpaused(Connection connection) throws SQLException {
+    if (pauseOf(readOwn(connection, /* locking= */ true)) != passedPause) {
+      throw new NotStamped();
+    }
+  }
+
+  Shape shape() {
+    return shape;
+  }
+
   /** In a slot of its own, so that a fence's first transactions do not wait for one another. */
   void noteRows(Connection connection) throws SQLException {
     if (hasRows(connection)) {
@@ -202,15 +213,22 @@ final class StampTable {
       strategy.fence().commit(connection);
       return true;
     } catch (SQLException failure) {
-      FailureKind trouble = dialect.troubleOf(failure);
-      if (!List.of(FailureKind.LOCK_TIMEOUT, FailureKind.DUPLICATE, FailureKind.CONFLICT)
-          .contains(trouble)) {
+      if (!clearWayAfter(connection, failure)) {
         throw failure;
       }
-      connection.rollback();
-      endStalledTransactions(connection);
       return false;
     }
+  }
+
+  /** Says whether another transaction was in the way. If so, this one has been rolled back. */
+  boolean clearWayAfter(Connection connection, SQLException failure) throws SQLException {
+    if (!List.of(FailureKind.LOCK_TIMEOUT, FailureKind.DUPLICATE, FailureKind.CONFLICT)
+        .contains(dialect.troubleOf(failure))) {
+      return false;
+    }
+    connection.rollback();
+    endStalledTransactions(connection);
+    return true;
   }
 
   private void put(Connection connection, Map<Integer, Long> slots, int slot, long number)

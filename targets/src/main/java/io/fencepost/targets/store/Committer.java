@@ -3,6 +3,8 @@ package io.fencepost.targets.store;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.protocol.AnswerBatch;
+import io.fencepost.protocol.MarkRequest;
+import io.fencepost.protocol.ShardMarks;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.WriteBatch;
 import java.io.IOException;
@@ -65,6 +67,13 @@ final class Committer implements AutoCloseable {
   boolean offer(WriteBatch batch, Consumer<AnswerBatch> reply, Runnable refuse) {
     long heapBytes = batch.getSerializedSize() + HEAP_BYTES_PER_WRITE * batch.getWritesCount();
     return enqueue(new Offer(batch, heapBytes, reply, refuse));
+  }
+
+  /** Marks need no judging, and are synced between two groups. Once closed, it never replies. */
+  synchronized void mark(MarkRequest request, Consumer<ShardMarks> reply, Runnable refuse) {
+    if (!closed) {
+      syncer.execute(() -> haltOnFailure(() -> files.mark(request).ifPresentOrElse(reply, refuse)));
+    }
   }
 
   /** Runs it when all that was judged is synced, and nothing else is being judged. */

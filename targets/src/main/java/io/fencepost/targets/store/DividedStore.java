@@ -7,6 +7,8 @@ import com.google.common.hash.Hashing;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.tls.Tls;
 import io.fencepost.targets.FenceOwner;
@@ -103,6 +105,17 @@ public final class DividedStore implements Target {
   @Override
   public CompletableFuture<?> markPause() {
     return allOf(stores.stream().map(Target::markPause).toList());
+  }
+
+  /** The first store keeps them for all. */
+  @Override
+  public CompletableFuture<List<ShardMark>> marks() {
+    return stores.get(0).marks();
+  }
+
+  @Override
+  public CompletableFuture<List<ShardMark>> mark(MarkChange change, boolean beforeDelivery) {
+    return stores.get(0).mark(change, beforeDelivery);
   }
 
   @Override

@@ -14,9 +14,13 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.HistoryRequest;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.MarkRequest;
 import io.fencepost.protocol.PageRequest;
 import io.fencepost.protocol.ReadRowsRequest;
 import io.fencepost.protocol.ScanRequest;
+import io.fencepost.protocol.ShardMark;
+import io.fencepost.protocol.ShardMarks;
 import io.fencepost.protocol.StampRequest;
 import io.fencepost.protocol.StoreGetRequest;
 import io.fencepost.protocol.StoreGrpc;
@@ -167,6 +171,33 @@ public final class StoreClient implements StampedTarget {
     StampRequest request =
         StampRequest.newBuilder().setWanted(stamp.orElseThrow()).setPause(pause).build();
     return this.<FenceState>call((store, answer) -> store.stamp(request, answer));
+  }
+
+  @Override
+  public CompletableFuture<List<ShardMark>> readMarks() {
+    return mark(MarkRequest.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<List<ShardMark>> changeMarks(List<MarkChange> changes) {
+    return mark(
+        MarkRequest.newBuilder()
+            .addAllChanges(changes)
+            .setStamp(stamp.orElseThrow())
+            .setPause(passedPause)
+            .build());
+  }
+
+  /** A store of an older version keeps no marks, as if it were restored after each. */
+  private CompletableFuture<List<ShardMark>> mark(MarkRequest request) {
+    return this.<ShardMarks>call((store, answer) -> store.mark(request, answer))
+        .thenApply(ShardMarks::getMarksList)
+        .exceptionallyCompose(
+            failure ->
+                Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+                    ? CompletableFuture.completedFuture(
+                        request.getChangesList().stream().map(MarkChange::getNext).toList())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   @Override

@@ -11,8 +11,11 @@ import io.fencepost.protocol.AppliedWrites;
 import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.MarkRequest;
+import io.fencepost.protocol.ShardMarks;
 import io.fencepost.protocol.StampRequest;
 import io.fencepost.protocol.StoredEntity;
+import io.fencepost.targets.MarkRule;
 import io.fencepost.targets.rocks.DurableFolders;
 import io.fencepost.targets.rocks.PrivateFolders;
 import io.fencepost.targets.rocks.RocksLibrary;
@@ -43,12 +46,14 @@ import org.rocksdb.WriteOptions;
  *           the empty key                 → format, history mode, writes applied
  * history   writes applied after a group  → that group's {@link AppliedWrites}
  *           the empty key                 → {@link FenceState}, for its stamp and its pause
+ *           one zero byte                 → {@link ShardMarks}
  * </pre>
  */
 final class StoreFiles implements AutoCloseable {
   private static final byte FORMAT = 1;
   private static final byte[] HEADER_KEY = {};
   private static final byte[] FIRST_ENTITY_KEY = {0};
+  private static final byte[] MARKS_KEY = {0};
   private static final byte[] HISTORY_FAMILY = "history".getBytes(UTF_8);
 
   /** Reads cost more than all the rest, so a catch-up's large groups spread them over the cores. */
@@ -64,6 +69,7 @@ final class StoreFiles implements AutoCloseable {
   private volatile long applied;
   private volatile @Nullable FenceStamp stamp;
   private volatile long pause;
+  private ShardMarks marks = ShardMarks.getDefaultInstance();
 
   private StoreFiles(Path folder, HistoryMode mode, Tuning tuning) throws RocksDBException {
     this.confirmed = new ConfirmedMark(folder);
@@ -101,7 +107,7 @@ final class StoreFiles implements AutoCloseable {
     }
     try {
       files.readHeader(data);
-      files.readStamp(data);
+      files.readStampAndMarks(data);
       files.confirmed.checkReachedBy(files.rocks.getLatestSequenceNumber());
       return files;
     } catch (IOException e) {
@@ -182,6 +188,23 @@ final class StoreFiles implements AutoCloseable {
       saveStamp(request.getWanted(), pause);
     }
     return state.build();
+  }
+
+  /** Returns the marks once they are synced, or nothing if the stamp or a pause forbids it. */
+  synchronized Optional<ShardMarks> mark(MarkRequest request) throws RocksDBException {
+    if (request.getChangesCount() > 0
+        && !(bears(request.getStamp()) && bearsPause(request.getPause()))) {
+      return Optional.empty();
+    }
+    ShardMarks after =
+        ShardMarks.newBuilder()
+            .addAllMarks(MarkRule.after(marks.getMarksList(), request.getChangesList()).values())
+            .build();
+    if (!after.equals(marks)) {
+      rocks.put(history, synced, MARKS_KEY, after.toByteArray());
+      marks = after;
+    }
+    return Optional.of(after);
   }
 
   private void saveStamp(FenceStamp newStamp, long newPause) {
@@ -269,13 +292,17 @@ final class StoreFiles implements AutoCloseable {
     applied = header.getLong();
   }
 
-  private void readStamp(Path data) throws IOException {
+  private synchronized void readStampAndMarks(Path data) throws IOException {
     try {
       byte[] stored = rocks.get(history, HEADER_KEY);
       if (stored != null) {
         FenceState saved = FenceState.parseFrom(stored);
         stamp = saved.getStamp();
         pause = saved.getPause();
+      }
+      byte[] storedMarks = rocks.get(history, MARKS_KEY);
+      if (storedMarks != null) {
+        marks = ShardMarks.parseFrom(storedMarks);
       }
     } catch (RocksDBException e) {
       throw explain(data, e);

@@ -12,9 +12,11 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.HistoryRequest;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.MarkRequest;
 import io.fencepost.protocol.PageRequest;
 import io.fencepost.protocol.ReadRowsRequest;
 import io.fencepost.protocol.ScanRequest;
+import io.fencepost.protocol.ShardMarks;
 import io.fencepost.protocol.StampRequest;
 import io.fencepost.protocol.StoreGetRequest;
 import io.fencepost.protocol.StoreGrpc;
@@ -158,6 +160,11 @@ final class StoreService extends StoreGrpc.StoreImplBase {
     Supplier<FenceState> stamping = () -> files.stamp(request);
     answerFromDisk(
         caller, request.hasWanted() ? () -> committer.betweenGroups(stamping) : stamping);
+  }
+
+  @Override
+  public void mark(MarkRequest request, StreamObserver<ShardMarks> caller) {
+    committer.mark(request, marks -> answer(caller, marks), () -> refuse(caller));
   }
 
   private boolean refuses(FenceStamp stamp, StreamObserver<?> caller) {

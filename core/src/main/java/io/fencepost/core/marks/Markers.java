@@ -1,0 +1,203 @@
+package io.fencepost.core.marks;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.port.Databases;
+import io.fencepost.core.port.Marks;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.Formats;
+import io.fencepost.core.state.ShardState;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.LineageNote;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.MergeReply;
+import io.fencepost.protocol.ShardMark;
+import io.fencepost.protocol.Step;
+import io.fencepost.protocol.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Keeps every database's mark of the shard up to date, for one reign, and judges the marks that it
+ * finds there.
+ *
+ * <p>The couriers reach the databases through it. It holds a batch back until its database has a
+ * mark that covers it, so no database ever has an update whose loss its mark would not show.
+ */
+public final class Markers implements Databases {
+  private static final Failure LOST =
+      Failures.ofThisCopy(
+          Code.NO_QUORUM,
+          "The shard serves nothing, because a database shows that its disks have lost updates. See `fencepost status`.");
+
+  private final ShardState state;
+  private final long term;
+  private final Ports ports;
+  private final Marking marking;
+  private final MarkLog log;
+  private final Map<Integer, Marker> markers = new TreeMap<>();
+  private boolean naming;
+  private boolean suspectsLoss;
+  private boolean ended;
+
+  /** The state has just replayed the beginning of the reign, which is in that term. */
+  public Markers(ShardState state, long term, Ports ports, Marking marking, MarkLog log) {
+    this.state = state;
+    this.term = term;
+    this.ports = ports;
+    this.marking = marking;
+    this.log = log;
+    state.queues().all().forEach(it -> markers.put(it.database().getId(), new Marker(it, this)));
+  }
+
+  /** Why the reign must take no request, if it must not. */
+  public Optional<Failure> refusal() {
+    if (state.lineage().lossShownBy().isPresent()) {
+      return Optional.of(LOST);
+    }
+    return suspectsLoss ? Optional.of(Failures.NOT_LEADER) : Optional.empty();
+  }
+
+  /** To be called every few milliseconds. */
+  public void tick() {
+    if (!naming && !markers.isEmpty() && log.mayLog(Formats.MARKS)) {
+      naming = true;
+      LineageNote.Builder note = LineageNote.newBuilder().setName(ports.noise().getAsLong() | 1);
+      if (state.lineage().isBlank()) {
+        note.setHistory(marking.history().getAsLong());
+      }
+      log.add(note.build());
+    }
+    markers.values().forEach(Marker::advance);
+  }
+
+  /** The state has just replayed that entry of this reign. */
+  public void replayed(LogEntry entry) {
+    if (entry.getIntentsCount() + entry.getControlsCount() + entry.getReserveTokens() == 0) {
+      return;
+    }
+    long lowestToken = Long.MAX_VALUE;
+    for (Intent intent : entry.getIntentsList()) {
+      for (Step step : intent.getStepsList()) {
+        lowestToken = Math.min(lowestToken, step.getToken());
+      }
+    }
+    for (Marker marker : markers.values()) {
+      marker.fallBehind(lowestToken);
+    }
+  }
+
+  public void end() {
+    ended = true;
+  }
+
+  @Override
+  public void offer(
+      Database database,
+      List<Write> writes,
+      Consumer<List<Answer>> answered,
+      Consumer<String> failed) {
+    Runnable offer = () -> ports.databases().offer(database, writes, answered, failed);
+    onceCovered(database.getId(), writes, offer, failed);
+  }
+
+  /** Holds back updates that are lent to another shard's courier, as if they were offered here. */
+  public Consumer<MergeReply> covering(int database, Consumer<MergeReply> reply) {
+    return loan ->
+        onceCovered(
+            database,
+            loan.getWritesList(),
+            () -> reply.accept(loan),
+            why -> reply.accept(MergeReply.getDefaultInstance()));
+  }
+
+  private void onceCovered(
+      int database, List<Write> writes, Runnable send, Consumer<String> failed) {
+    if (writes.isEmpty() || !log.mayLog(Formats.MARKS)) {
+      send.run();
+    } else {
+      long highestToken = writes.stream().mapToLong(Write::getToken).max().orElseThrow();
+      requireNonNull(markers.get(database)).onceCovered(highestToken, send, failed);
+    }
+  }
+
+  @Override
+  public void read(
+      Database database,
+      List<String> entities,
+      boolean withValues,
+      Consumer<List<HeldRow>> answered,
+      Consumer<String> failed) {
+    ports.databases().read(database, entities, withValues, answered, failed);
+  }
+
+  Ports ports() {
+    return ports;
+  }
+
+  Marks port() {
+    return marking.port();
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** No database is then marked or offered anything, since any may hold more of the lost past. */
+  boolean isHalted() {
+    return suspectsLoss || hasLoggedLoss();
+  }
+
+  boolean hasLoggedLoss() {
+    return state.lineage().lossShownBy().isPresent();
+  }
+
+  /** Names the last entry that was replayed. Empty until the reign's name is in the log. */
+  Optional<ShardMark> presentMark() {
+    return state
+        .lineage()
+        .named(state.reign())
+        .map(
+            reign ->
+                ShardMark.newBuilder()
+                    .setShard(port().shard())
+                    .setRange(state.range())
+                    .setHistory(state.lineage().history())
+                    .setReign(reign)
+                    .setTerm(term)
+                    .setIndex(port().replayedIndex())
+                    .build());
+  }
+
+  /** Whether it is about this shard's keys, and names an entry that this log never had. */
+  boolean isForeign(ShardMark mark) {
+    boolean overlaps =
+        mark.getRange().getFrom() < state.range().getUntil()
+            && state.range().getFrom() < mark.getRange().getUntil();
+    return (overlaps || mark.getShard() == port().shard()) && !state.lineage().accounts(mark);
+  }
+
+  /**
+   * A successor's mark looks just like that of a lost past. But a leader that has a successor can
+   * log nothing more, so only the log decides whether there was a loss.
+   */
+  void foundForeignMarkIn(Database database) {
+    if (!isHalted()) {
+      suspectsLoss = true;
+      log.add(LineageNote.newBuilder().setLossShownBy(database.getName()).build());
+    }
+  }
+
+  void markedFirst(Database database) {
+    log.add(LineageNote.newBuilder().addMarked(database.getId()).build());
+  }
+}

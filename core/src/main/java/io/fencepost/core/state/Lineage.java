@@ -1,0 +1,142 @@
+package io.fencepost.core.state;
+
+import io.fencepost.protocol.LineageImage;
+import io.fencepost.protocol.LineageNote;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.NamedReign;
+import io.fencepost.protocol.NamedReignOrBuilder;
+import io.fencepost.protocol.ShardMark;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * What a shard knows of its own past: which reigns it had, and how far each came. A database's mark
+ * that names anything else was made by a past that the disks have lost.
+ */
+public final class Lineage {
+  /** A mark from before these is taken to be from an old backup of its database. */
+  static final int MOST_REIGNS = 1_024;
+
+  private final ArrayDeque<NamedReign.Builder> reigns = new ArrayDeque<>();
+  private final Set<Integer> marked;
+  private final Map<Integer, Long> unmarkedFrom;
+  private final Map<Integer, Long> doubtedFrom;
+  private long history;
+  private long forgottenThrough;
+  private String lossShownBy;
+
+  Lineage(LineageImage image) {
+    image.getReignsList().forEach(reign -> reigns.add(reign.toBuilder()));
+    marked = new TreeSet<>(image.getMarkedList());
+    unmarkedFrom = new TreeMap<>(image.getUnmarkedFromMap());
+    doubtedFrom = new TreeMap<>(image.getDoubtedFromMap());
+    history = image.getHistory();
+    forgottenThrough = image.getForgottenThrough();
+    lossShownBy = image.getLossShownBy();
+  }
+
+  public static boolean logsLoss(LogEntry entry) {
+    return entry.getLineageNotesCount() > 0
+        && entry.getLineageNotesList().stream().anyMatch(it -> !it.getLossShownBy().isEmpty());
+  }
+
+  public static boolean isSame(NamedReignOrBuilder one, NamedReignOrBuilder other) {
+    return one.getNumber() == other.getNumber() && one.getName() == other.getName();
+  }
+
+  public long history() {
+    return history;
+  }
+
+  /** Whether no reign has had a name yet, so that no database can have a mark of this past. */
+  public boolean isBlank() {
+    return reigns.isEmpty();
+  }
+
+  /** The reign with that number as far as it has come, if it is the latest and has a name. */
+  public Optional<NamedReign> named(long reign) {
+    return isLatest(reign) ? Optional.of(reigns.getLast().build()) : Optional.empty();
+  }
+
+  /** The database that has shown a loss which no operator has accepted yet. */
+  public Optional<String> lossShownBy() {
+    return lossShownBy.isEmpty() ? Optional.empty() : Optional.of(lossShownBy);
+  }
+
+  /**
+   * No earlier reign has offered the database an update with this token or a higher one. After a
+   * loss that goes back further than the present reign, because the lost past may have used those
+   * very tokens, and the database's answer would pass for that to a repeat.
+   */
+  public long firstUnsentToken(int database, long firstTokenOfReign) {
+    return doubtedFrom.getOrDefault(database, firstTokenOfReign);
+  }
+
+  /** Whether the mark names an entry of this past, or one whose loss an operator has accepted. */
+  public boolean accounts(ShardMark mark) {
+    if (mark.getHistory() != history) {
+      return mark.getHistory() < history;
+    }
+    NamedReign claimed = mark.getReign();
+    return claimed.getNumber() <= forgottenThrough
+        || reigns.stream()
+            .anyMatch(it -> isSame(it, claimed) && it.getEntries() >= claimed.getEntries());
+  }
+
+  /** What an election needs to know. */
+  public LineageImage outline() {
+    return LineageImage.newBuilder().setHistory(history).addAllMarked(marked).build();
+  }
+
+  LineageImage image() {
+    LineageImage.Builder image =
+        outline().toBuilder()
+            .setForgottenThrough(forgottenThrough)
+            .setLossShownBy(lossShownBy)
+            .putAllUnmarkedFrom(unmarkedFrom)
+            .putAllDoubtedFrom(doubtedFrom);
+    reigns.forEach(image::addReigns);
+    return image.build();
+  }
+
+  void replay(LineageNote note, long reign) {
+    if (note.getHistory() > history) {
+      history = note.getHistory();
+      lossShownBy = "";
+    }
+    if (note.getName() != 0) {
+      reigns.add(NamedReign.newBuilder().setNumber(reign).setName(note.getName()));
+      if (reigns.size() > MOST_REIGNS) {
+        forgottenThrough = reigns.removeFirst().getNumber();
+      }
+    }
+    if (!note.getLossShownBy().isEmpty()) {
+      lossShownBy = note.getLossShownBy();
+      doubtedFrom.putAll(unmarkedFrom);
+    }
+    marked.addAll(note.getMarkedList());
+    note.getMarkedList().forEach(unmarkedFrom::remove);
+    note.getMarkedList().forEach(doubtedFrom::remove);
+  }
+
+  void beganReign(List<ApplyQueue> queues, long firstToken) {
+    if (!isBlank()) {
+      queues.forEach(queue -> unmarkedFrom.putIfAbsent(queue.database().getId(), firstToken));
+    }
+  }
+
+  void reached(long reign, long entries) {
+    if (isLatest(reign)) {
+      reigns.getLast().setEntries(entries);
+    }
+  }
+
+  private boolean isLatest(long reign) {
+    return !reigns.isEmpty() && reigns.getLast().getNumber() == reign;
+  }
+}

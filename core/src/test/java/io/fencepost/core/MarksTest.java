@@ -1,0 +1,242 @@
+package io.fencepost.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.core.state.Formats;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.QueueReport;
+import io.fencepost.protocol.ShardMark;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MarksTest {
+  private final MarkedShard node = new MarkedShard();
+
+  @BeforeEach
+  void start() {
+    startOn(List.of());
+    node.pass(1_000);
+  }
+
+  @Test
+  void aDatabaseGetsNoUpdateThatItsMarkDoesNotCoverAndDelaysNoOther() {
+    node.records.hung = true;
+    node.save("records");
+    long token = node.save("pharmacy");
+    node.pass(1_000);
+
+    assertThat(node.records.tokens).isEmpty();
+    assertThat(node.pharmacy.tokens).containsExactly(token);
+  }
+
+  @Test
+  void aDatabaseWithoutUpdatesIsMarkedOnASlowBeatAndNotAtAllWhileTheShardIsIdle() {
+    int before = node.pharmacy.markCalls;
+    for (int i = 0; i < 100; i++) {
+      node.save("records"); // In 1.5 s.
+    }
+    int lastUpdateAt = node.log.size();
+    node.pass(400);
+    assertThat(markOf(node.pharmacy).getIndex()).isGreaterThanOrEqualTo(lastUpdateAt);
+    assertThat(node.pharmacy.markCalls - before).isBetween(6, 8);
+
+    int calls = node.records.markCalls + node.pharmacy.markCalls;
+    node.pass(60_000);
+    assertThat(node.records.markCalls + node.pharmacy.markCalls).isEqualTo(calls);
+  }
+
+  @Test
+  void aPausedDatabaseIsLeftAloneAndMarkedAnewAfterItsRestore() {
+    ShardMark backup = markOf(node.pharmacy);
+    node.save("pharmacy");
+    node.pass(500);
+    pausePharmacy(true);
+    int calls = node.pharmacy.markCalls;
+    node.save("pharmacy");
+    node.pass(2_000);
+    assertThat(node.pharmacy.markCalls).isEqualTo(calls);
+
+    node.pharmacy.marks.put(0, backup);
+    pausePharmacy(false);
+    node.pass(1_000);
+
+    assertThat(node.pharmacy.tokens).hasSize(2);
+    assertThat(markOf(node.pharmacy).getIndex()).isGreaterThan(backup.getIndex());
+    assertServes();
+  }
+
+  @Test
+  void aLostPastThatTurnsUpLateStopsItsDatabaseAndTheShardUntilANewHistory() {
+    long lost = loseAnUpdateWhileBothAreDown();
+    for (int i = 0; i < 50; i++) {
+      node.save("records"); // The log gets longer than the lost one was.
+    }
+
+    node.records.down = false;
+    node.pass(2_000);
+    assertThat(node.records.tokens).containsExactly(lost);
+    assertRefuses();
+
+    node.records.down = true;
+    startOn(node.log);
+    assertRefuses();
+
+    long ceiling = node.shard.tokenCeiling();
+    node.history = 7;
+    node.records.down = false;
+    node.pharmacy.down = false;
+    node.pass(2_000);
+    assertThat(node.save("records")).isGreaterThan(ceiling + Shard.FORGOTTEN_TOKENS);
+    node.pass(2_000);
+    assertThat(node.records.tokens).hasSize(52);
+    assertThat(markOf(node.pharmacy).getHistory()).isEqualTo(7);
+  }
+
+  @Test
+  void afterThatAnUpdateWithALostTokenIsNotTakenForARepeat() {
+    loseAnUpdateWhileBothAreDown();
+    node.records.tokens.add(node.save("records")); // As if the lost past had drawn it too.
+    node.records.down = false;
+    node.pass(2_000);
+
+    node.history = 7;
+    node.pass(2_000);
+
+    QueueReport queue = node.shard.report().orElseThrow().getQueues(0);
+    assertThat(queue.getParked()).isOne();
+    assertThat(queue.hasAlarm()).isTrue();
+  }
+
+  @Test
+  void anIdleShardNoticesItToo() {
+    loseAnUpdateWhileBothAreDown();
+
+    node.pharmacy.down = false;
+    node.pass(2_000);
+
+    assertThat(node.shard.lineage().lossShownBy()).contains("pharmacy");
+    assertRefuses();
+  }
+
+  @Test
+  void aCopyFromBeforeAnOverrideIsNotForgivenByIt() {
+    List<LogEntry> copy = List.copyOf(node.log);
+    node.history = 7;
+    node.pass(1_000);
+
+    node.history = 0;
+    startOn(copy);
+    node.pass(1_000);
+
+    assertRefuses();
+  }
+
+  @Test
+  void aLeaderThatWentBackWithinItsReignIsNoticedThoughItHasComeAsFarAgain() {
+    ShardMark.Builder forgotten = markOf(node.records).toBuilder();
+    forgotten.getReignBuilder().setEntries(forgotten.getReign().getEntries() + 1);
+    node.pass(5_000);
+    node.records.marks.put(0, forgotten.build());
+
+    node.save("records");
+    node.pass(1_000);
+
+    assertThat(node.records.tokens).isEmpty();
+    assertRefuses();
+  }
+
+  @Test
+  void theMarkOfAChildThatTheLogNeverHadCountsAndThatOfANeighbourDoesNot() {
+    ShardMark.Builder child = markOf(node.records).toBuilder().setShard(1);
+    child.getReignBuilder().setNumber(9);
+    HashRange.Builder beyond = HashRange.newBuilder().setFrom(KeyHash.SPACE).setUntil(1L << 33);
+    node.records.marks.put(1, child.setRange(beyond).build());
+    startOn(node.log);
+    node.pass(1_000);
+    assertServes();
+
+    node.records.marks.put(1, child.setRange(beyond.setFrom(KeyHash.SPACE / 2)).build());
+    startOn(node.log);
+    node.pass(1_000);
+    assertRefuses();
+  }
+
+  @Test
+  void aBackupOfADatabaseFromBeforeAllRememberedReignsRaisesNoAlarm() {
+    ShardMark ancient = markOf(node.records);
+    for (int term = 2; term < 1_100; term++) {
+      node.shard.beganLeading(term, 0);
+      node.pass(15);
+    }
+    assertThat(node.shard.image().get().getLineage().getReignsList())
+        .hasSize(1_024)
+        .doesNotContain(ancient.getReign());
+
+    node.records.marks.put(0, ancient);
+    node.save("records");
+    node.pass(1_000);
+
+    assertThat(node.records.tokens).hasSize(1);
+    assertServes();
+  }
+
+  @Test
+  void marksBeginOnlyOnceEveryReplicaCanFollowAndThenWithoutANewReign() {
+    MarkedShard upgraded = new MarkedShard();
+    upgraded.history = 7;
+    upgraded.start(List.of(), Formats.MARKS - 1);
+    long first = upgraded.save("records");
+    upgraded.pass(1_000);
+    assertThat(upgraded.records.tokens).containsExactly(first);
+    assertThat(upgraded.records.markCalls).isZero();
+    assertThat(upgraded.log).allMatch(entry -> entry.getFormat() < Formats.MARKS);
+
+    upgraded.shard.limitFormat(Formats.MARKS);
+    upgraded.pass(1_000);
+
+    assertThat(markOf(upgraded.records).getHistory()).isEqualTo(7);
+    assertThat(upgraded.save("records")).isEqualTo(first + 1);
+    assertThat(upgraded.shard.lineage().outline().getMarkedList()).containsExactly(1, 2);
+  }
+
+  private long loseAnUpdateWhileBothAreDown() {
+    List<LogEntry> copy = List.copyOf(node.log);
+    long lost = node.save("records");
+    node.pass(1_000);
+    node.records.down = true;
+    node.pharmacy.down = true;
+    startOn(copy);
+    assertServes();
+    return lost;
+  }
+
+  private void startOn(List<LogEntry> disk) {
+    node.start(disk, Formats.NEWEST);
+  }
+
+  private void pausePharmacy(boolean paused) {
+    QueueControl pause =
+        QueueControl.newBuilder().setDatabase("pharmacy").setPaused(paused).build();
+    node.shard.control(pause, failure -> assertThat(failure).isEmpty());
+    node.pass(50);
+  }
+
+  private void assertServes() {
+    assertThat(node.read().hasRecord()).as("Whether a read is answered").isTrue();
+  }
+
+  private void assertRefuses() {
+    assertThat(node.read().getFailure().getCode()).isEqualTo(Code.NO_QUORUM);
+    assertThat(node.save("pharmacy")).isZero();
+  }
+
+  private static ShardMark markOf(MarkedShard.Department department) {
+    return Objects.requireNonNull(department.marks.get(0));
+  }
+}

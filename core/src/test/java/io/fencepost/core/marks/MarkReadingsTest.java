@@ -1,0 +1,130 @@
+package io.fencepost.core.marks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.core.marks.MarkReadings.Question;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.LineageImage;
+import io.fencepost.protocol.MarksReport;
+import io.fencepost.protocol.ShardMark;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class MarkReadingsTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final Database RECORDS = Database.newBuilder().setId(1).setName("records").build();
+  private static final Database LAB = Database.newBuilder().setId(2).setName("lab").build();
+  private static final MarksReport READING = MarksReport.getDefaultInstance();
+
+  private final MarkReadings readings = new MarkReadings();
+  private final LineageImage.Builder known = LineageImage.newBuilder().addMarked(1).addMarked(2);
+  private List<Database> listed = List.of(RECORDS, LAB);
+  private long nowNanos;
+  private long sinceNanos;
+
+  @Test
+  void aLogMustReachTheBestMarkOfItsShardByTermAndThenByIndex() {
+    answer(RECORDS, mark(3, 5), mark(9, 900).toBuilder().setShard(1).build());
+    answer(LAB, mark(4, 20));
+
+    assertThat(objection(4, 19).orElseThrow().getUnreachedIn()).isEqualTo("lab");
+    assertThat(objection(3, 99).orElseThrow().getUnreachedIn()).isEqualTo("lab");
+    assertThat(objection(4, 20)).isEmpty();
+    assertThat(objection(5, 19)).isEmpty();
+  }
+
+  @Test
+  void itWaitsForTheFirstDatabaseHoweverLongAndOneIsEnough() {
+    fail(RECORDS);
+    fail(LAB);
+    nowNanos += 3_600 * SECOND;
+    assertThat(objection(1, 1).orElseThrow().getUnread()).isTrue();
+
+    answer(LAB);
+
+    assertThat(objection(1, 1)).isEmpty();
+  }
+
+  @Test
+  void oneThatHangsIsGivenASecondFromTheFirstMark() {
+    assertThat(readings.begin(LAB, nowNanos)).isTrue();
+    nowNanos += 3 * SECOND;
+    answer(RECORDS);
+    fail(RECORDS);
+    answer(RECORDS, mark(1, 1));
+    assertThat(objection(1, 1)).contains(READING);
+
+    nowNanos += SECOND;
+
+    assertThat(objection(1, 1)).isEmpty();
+    assertThat(readings.begin(LAB, nowNanos)).as("Whether it is asked twice at once").isFalse();
+  }
+
+  @Test
+  void anAnswerWithoutAMarkCutsNoOtherShort() {
+    answer(RECORDS);
+    nowNanos += 9 * SECOND;
+
+    assertThat(objection(1, 1)).contains(READING);
+  }
+
+  @Test
+  void nobodyWaitsForDatabasesThatNeverHadAMarkOrAreNoLongerListed() {
+    known.clearMarked().addMarked(7);
+    fail(RECORDS);
+    assertThat(objection(1, 1)).contains(READING);
+    fail(LAB);
+    assertThat(objection(1, 1)).isEmpty();
+
+    listed = List.of();
+    assertThat(objection(1, 1)).isEmpty();
+  }
+
+  @Test
+  void aReadingFromBeforeTheDoubtAllowsNothing() {
+    answer(RECORDS, mark(1, 1));
+    answer(LAB, mark(1, 1));
+    nowNanos += 60 * SECOND;
+    sinceNanos = nowNanos;
+    nowNanos += 2 * SECOND;
+
+    assertThat(objection(1, 1)).contains(READING);
+  }
+
+  @Test
+  void aHistoryForgivesTheMarksOfEarlierOnesOnly() {
+    answer(RECORDS, mark(9, 9).toBuilder().setHistory(5).build());
+    fail(LAB);
+
+    known.setHistory(6);
+    assertThat(objection(1, 1)).isEmpty();
+    known.setHistory(5);
+    assertThat(objection(1, 1)).isPresent();
+    known.setHistory(4);
+    assertThat(objection(1, 1)).isPresent();
+  }
+
+  private void answer(Database database, ShardMark... marks) {
+    read(database, Optional.of(List.of(marks)));
+  }
+
+  private void fail(Database database) {
+    read(database, Optional.empty());
+  }
+
+  private void read(Database database, Optional<List<ShardMark>> marks) {
+    nowNanos += SECOND / 2;
+    assertThat(readings.begin(database, nowNanos)).isTrue();
+    readings.ended(database, marks, nowNanos);
+  }
+
+  private Optional<MarksReport> objection(long term, long index) {
+    return readings.objection(
+        new Question(0, known.build(), sinceNanos, term, index), listed, nowNanos);
+  }
+
+  private static ShardMark mark(long term, long index) {
+    return ShardMark.newBuilder().setTerm(term).setIndex(index).build();
+  }
+}

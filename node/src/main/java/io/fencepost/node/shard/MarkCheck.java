@@ -1,0 +1,126 @@
+package io.fencepost.node.shard;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.fencepost.core.marks.MarkReadings.Question;
+import io.fencepost.node.replication.Overrides;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.LineageImage;
+import io.fencepost.protocol.MarksReport;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds one replica's elections against the databases' marks. Any thread may call it.
+ *
+ * <p>It is asked before the log is replayed, so it keeps what it needs of the shard's lineage in a
+ * file: the history, and which databases have had a mark and are therefore worth waiting for.
+ */
+final class MarkCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(MarkCheck.class);
+
+  /** The guard asks more often than this for as long as one doubt lasts. */
+  private static final long DOUBT_ENDS_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final int shard;
+  private final Path file;
+  private final MarkSurvey survey;
+  private final Executor disk;
+  private final Object writing = new Object();
+  private volatile LineageImage known;
+  private volatile List<Database> databases = List.of();
+  private volatile long history;
+  private Optional<MarksReport> objection = Optional.empty();
+  private long sinceNanos;
+  private long askedNanos;
+
+  MarkCheck(int shard, ShardFolder folder, MarkSurvey survey, Executor disk) {
+    this.shard = shard;
+    this.survey = survey;
+    this.disk = disk;
+    file = folder.lineage();
+    known = read(file);
+  }
+
+  /** For each charter. It must have the first before the replica's log is opened. */
+  void adopt(Charter charter) {
+    databases = charter.getDatabasesList();
+    history = Overrides.lastTerm(charter);
+  }
+
+  /** That of the charter, which the shard may not have begun yet. */
+  long history() {
+    return history;
+  }
+
+  /** Whether the best log among the replicas, which ends there, may be elected. It never waits. */
+  synchronized boolean allows(long logTerm, long logIndex) {
+    long nowNanos = System.nanoTime();
+    if (objection().isEmpty()) {
+      sinceNanos = nowNanos;
+    }
+    askedNanos = nowNanos;
+    objection =
+        survey.objection(new Question(shard, known, sinceNanos, logTerm, logIndex), databases);
+    return objection.isEmpty();
+  }
+
+  /** Present while the guard keeps asking in vain. */
+  synchronized Optional<MarksReport> objection() {
+    return objection.filter(it -> System.nanoTime() - askedNanos < DOUBT_ENDS_NANOS);
+  }
+
+  /** For the shard's thread. A start replays an older lineage first, which changes nothing. */
+  void replayed(LineageImage outline) {
+    Set<Integer> marked = new TreeSet<>(known.getMarkedList());
+    if (marked.addAll(outline.getMarkedList()) || outline.getHistory() > known.getHistory()) {
+      known =
+          LineageImage.newBuilder()
+              .setHistory(Math.max(outline.getHistory(), known.getHistory()))
+              .addAllMarked(marked)
+              .build();
+      disk.execute(this::write);
+    }
+  }
+
+  private void write() {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    synchronized (writing) {
+      try (FileChannel folder = FileChannel.open(file.resolveSibling("."), READ)) {
+        Files.write(draft, known.toByteArray(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+        Files.move(draft, file, ATOMIC_MOVE);
+        folder.force(true);
+      } catch (IOException e) {
+        LOG.warn("Could not write {}: {}. The next start writes it again.", file, e.toString());
+      }
+    }
+  }
+
+  private static LineageImage read(Path file) {
+    try {
+      return LineageImage.parseFrom(Files.readAllBytes(file));
+    } catch (NoSuchFileException neverMarked) {
+      return LineageImage.getDefaultInstance();
+    } catch (IOException e) {
+      LOG.warn("Could not read {}: {}. It is made anew from the log.", file, e.toString());
+      return LineageImage.getDefaultInstance();
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.fencepost.node.shard;
+
+import io.fencepost.core.marks.MarkReadings;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.MarksReport;
+import io.fencepost.protocol.ShardMark;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Reads the databases' marks for all the replicas of a node that ask. Any thread may call it. */
+final class MarkSurvey {
+  private final MarkReadings readings = new MarkReadings();
+  private final Function<Database, CompletableFuture<List<ShardMark>>> read;
+
+  MarkSurvey(Function<Database, CompletableFuture<List<ShardMark>>> read) {
+    this.read = read;
+  }
+
+  /** It never waits, and so must be asked again until it is empty. */
+  Optional<MarksReport> objection(MarkReadings.Question question, List<Database> listed) {
+    listed.stream().filter(this::begin).forEach(this::read);
+    synchronized (this) {
+      return readings.objection(question, listed, System.nanoTime());
+    }
+  }
+
+  private synchronized boolean begin(Database database) {
+    return readings.begin(database, System.nanoTime());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure is noted as such.
+  private void read(Database database) {
+    CompletableFuture.completedFuture(database)
+        .thenCompose(read)
+        .whenComplete((marks, failure) -> ended(database, Optional.ofNullable(marks)));
+  }
+
+  private synchronized void ended(Database database, Optional<List<ShardMark>> marks) {
+    readings.ended(database, marks, System.nanoTime());
+  }
+}

@@ -1,0 +1,90 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.targets.KeepingMarks.mark;
+import static io.fencepost.targets.KeepingMarks.put;
+import static io.fencepost.targets.KeepingMarks.replace;
+import static io.fencepost.targets.Ownership.assertApplies;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.MarkChange;
+import io.fencepost.targets.FenceOwner;
+import io.fencepost.targets.KeepingMarks;
+import io.fencepost.targets.Owner;
+import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ParameterizedClass
+@EnumSource(Server.class)
+class MarkSlotsTest extends OnEachServer implements KeepingMarks {
+  private final Owner owner = new Owner(7, 1);
+  private final String stampTable = "fencepost_parts" + server.either("_owner", "_sync");
+
+  MarkSlotsTest(Server server) {
+    super(server);
+  }
+
+  @Override
+  public Target connectAs(FenceOwner as) {
+    return connectAs(as, server.process().url(), "{}");
+  }
+
+  @Test
+  void theRightsThatDeliveriesNeedSuffice() throws SQLException {
+    assertApplies(connectAs(owner), write("a", 1, 0));
+    String user = server.either("marker", "marker@'127.%'");
+    server.executeAsAdmin(
+        "CREATE USER " + user + server.either(" PASSWORD 'm'", " IDENTIFIED BY 'm'"),
+        "GRANT SELECT, INSERT, UPDATE ON fencepost_parts TO " + user,
+        "GRANT SELECT, INSERT, UPDATE ON " + stampTable + " TO " + user,
+        server.either("GRANT USAGE ON SCHEMA public TO " + user, "DO 0"));
+    String url = server.process().url("marker") + "&password=m";
+    Target target = connectAs(owner, url, "{}");
+
+    put(target, mark(0, 1));
+    replace(target, mark(0, 1), mark(0, 2));
+
+    assertThat(target.marks().join()).containsExactly(mark(0, 2));
+  }
+
+  @Test
+  void theMarkOfAFrozenNodeHoldsUpNoOtherShardAndNoBatch() throws SQLException {
+    Target target = connectAs(owner);
+    assertApplies(target, write("a", 1, 0));
+    put(target, mark(0, 1));
+    put(target, mark(1, 1));
+    try (Connection frozen = server.process().connect()) {
+      frozen.setAutoCommit(false);
+      Sql.run(frozen, "SELECT 1 FROM " + stampTable + " WHERE slot = 10010 FOR UPDATE");
+
+      assertThat(replace(target, mark(0, 1), mark(0, 2))).contains(mark(0, 2));
+      assertApplies(target, write("a", 2, 1));
+      assertThat(target.marks().join()).hasSize(2);
+    }
+  }
+
+  @Test
+  void aSuccessorGetsPastAPredecessorThatFrozeWithTheLock() throws Exception {
+    Target successor = connectAs(owner);
+    assertApplies(successor, write("a", 1, 0));
+    put(successor, mark(0, 1));
+    try (Relay relay = new Relay(server.process())) {
+      Target predecessor = connectAs(owner, relay.url(), "{}");
+      relay.arm(Relay.Fault.STALL, "WHERE slot IN");
+      predecessor.mark(
+          MarkChange.newBuilder().setSeen(mark(0, 1)).setNext(mark(0, 2)).build(), true);
+      relay.struck.join();
+
+      assertThat(replace(successor, mark(0, 1), mark(0, 3))).containsExactly(mark(0, 3));
+    }
+  }
+
+  private Target connectAs(FenceOwner as, String url, String options) {
+    return closeLater(Targets.connect(Server.database(url, options), as));
+  }
+}
