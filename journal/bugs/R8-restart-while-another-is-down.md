@@ -6,7 +6,9 @@
 
 **Cause.** The restart guard cannot tell a sound disk from an older one without hearing the other voters.
 
-**Fix.** There is none. One was tried in [the model](../../lab/models/README.md), and failed there. A replica that has caught up and stops in good order leaves a one-use mark on its disk, and in the memory of one running voter.
+**Fix.** [A note in the kernel's memory](../evidence-outside-the-disks.md) vouches for the disk, so a restart on a machine that kept running skips the guard. After a reboot the bug is still open, as Z8.
+
+An earlier fix was tried in [the model](../../lab/models/README.md), and failed there. A replica that has caught up and stops in good order leaves a one-use mark on its disk, and in the memory of one running voter.
 At its next start it hands the mark in, and needs no other answer. The model also got a new fault: the disk comes back as a copy from that very stop, mark and all.
 
 | rule | result, with two terms and two restarts |
@@ -18,4 +20,4 @@ At its next start it hands the mark in, and needs no other answer. The model als
 A fourth rule could leave no mark during a move. It was not pursued: splits, overrides and upgrades would each need their own proof, it would not help after a crash, and it needs a new file and two new calls.
 The bug costs only time, and each of these plausible rules would have broken a promise of safety.
 
-**Test.** The case R8, which is expected to fail.
+**Test.** `NotedRestartTest`, and the cases R8 and Z3. The case Z8 is expected to fail.
