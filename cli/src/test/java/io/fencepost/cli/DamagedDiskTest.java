@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.harness.audit.Writers;
 import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.targets.rocks.NoteFolder;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -13,10 +14,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that come back old or rotten. {@link SnapshotTest} has the empty ones. */
@@ -27,14 +30,22 @@ class DamagedDiskTest {
   private static final String TABLES = ".sst";
   private static final String RECORD_FILES = ".blob";
 
+  private volatile String notes = NoteFolder.OFF;
+
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(
-          spec -> TestCluster.outlastingStalls(spec.shards(1).setting("snapshot_bytes", 32 << 10)));
+          spec ->
+              TestCluster.outlastingStalls(
+                  spec.shards(1)
+                      .setting("snapshot_bytes", 32 << 10)
+                      .environment(name -> Map.of(NoteFolder.VARIABLE, notes))));
 
   @ParameterizedTest
-  @ValueSource(strings = {TABLES, RECORD_FILES})
-  void anOldDiskAndThenADamagedOneAreRebuiltWhileTheOthersServe(String suffix) throws IOException {
+  @CsvSource({TABLES + "," + NoteFolder.OFF, RECORD_FILES + "," + NoteFolder.USUAL_PLACE})
+  void anOldDiskAndThenADamagedOneAreRebuiltWhileTheOthersServe(String suffix, String notePlace)
+      throws IOException {
+    notes = notePlace;
     LocalCluster nodes = cluster.processes();
     try (Writers writers = cluster.writers(patients(200)).add(16, cluster.connect())) {
       writers.awaitMore(100);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -54,7 +55,7 @@ final class Notes {
       try {
         String owner = FORMAT + " " + node + " " + Files.readString(BOOT_ID);
         return new Notes(folder.get(), Hashing.sha256().hashString(owner, UTF_8).asLong());
-      } catch (IOException e) {
+      } catch (IOException | UncheckedIOException e) {
         LOG.warn("This node keeps no notes ({}), so each start waits for all peers", e.toString());
       }
     }

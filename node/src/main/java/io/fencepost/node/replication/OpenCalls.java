@@ -83,12 +83,14 @@ final class OpenCalls implements Wire.Receiver {
 
   /** Both ends so check a beat before the first call. */
   private void hear(ReplicaMark latest) {
-    if (beats.accept(latest)
-        && (latest.getSender() == 0 || wire.send(PeerServer.BEAT, beats.own()))) {
-      beat = latest;
-    } else {
+    if (!beats.accept(latest)) {
       wire.close();
+      return;
     }
+    if (latest.getSender() != 0) {
+      wire.send(PeerServer.BEAT, beats.own());
+    }
+    beat = latest;
   }
 
   @Override

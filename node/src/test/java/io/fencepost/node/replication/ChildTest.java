@@ -63,13 +63,16 @@ class ChildTest {
     awaitInChild(c, "first", "split", "x", "y");
   }
 
-  @Test
-  void aRolledBackDiskThatReplaysTheSplitDoesNotHelpToForgetAWrite() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRolledBackDiskThatReplaysTheSplitDoesNotHelpToForgetAWrite(boolean noted)
+      throws IOException {
     Site a = sites.get(0);
     Site b = sites.get(1);
     Site c = sites.get(2);
     b.stop();
     b.keepOldDisk();
+    sites.keepNotesIf(noted);
     b.start();
     await().until(() -> b.report().getRole() == Role.FOLLOWER);
     sites.write("split");

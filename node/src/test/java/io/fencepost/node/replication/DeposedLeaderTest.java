@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencepost.protocol.ReplicaReport.Role;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The attack that needs no vote, and so beats a guard on votes alone. */
 class DeposedLeaderTest {
-  @Test
-  void aRolledBackFollowerDoesNotAcknowledgeTheLeaderOfItsOldTerm(@TempDir Path folder)
-      throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRolledBackFollowerDoesNotAcknowledgeTheLeaderOfItsOldTerm(
+      boolean noted, @TempDir Path folder) throws Exception {
     try (Sites sites = new Sites(folder, 3)) {
+      sites.keepNotesIf(noted);
       sites.found();
       Site a = sites.get(0);
       Site b = sites.get(1);

@@ -14,14 +14,18 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old disks, empty disks and deposed leaders, once the shard has left a, b and c. */
 class MovedGuardTest {
   @TempDir Path folder;
 
-  @Test
-  void anOldDiskThatNamesOldMembersWaitsForTheNewOne() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldDiskThatNamesOldMembersWaitsForTheNewOne(boolean noted) throws IOException {
     try (Sites sites = new Sites(folder, 3, 4)) {
+      sites.keepNotesIf(noted);
       sites.found();
       Site b = sites.get(1);
       keepOldDisk(b);
@@ -53,9 +57,12 @@ class MovedGuardTest {
     }
   }
 
-  @Test
-  void aTombstoneKeepsAnOldDiskAndASleeperFromGoingOnAsASecondShard() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTombstoneKeepsAnOldDiskAndASleeperFromGoingOnAsASecondShard(boolean noted)
+      throws IOException {
     try (Sites sites = new Sites(folder, 3, 5)) {
+      sites.keepNotesIf(noted);
       sites.found();
       Site a = sites.get(0);
       Site b = sites.get(1);
@@ -96,9 +103,12 @@ class MovedGuardTest {
     }
   }
 
-  @Test
-  void aRolledBackSoleVoterDoesNotElectItselfWhileItsLearnerMayVote() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRolledBackSoleVoterDoesNotElectItselfWhileItsLearnerMayVote(boolean noted)
+      throws IOException {
     try (Sites sites = new Sites(folder, 1, 2)) {
+      sites.keepNotesIf(noted);
       sites.found();
       Site a = sites.get(0);
       Site b = sites.get(1);

@@ -36,9 +36,7 @@ class NotedRestartTest {
   @BeforeEach
   void prepare() throws IOException {
     sites = new Sites(folder, 3);
-    for (Site site : sites.all) {
-      site.keepNotes();
-    }
+    sites.keepNotesIf(true);
     sites.found();
     a = sites.get(0);
     b = sites.get(1);
@@ -60,6 +58,15 @@ class NotedRestartTest {
     awaitAt(List.of(a, b), "first", "x", "y");
 
     b.reboot();
+    b.start();
+    await().until(() -> b.report().getWaitingForList().equals(List.of("c")));
+  }
+
+  @Test
+  void afterAFailedSyncTheNoteVouchesForNothing() {
+    c.stop();
+    b.failDisk();
+    b.stop();
     b.start();
     await().until(() -> b.report().getWaitingForList().equals(List.of("c")));
   }

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Room;
 import io.fencepost.protocol.Charter;
@@ -35,6 +36,7 @@ final class Site {
   /** Gets each new state before it hears anything. */
   Consumer<Values> onStart = fresh -> {};
 
+  private FailureLatch latch = new FailureLatch();
   private Optional<Path> notes = Optional.empty();
   private volatile @Nullable Replication replication;
   private volatile @Nullable ReplicatedLog log;
@@ -78,7 +80,9 @@ final class Site {
   }
 
   private Replication listen(Charter as) {
-    return Replication.start(as, member, "127.0.0.1", ConnectionPolicy.DEFAULT, health(), notes);
+    Health health = health();
+    latch = health.latch();
+    return Replication.start(as, member, "127.0.0.1", ConnectionPolicy.DEFAULT, health, notes);
   }
 
   /** Without this, each start is one after a reboot. Returns their folder. */
@@ -86,6 +90,10 @@ final class Site {
     notes =
         Optional.of(Files.createDirectories(folder.resolveSibling(member.getName() + ".notes")));
     return notes.get();
+  }
+
+  void failDisk() {
+    latch.trip("A sync failed", new IOException());
   }
 
   void reboot() throws IOException {

@@ -75,6 +75,13 @@ final class Sites implements AutoCloseable {
     awaitAt(founders, "first");
   }
 
+  /** From each one's next start on. */
+  void keepNotesIf(boolean noted) throws IOException {
+    for (Site site : noted ? all : List.<Site>of()) {
+      site.keepNotes();
+    }
+  }
+
   /** One letter for each. */
   List<Site> named(String names) {
     return names.chars().mapToObj(name -> all.get(name - 'a')).toList();
