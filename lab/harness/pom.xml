@@ -27,6 +27,10 @@
     </dependency>
     <dependency>
       <groupId>io.fencepost</groupId>
+      <artifactId>fencepost-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.fencepost</groupId>
       <artifactId>fencepost-targets</artifactId>
     </dependency>
     <dependency>

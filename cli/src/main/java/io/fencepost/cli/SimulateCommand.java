@@ -1,7 +1,6 @@
 package io.fencepost.cli;
 
 import io.fencepost.harness.sim.Campaign;
-import io.fencepost.harness.sim.Sighting;
 import io.fencepost.harness.sim.Simulation;
 import io.fencepost.harness.sim.Tally;
 import java.io.PrintWriter;
@@ -41,6 +40,13 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(
+      names = "--subject",
+      paramLabel = "WHAT",
+      description =
+          "core, on a model of the replicated log (the default), or raft, the log itself.")
+  Simulation.Subject subject = Simulation.Subject.CORE;
+
   // Each of these switches tries other code, and has no measured gain. They are off so that a seed
   // alone replays the plain run. Give --grow after a change to splits or moves, --lock-first after
   // one to grants, and --trace, which prints much, to follow a seed that failed. See
@@ -60,10 +66,13 @@ final class SimulateCommand implements Callable<Integer> {
     if (count < 1 || threads < 1) {
       throw new ParameterException(command.commandLine(), "--seeds and --threads must be above 0");
     }
+    if (grow && subject != Simulation.Subject.CORE) {
+      throw new ParameterException(command.commandLine(), "--grow is only for --subject core");
+    }
     PrintWriter out = command.commandLine().getOut();
     long startNanos = System.nanoTime();
-    Campaign campaign =
-        new Campaign(seed == null ? 1 : seed, count, new Simulation.Mode(grow, !lockFirst));
+    Simulation.Mode mode = new Simulation.Mode(subject, grow, !lockFirst);
+    Campaign campaign = new Campaign(seed == null ? 1 : seed, count, mode);
     Optional<Campaign.Finding> finding =
         trace
             ? campaign.run(1, out::println, passed -> {})
@@ -75,7 +84,7 @@ final class SimulateCommand implements Callable<Integer> {
       out.println(finding.get().describe());
       return ExitCode.SOFTWARE;
     }
-    show(campaign.tally(), out);
+    show(mode, campaign.tally(), out);
     out.printf(
         "%nNo violation in %,d seeds, in %.1f s.%n", count, (System.nanoTime() - startNanos) / 1e9);
     return ExitCode.OK;
@@ -87,9 +96,9 @@ final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  private static void show(Tally tally, PrintWriter out) {
+  private static void show(Simulation.Mode mode, Tally tally, PrintWriter out) {
     out.printf("%-32s %14s %10s%n", "reached", "times", "in seeds");
-    for (Sighting sighting : Sighting.values()) {
+    for (Enum<?> sighting : mode.sightings()) {
       String name = sighting.name().toLowerCase(Locale.ROOT).replace('_', ' ');
       out.printf("%-32s %,14d %,10d%n", name, tally.times(sighting), tally.runs(sighting));
     }

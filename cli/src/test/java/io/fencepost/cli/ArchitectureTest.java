@@ -18,23 +18,25 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("io.fencepost");
-  private static final String CORE = "io.fencepost.core..";
+  private static final String[] PURE = {"io.fencepost.core..", "io.fencepost.raft.."};
 
   @Test
   void modulesDependOneWay() {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module : "protocol testbed core targets client node harness cli".split(" ", -1)) {
+    for (String module :
+        "protocol testbed core raft targets client node harness cli".split(" ", -1)) {
       modules = modules.layer(module).definedBy("io.fencepost." + module + "..");
     }
     modules = modules.whereLayer("protocol").mayNotAccessAnyLayer();
     modules = modules.whereLayer("core").mayOnlyAccessLayers("protocol");
+    modules = modules.whereLayer("raft").mayNotAccessAnyLayer();
     modules = modules.whereLayer("targets").mayOnlyAccessLayers("protocol");
     modules = modules.whereLayer("client").mayOnlyAccessLayers("protocol");
-    modules = modules.whereLayer("node").mayOnlyAccessLayers("core", "targets", "protocol");
+    modules = modules.whereLayer("node").mayOnlyAccessLayers("core", "raft", "targets", "protocol");
     modules =
         modules
             .whereLayer("harness")
-            .mayOnlyAccessLayers("client", "core", "targets", "protocol", "testbed");
+            .mayOnlyAccessLayers("client", "core", "raft", "targets", "protocol", "testbed");
     modules = modules.whereLayer("testbed").mayNotAccessAnyLayer();
     modules.check(PRODUCTION);
   }
@@ -47,33 +49,33 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreStartsNoThreads() {
-    coreUsesNothingNamed(
+  void coreAndRaftStartNoThreads() {
+    useNothingNamed(
         "java\\.lang\\.Thread.*",
         "java\\.util\\.Timer.*",
         "java\\.util\\.concurrent\\.(locks\\..*|.*Executor.*|ForkJoin.*)");
-    coreCallsNothingNamed(".*\\.(parallel|parallelStream|\\w+Async|wait)\\(.*");
+    callNothingNamed(".*\\.(parallel|parallelStream|\\w+Async|wait)\\(.*");
   }
 
   @Test
-  void coreReadsNoClock() {
-    coreUsesNothingNamed(
+  void coreAndRaftReadNoClock() {
+    useNothingNamed(
         "java\\.time\\.(Clock|InstantSource)",
         "java\\.util\\.(Date|Calendar)",
         "com\\.google\\.common\\.base\\.(Stopwatch|Ticker)");
-    coreCallsNothingNamed(
+    callNothingNamed(
         "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(.*", "java\\.time\\..*\\.now\\(.*");
   }
 
   @Test
-  void coreDrawsNoRandomNumbers() {
-    coreUsesNothingNamed("java\\..*Random");
-    coreCallsNothingNamed("java\\..*\\.(random|randomUUID|shuffle)\\(.*");
+  void coreAndRaftDrawNoRandomNumbers() {
+    useNothingNamed("java\\..*Random");
+    callNothingNamed("java\\..*\\.(random|randomUUID|shuffle)\\(.*");
   }
 
   @Test
-  void coreTouchesNoDiskOrNetwork() {
-    coreUsesNothingNamed(
+  void coreAndRaftTouchNoDiskOrNetwork() {
+    useNothingNamed(
         "java\\.io\\.(File.*|RandomAccessFile)",
         "java\\.(nio\\.file|nio\\.channels|net|sql)\\..*",
         "(io\\.grpc|io\\.netty|org\\.rocksdb)\\..*");
@@ -90,24 +92,24 @@ class ArchitectureTest {
         .check(PRODUCTION);
   }
 
-  private static void coreUsesNothingNamed(String... classPatterns) {
+  private static void useNothingNamed(String... classPatterns) {
     noClasses()
         .that()
-        .resideInAPackage(CORE)
+        .resideInAnyPackage(PURE)
         .should()
         .dependOnClassesThat()
         .haveNameMatching(String.join("|", classPatterns))
         .check(PRODUCTION);
   }
 
-  private static void coreCallsNothingNamed(String... methodPatterns) {
+  private static void callNothingNamed(String... methodPatterns) {
     String pattern = String.join("|", methodPatterns);
     DescribedPredicate<JavaAccess<?>> forbidden =
         DescribedPredicate.describe(
             "it matches " + pattern, access -> access.getTarget().getFullName().matches(pattern));
     noClasses()
         .that()
-        .resideInAPackage(CORE)
+        .resideInAnyPackage(PURE)
         .should()
         .accessTargetWhere(forbidden)
         .check(PRODUCTION);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public record Entry(Position position, ByteString command, @Nullable Members members)
     implements LogRecord {
   /** About what an entry costs besides its command, so that empty ones fill a window too. */
-  private static final int OVERHEAD_BYTES = 32;
+  public static final int OVERHEAD_BYTES = 32;
 
   public long index() {
     return position.index();

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     have forgotten.
  * @param settled the latest configuration that it knows to be committed. Its log may be behind it.
  * @param loss set from the loss of its data until it holds all that it may have promised
+ * @param lostThroughIndex the entries up to it may have been replayed on a disk that is lost. So a
+ *     child shard that one of them founds may be a lost one too.
  * @param base the entry before the first that the log holds. It is at most the snapshot's last.
  */
 public record ReplicaState(
@@ -21,6 +23,7 @@ public record ReplicaState(
     Configuration settled,
     Restarts restarts,
     @Nullable Loss loss,
+    long lostThroughIndex,
     @Nullable Snapshot snapshot,
     Position base,
     long lastIndex)
@@ -42,6 +45,7 @@ public record ReplicaState(
         Configuration.NONE,
         Restarts.NONE,
         Loss.UNBOUNDED,
+        0,
         null,
         Position.NONE,
         0);
@@ -63,41 +67,70 @@ public record ReplicaState(
         first.configuration(),
         Restarts.NONE,
         null,
+        first.index(),
         holdsIt ? first : null,
         base,
         base.index());
   }
 
   /** This state on a disk that the note shows to be an old copy. */
-  public ReplicaState behind(Note note) {
+  ReplicaState behind(Note note) {
     return withVote(Math.max(term, note.term()), null)
         .withLoss(note.sound() ? new Loss(note.last()) : Loss.UNBOUNDED);
   }
 
-  public ReplicaState withLoss(@Nullable Loss next) {
+  /**
+   * This state, once its data has turned out to be damaged.
+   *
+   * @param last where its log ended, if that is known
+   */
+  public ReplicaState damaged(@Nullable Position last) {
+    return withSnapshot(null, Position.NONE)
+        .withLastIndex(0)
+        .withLoss(loss != null ? loss : new Loss(last));
+  }
+
+  ReplicaState withLoss(@Nullable Loss next) {
     return new ReplicaState(
-        history, term, vote, settled, restarts, next, snapshot, base, lastIndex);
+        history, term, vote, settled, restarts, next, lostThroughIndex, snapshot, base, lastIndex);
   }
 
   public ReplicaState withLastIndex(long next) {
-    return new ReplicaState(history, term, vote, settled, restarts, loss, snapshot, base, next);
+    return new ReplicaState(
+        history, term, vote, settled, restarts, loss, lostThroughIndex, snapshot, base, next);
   }
 
   ReplicaState withVote(long nextTerm, @Nullable NodeId next) {
     return new ReplicaState(
-        history, nextTerm, next, settled, restarts, loss, snapshot, base, lastIndex);
+        history,
+        nextTerm,
+        next,
+        settled,
+        restarts,
+        loss,
+        lostThroughIndex,
+        snapshot,
+        base,
+        lastIndex);
+  }
+
+  ReplicaState withLostThrough(long next) {
+    return new ReplicaState(
+        history, term, vote, settled, restarts, loss, next, snapshot, base, lastIndex);
   }
 
   ReplicaState withSettled(Configuration next) {
-    return new ReplicaState(history, term, vote, next, restarts, loss, snapshot, base, lastIndex);
+    return new ReplicaState(
+        history, term, vote, next, restarts, loss, lostThroughIndex, snapshot, base, lastIndex);
   }
 
   ReplicaState withRestarts(Restarts next) {
-    return new ReplicaState(history, term, vote, settled, next, loss, snapshot, base, lastIndex);
+    return new ReplicaState(
+        history, term, vote, settled, next, loss, lostThroughIndex, snapshot, base, lastIndex);
   }
 
   ReplicaState withSnapshot(@Nullable Snapshot next, Position nextBase) {
     return new ReplicaState(
-        history, term, vote, settled, restarts, loss, next, nextBase, lastIndex);
+        history, term, vote, settled, restarts, loss, lostThroughIndex, next, nextBase, lastIndex);
   }
 }

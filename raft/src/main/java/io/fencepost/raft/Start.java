@@ -7,7 +7,8 @@ public enum Start {
 
   /**
    * The replica has forgotten nothing: a sound {@link Note} vouches for the disk, or the replica is
-   * being founded for the first time and so has promised nothing.
+   * being founded for the first time and so has promised nothing. One whose data is lost is guarded
+   * all the same.
    */
   TRUSTED
 }

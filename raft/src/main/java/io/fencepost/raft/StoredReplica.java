@@ -39,7 +39,6 @@ public record StoredReplica(
    * come.
    */
   public StoredReplica damaged() {
-    ReplicaState.Loss loss = state.loss() != null ? state.loss() : new ReplicaState.Loss(last());
-    return of(state.withSnapshot(null, Position.NONE).withLastIndex(0).withLoss(loss));
+    return of(state.damaged(last()));
   }
 }

@@ -12,9 +12,9 @@ import java.util.Set;
 /**
  * The records of all of a node's replicas, in one order and with one sync for each batch.
  *
- * <p>Each record gets a ticket. Tickets rise over the whole node, also across restarts. A crash
- * keeps the records up to some ticket, which is at least the last that {@link #flush} returned.
- * After a failed write or sync, every later flush fails: the log must be opened anew.
+ * <p>Each record gets a ticket. Tickets rise over the whole node. A crash keeps the records up to
+ * some ticket, which is at least the last that {@link #flush} returned. After a failed write or
+ * sync, every later flush fails: the log must be opened anew.
  */
 public interface NodeLog extends Closeable {
   /**
@@ -22,11 +22,14 @@ public interface NodeLog extends Closeable {
    *
    * @param replicas by shard. One whose records were damaged has no data, and a {@link
    *     ReplicaState#loss}.
-   * @param ticket of the last record, to be compared with the node's note
+   * @param end to be compared with the node's notes
    */
-  record Recovered(Map<Integer, StoredReplica> replicas, long ticket) {}
+  record Recovered(Map<Integer, StoredReplica> replicas, LogEnd end) {}
 
   Recovered recovered();
+
+  /** A random number for this opening of the log, for a {@link LogEnd}. */
+  long run();
 
   /** Queues the record, and returns its ticket. Any thread may call, and it never blocks on I/O. */
   long append(int shard, LogRecord record);

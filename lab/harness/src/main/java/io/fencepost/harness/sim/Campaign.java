@@ -1,5 +1,6 @@
 package io.fencepost.harness.sim;
 
+import io.fencepost.harness.timeline.Violation;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -20,7 +21,7 @@ public final class Campaign {
     }
 
     public boolean isCrash() {
-      return !(cause instanceof Rule.Broken);
+      return !(cause instanceof Violation);
     }
   }
 

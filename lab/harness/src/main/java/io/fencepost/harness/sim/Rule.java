@@ -1,5 +1,7 @@
 package io.fencepost.harness.sim;
 
+import io.fencepost.harness.timeline.Violation;
+
 /** What the simulator holds the core to. */
 enum Rule {
   /** Promise 1: an acknowledged update is in the log, and reaches each of its databases once. */
@@ -26,7 +28,7 @@ enum Rule {
   /** Once the faults end, all work does too. */
   PROGRESS;
 
-  static final class Broken extends RuntimeException {
+  static final class Broken extends Violation {
     private static final long serialVersionUID = 1L;
 
     private Broken(String message) {

@@ -1,5 +1,7 @@
 package io.fencepost.harness.sim;
 
+import io.fencepost.harness.raft.RaftSighting;
+import io.fencepost.harness.raft.RaftSimulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,18 +17,43 @@ public final class Simulation {
    */
   private static final int SEEDS_FOR_ONE_CLERK = 8;
 
+  /** Whose production code runs. */
+  public enum Subject {
+    /** The core, on a model of the replicated log. */
+    CORE(""),
+
+    /** Consensus, the restart guard and the node's log, with commands that mean nothing. */
+    RAFT(" --subject raft");
+
+    private final String option;
+
+    Subject(String option) {
+      this.option = option;
+    }
+  }
+
   /**
    * What a run has besides its faults. A seed gives another run for each.
    *
    * @param growing whether shards also split and their replicas move
    * @param ahead whether most callers offer to work ahead
    */
-  public record Mode(boolean growing, boolean ahead) {
+  public record Mode(Subject subject, boolean growing, boolean ahead) {
+    public static final Mode RAFT = new Mode(Subject.RAFT, false, true);
     static final Mode LOCK_FIRST = new Mode(false, false);
     static final Mode LOCK_FIRST_AND_GROWING = new Mode(true, false);
 
+    public Mode(boolean growing, boolean ahead) {
+      this(Subject.CORE, growing, ahead);
+    }
+
+    /** All that such a run can reach. */
+    public List<Enum<?>> sightings() {
+      return List.of(subject == Subject.RAFT ? RaftSighting.values() : Sighting.values());
+    }
+
     String options() {
-      return (growing ? " --grow" : "") + (ahead ? "" : " --lock-first");
+      return subject.option + (growing ? " --grow" : "") + (ahead ? "" : " --lock-first");
     }
   }
 
@@ -46,6 +73,10 @@ public final class Simulation {
   static Tally run(
       long seed, Mode mode, @Nullable Consumer<String> trace, BiConsumer<Cluster, Scenario> more) {
     World world = new World(seed, trace);
+    if (mode.subject() == Subject.RAFT) {
+      RaftSimulation.run(world);
+      return world.tally;
+    }
     Scenario scenario = Scenario.draw(world);
     world.tell(scenario::toString);
     Cluster cluster =

@@ -1,27 +1,28 @@
 package io.fencepost.harness.sim;
 
-/** How often each {@link Sighting} was made, and in how many runs. */
+import java.util.HashMap;
+import java.util.Map;
+
+/** How often each sighting was made, and in how many runs. */
 public final class Tally {
-  private final long[] times = new long[Sighting.values().length];
-  private final long[] runs = new long[times.length];
+  private final Map<Enum<?>, Long> times = new HashMap<>();
+  private final Map<Enum<?>, Long> runs = new HashMap<>();
 
-  public long times(Sighting sighting) {
-    return times[sighting.ordinal()];
+  public long times(Enum<?> sighting) {
+    return times.getOrDefault(sighting, 0L);
   }
 
-  public long runs(Sighting sighting) {
-    return runs[sighting.ordinal()];
+  public long runs(Enum<?> sighting) {
+    return runs.getOrDefault(sighting, 0L);
   }
 
-  void add(Sighting sighting) {
-    times[sighting.ordinal()]++;
-    runs[sighting.ordinal()] = 1;
+  void add(Enum<?> sighting) {
+    times.merge(sighting, 1L, Long::sum);
+    runs.put(sighting, 1L);
   }
 
   void addAll(Tally other) {
-    for (int i = 0; i < times.length; i++) {
-      times[i] += other.times[i];
-      runs[i] += other.runs[i];
-    }
+    other.times.forEach((sighting, count) -> times.merge(sighting, count, Long::sum));
+    other.runs.forEach((sighting, count) -> runs.merge(sighting, count, Long::sum));
   }
 }

@@ -1,0 +1,57 @@
+package io.fencepost.harness.raft;
+
+import io.fencepost.harness.timeline.Timeline;
+import io.fencepost.raft.RaftSettings;
+import io.fencepost.raft.log.LogSettings;
+
+/**
+ * What lasts for a whole run. Bounds are far below their defaults, so that what is rare in
+ * production is common here.
+ *
+ * @param silenceMicros after which a peer counts as dead
+ * @param keepsNotes whether a machine has memory that outlives a process
+ * @param hasMarks whether there is a database
+ */
+public record Conditions(
+    RaftSettings raft,
+    LogSettings log,
+    long wireMicros,
+    long syncMicros,
+    long silenceMicros,
+    boolean keepsNotes,
+    boolean hasMarks) {
+  private static final long MILLISECOND_NANOS = 1_000_000;
+
+  /** A healthy cluster's. */
+  public static Conditions draw(Timeline timeline) {
+    return new Conditions(
+        new RaftSettings(
+            timeline.oneOf(10, 40, 150) * MILLISECOND_NANOS,
+            timeline.oneOf(200, 2_000) * MILLISECOND_NANOS,
+            timeline.oneOf(20, 50) * MILLISECOND_NANOS,
+            timeline.oneOf(50, 300) * MILLISECOND_NANOS,
+            /* appendBytes= */ timeline.oneOf(1, 150, 100_000),
+            /* windowBytes= */ timeline.oneOf(1, 400, 1_000_000),
+            /* cacheBytes= */ timeline.oneOf(0, 300, 1_000_000)),
+        new LogSettings(timeline.oneOf(2_000, 8_000, 8_000), 512),
+        timeline.oneOf(100, 1_000, 5_000),
+        timeline.oneOf(200, 2_000, 10_000),
+        timeline.oneOf(120, 120, 350) * Timeline.MILLISECOND,
+        timeline.chance(0.3),
+        timeline.chance(0.3));
+  }
+
+  /** Syncs or round trips take longer than a first election is given. */
+  Conditions slowed(Timeline timeline) {
+    boolean disks = timeline.chance(0.5);
+    long slow = 200 * Timeline.MILLISECOND;
+    return new Conditions(
+        raft,
+        log,
+        disks ? wireMicros : slow / 2,
+        disks ? slow : syncMicros,
+        silenceMicros,
+        keepsNotes,
+        hasMarks);
+  }
+}

@@ -1,0 +1,263 @@
+package io.fencepost.harness.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import io.fencepost.harness.timeline.Timeline;
+import io.fencepost.raft.Role;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Overlapping faults, at random. Each seed leaves some kinds out, so that the others go deeper. */
+final class Faults {
+  static final long LONGEST_MICROS = 1_500 * Timeline.MILLISECOND;
+
+  private final Site site;
+  private final Timeline timeline;
+  private final Placement placement;
+  private final List<Runnable> kinds = new ArrayList<>();
+  private final Map<Machine, List<Volume>> backups = new HashMap<>();
+  private final int mostOldDisks;
+  private final long gapMicros;
+
+  /** Whether disks are lost beside other restarts. Most such runs soon wait for an operator. */
+  private final boolean reckless;
+
+  private boolean over;
+
+  Faults(Site site, Placement placement, int replicas, long gapMicros) {
+    this.site = site;
+    this.placement = placement;
+    this.gapMicros = gapMicros;
+    timeline = site.timeline;
+    site.mayRot = timeline.chance(0.3);
+    reckless = timeline.chance(0.35);
+    boolean reshapes = timeline.chance(0.5);
+    // The assumption: fewer than a majority of the voters are on old disks at once.
+    mostOldDisks = reshapes ? 1 : replicas / 2;
+    kinds.addAll(List.of(this::cutOff, unlessAnyIsLost(this::restart), this::takeSnapshot));
+    addSome(
+        this::cutOff,
+        this::cutOff,
+        this::cutWire,
+        this::pause,
+        this::stallDisk,
+        this::standAside,
+        placement::transfer);
+    addSome(
+        unlessAnyIsLost(this::restart),
+        unlessAnyIsLost(this::restartAll),
+        unlessAnyIsLost(this::failDisk));
+    addSome(this::takeSnapshot, ifAllAreWhole(this::wipe));
+    addSome(
+        ifAllAreWhole(this::putBackOldDisk),
+        unlessAnyIsLost(this::putBackOldDisk),
+        unlessAnyIsLost(this::revert));
+    if (site.mayRot) {
+      addSome(ifAllAreWhole(this::rot), ifAllAreWhole(this::rot));
+    }
+    if (reshapes) {
+      addSome(
+          placement::move,
+          placement::move,
+          placement::suspend,
+          placement::split,
+          placement::retire);
+      if (timeline.chance(0.2)) {
+        kinds.add(this::override);
+      }
+    }
+    double mishaps = timeline.oneOf(0, 1, 5, 20) / 100.0;
+    site.wires.setMishaps(mishaps);
+    timeline.setLateness(mishaps / 2);
+    strikeLater();
+  }
+
+  /** Those under way end within {@link #LONGEST_MICROS}. */
+  void end() {
+    over = true;
+    site.wires.setMishaps(0);
+    timeline.setLateness(0);
+    site.machines.forEach(machine -> machine.volume.disk().mend());
+  }
+
+  private void addSome(Runnable... faults) {
+    for (Runnable fault : faults) {
+      kinds.addAll(Collections.nCopies(timeline.oneOf(0, 0, 1, 1, 3), fault));
+    }
+  }
+
+  private Runnable ifAllAreWhole(Runnable fault) {
+    return () -> {
+      if (reckless || site.shards.stream().allMatch(history -> site.isWhole(history.shard))) {
+        fault.run();
+      }
+    };
+  }
+
+  private Runnable unlessAnyIsLost(Runnable fault) {
+    return () -> {
+      if (reckless || site.shards.stream().noneMatch(site::hasLostVoter)) {
+        fault.run();
+      }
+    };
+  }
+
+  private void strikeLater() {
+    timeline.after(
+        timeline.chance(0.3)
+            ? timeline.anyMagnitude(100, gapMicros)
+            : timeline.between(0, 2 * gapMicros),
+        () -> {
+          if (!over) {
+            if (timeline.chance(0.3)) {
+              Machine machine = timeline.pick(site.machines);
+              if (machine.isUp()) {
+                backups
+                    .computeIfAbsent(machine, unused -> new ArrayList<>())
+                    .add(machine.volume.copy());
+              }
+            }
+            timeline.pick(kinds).run();
+            strikeLater();
+          }
+        });
+  }
+
+  private void cutOff() {
+    List<Machine> some = new ArrayList<>(List.of(victim()));
+    site.machines.stream()
+        .filter(machine -> !some.contains(machine) && timeline.chance(0.2))
+        .toList()
+        .forEach(some::add);
+    List<Machine> others =
+        site.machines.stream().filter(machine -> !some.contains(machine)).toList();
+    site.wires.cut(some, others, timeline.chance(0.15), aWhile());
+  }
+
+  private void cutWire() {
+    site.wires.cut(
+        List.of(victim()), List.of(timeline.pick(site.machines)), timeline.chance(0.5), aWhile());
+  }
+
+  private void pause() {
+    victim().pause(aWhile());
+  }
+
+  private void stallDisk() {
+    victim().stallDisk(aWhile());
+  }
+
+  private void standAside() {
+    boolean aside = timeline.chance(0.5);
+    Machine machine = victim();
+    machine.later(1, () -> machine.forEachHost(host -> host.replica.standAside(aside)));
+  }
+
+  private void takeSnapshot() {
+    Machine machine = victim();
+    machine.later(1, () -> machine.forEachHost(Host::takeSnapshot));
+  }
+
+  private void restart() {
+    restart(victim(), () -> {});
+  }
+
+  private void restartAll() {
+    placement.inService().forEach(machine -> restart(machine, () -> {}));
+  }
+
+  private void failDisk() {
+    victim().failDiskSoon(timeline.chance(0.6));
+  }
+
+  private void wipe() {
+    Machine machine = victim();
+    restart(machine, machine::wipe);
+  }
+
+  private void rot() {
+    Machine machine = victim();
+    List<Volume.Name> snapshots = List.copyOf(machine.volume.snapshots().keySet());
+    timeline.tell(() -> machine + "'s disk rots");
+    if (timeline.chance(0.2) && !snapshots.isEmpty()) {
+      machine.volume.snapshots().remove(timeline.pick(snapshots));
+    } else {
+      machine.volume.disk().rot();
+    }
+    if (timeline.chance(0.5)) {
+      restart(machine, () -> {});
+    }
+  }
+
+  private void putBackOldDisk() {
+    Machine machine = victim();
+    if (mayGoBack(machine)) {
+      restart(machine, () -> goBack(machine));
+    }
+  }
+
+  /** Its memory goes back too, so it trusts its disk until a peer proves otherwise. */
+  private void revert() {
+    Machine machine = victim();
+    if (mayGoBack(machine)) {
+      machine.cutPower();
+      goBack(machine);
+      machine.reverted = true;
+      site.startLater(machine, 1);
+    }
+  }
+
+  /** A copy from before would put more old disks into the abandoned history than it can bear. */
+  private void override() {
+    backups.clear();
+    placement.overrideAny();
+  }
+
+  private boolean mayGoBack(Machine machine) {
+    return backups.containsKey(machine)
+        && site.shards.stream()
+            .allMatch(
+                history ->
+                    Sets.difference(history.stale, Set.of(machine.id)).size() < mostOldDisks);
+  }
+
+  private void goBack(Machine machine) {
+    timeline.tell(() -> machine + " gets an old disk");
+    machine.volume = timeline.pick(requireNonNull(backups.get(machine))).copy();
+    for (History history : site.shards) {
+      history.stale.add(machine.id);
+      timeline.saw(history.stale.size() > 1 ? RaftSighting.TWO_OLD_DISKS : RaftSighting.OLD_DISK);
+    }
+  }
+
+  private void restart(Machine machine, Runnable meanwhile) {
+    if (timeline.chance(0.5)) {
+      machine.cutPower();
+    } else {
+      machine.kill();
+    }
+    meanwhile.run();
+    site.startLater(machine, timeline.chance(0.5) ? timeline.anyMagnitude(100, 20_000) : aWhile());
+  }
+
+  /** Often a leader, or one that stands. */
+  private Machine victim() {
+    List<Host> leading =
+        site.hostsOf(timeline.pick(site.shards)).stream()
+            .filter(
+                host -> host.replica.role() == Role.LEADER || host.replica.role() == Role.CANDIDATE)
+            .toList();
+    return !leading.isEmpty() && timeline.chance(0.4)
+        ? timeline.pick(leading).machine
+        : timeline.pick(placement.inService());
+  }
+
+  private long aWhile() {
+    return timeline.anyMagnitude(timeline.oneOf(5, 200) * Timeline.MILLISECOND, LONGEST_MICROS);
+  }
+}

@@ -1,0 +1,26 @@
+package io.fencepost.harness.raft;
+
+import io.fencepost.harness.timeline.Violation;
+
+/** What the simulator holds consensus to. */
+enum Promise {
+  ONE_LEADER_IN_A_TERM,
+  /** Every replica replays the same entries, and a snapshot stands for just those. */
+  COMMITS_AGREE,
+  /** A leader holds all that was committed in earlier terms. */
+  LEADER_IS_COMPLETE,
+  /** No leader is confirmed in a round that began after a later one was elected. */
+  CONFIRMED_IS_LATEST,
+  /** A log gives back what was synced, or says that it is damaged. */
+  LOG_KEEPS_RECORDS,
+  /** Once the faults end, every shard serves, and needs an operator only for lost disks. */
+  PROGRESS,
+  /** An idle shard sends nothing and sets no timer. */
+  QUIET;
+
+  void require(boolean kept, String format, Object... arguments) {
+    if (!kept) {
+      throw new Violation(this + ": " + format.formatted(arguments));
+    }
+  }
+}

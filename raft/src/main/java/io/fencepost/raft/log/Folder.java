@@ -1,0 +1,178 @@
+package io.fencepost.raft.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names of a log's files. An empty file's name says which segments count, so that a missing one
+ * shows, and a rename changes that at once. Freed segments are used again, since a file that grows
+ * is slow to sync, and deleting one stalls the disk.
+ */
+final class Folder {
+  private static final int FORMAT = 1;
+  private static final int MOST_SPARES = 2;
+  private static final int ZEROS_BYTES = 256 << 10;
+  private static final String DRAFT = "draft";
+  private static final String SPARE = "spare-";
+  private static final Pattern RANGE = Pattern.compile("format-(\\d+)(.*)");
+  private static final Pattern BOUNDS = Pattern.compile("-slots-(\\d+)-segments-(\\d+)-(\\d+)");
+  private static final Pattern SEGMENT = Pattern.compile("(\\d+)-([0-9a-f]{1,16})\\.segment");
+
+  private final Disk disk;
+  private final int segmentBytes;
+  private final LongSupplier random;
+  private final NavigableMap<Long, String> found = new TreeMap<>();
+
+  /** Guarded by itself. */
+  private final ArrayDeque<String> spares = new ArrayDeque<>();
+
+  private @Nullable String rangeName;
+  private int slotBytes;
+  private long first = 1;
+  private long last;
+
+  Folder(Disk disk, LogSettings settings, LongSupplier random) throws IOException {
+    this.disk = disk;
+    this.random = random;
+    segmentBytes = settings.segmentBytes();
+    slotBytes = settings.slotBytes();
+    disk.syncFolder();
+    List<String> names = disk.list().stream().sorted().toList();
+    for (String name : names) {
+      readRange(name);
+    }
+    if (rangeName == null) {
+      if (names.stream().anyMatch(SEGMENT.asMatchPredicate())) {
+        throw new IOException("The log has lost the file that names its segments");
+      }
+      setRange(first, last);
+    }
+    for (String name : names) {
+      Matcher segment = SEGMENT.matcher(name);
+      long sequence = segment.matches() ? Long.parseLong(segment.group(1)) : -1;
+      if (sequence >= first && sequence <= last) {
+        found.put(sequence, name);
+      } else if (sequence >= 0) {
+        free(name);
+      } else if (name.startsWith(SPARE)) {
+        spares.add(name);
+      }
+    }
+  }
+
+  long first() {
+    return first;
+  }
+
+  long last() {
+    return last;
+  }
+
+  /** Null if its file is missing. */
+  @Nullable Segment open(long sequence) throws IOException {
+    String name = found.get(sequence);
+    if (name == null) {
+      return null;
+    }
+    String stamp = name.substring(name.indexOf('-') + 1, name.indexOf('.'));
+    return new Segment(sequence, Long.parseUnsignedLong(stamp, 16), disk.open(name), slotBytes);
+  }
+
+  /** It does not count until {@link #setRange} says so. */
+  Segment begin() throws IOException {
+    long stamp = random.getAsLong();
+    String name = nameOf(last + 1, stamp);
+    String spare;
+    synchronized (spares) {
+      spare = spares.poll();
+    }
+    if (spare != null) {
+      disk.rename(spare, name);
+    }
+    Segment segment = new Segment(last + 1, stamp, disk.open(name), slotBytes);
+    disk.syncFolder();
+    return segment;
+  }
+
+  void setRange(long nextFirst, long nextLast) throws IOException {
+    String name =
+        "format-" + FORMAT + "-slots-" + slotBytes + "-segments-" + nextFirst + "-" + nextLast;
+    if (rangeName == null) {
+      disk.open(name).close();
+    } else {
+      disk.rename(rangeName, name);
+    }
+    disk.syncFolder();
+    rangeName = name;
+    first = nextFirst;
+    last = nextLast;
+  }
+
+  void free(Segment segment) throws IOException {
+    segment.file.close();
+    free(nameOf(segment.sequence, segment.stamp));
+  }
+
+  /** Fills a file with zeros in small synced steps, unless there is a spare one. */
+  void prepareSpare() throws IOException {
+    if (spareCount() > 0) {
+      return;
+    }
+    try (Disk.File draft = disk.open(DRAFT)) {
+      ByteBuffer zeros = ByteBuffer.allocate(Math.min(ZEROS_BYTES, segmentBytes));
+      for (long offset = 0; offset < segmentBytes; offset += zeros.capacity()) {
+        draft.write(offset, zeros.clear());
+        draft.sync();
+      }
+    }
+    free(DRAFT);
+  }
+
+  int spareCount() {
+    synchronized (spares) {
+      return spares.size();
+    }
+  }
+
+  private void free(String name) throws IOException {
+    if (spareCount() >= MOST_SPARES) {
+      disk.delete(name);
+      return;
+    }
+    String spare = SPARE + Long.toHexString(random.getAsLong());
+    disk.rename(name, spare);
+    synchronized (spares) {
+      spares.add(spare);
+    }
+  }
+
+  private void readRange(String name) throws IOException {
+    Matcher range = RANGE.matcher(name);
+    if (!range.matches()) {
+      return;
+    }
+    Matcher bounds = BOUNDS.matcher(range.group(2));
+    if (!range.group(1).equals(Integer.toString(FORMAT)) || !bounds.matches()) {
+      throw new IOException("The log has " + name + ", but this version reads format " + FORMAT);
+    }
+    if (rangeName != null) {
+      throw new IOException("The folder mixes two logs: " + rangeName + " and " + name);
+    }
+    rangeName = name;
+    slotBytes = Integer.parseInt(bounds.group(1));
+    first = Long.parseLong(bounds.group(2));
+    last = Long.parseLong(bounds.group(3));
+  }
+
+  private static String nameOf(long sequence, long stamp) {
+    return sequence + "-" + Long.toHexString(stamp) + ".segment";
+  }
+}

@@ -1,0 +1,76 @@
+package io.fencepost.raft.log;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Maps;
+import io.fencepost.raft.StoredReplica;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** What the synced batches say, of all shards. Its owner guards it. */
+final class Index {
+  private final Map<Integer, ShardIndex> shards = new TreeMap<>();
+
+  /**
+   * @param justWritten whether its records need no check
+   */
+  void add(Segment segment, Batch batch, boolean justWritten) throws IOException {
+    for (Batch.Row row : batch.rows()) {
+      ShardIndex shard = shards.computeIfAbsent(row.shard(), unused -> new ShardIndex());
+      ByteBuffer body =
+          justWritten ? batch.bytes().slice(row.start(), row.length()) : batch.body(row);
+      if (row.isEntry()) {
+        shard.add(
+            new ShardIndex.Place(
+                row.position(),
+                body == null ? null : RecordCodec.decodeMembers(body),
+                segment,
+                batch.offset() + row.start(),
+                row.length(),
+                row.checksum(),
+                body == null));
+      } else if (body == null) {
+        shard.missedState();
+      } else {
+        shard.add(RecordCodec.decodeState(body));
+      }
+    }
+  }
+
+  void missedAnything() {
+    shards.values().forEach(ShardIndex::missedAnything);
+  }
+
+  Map<Integer, StoredReplica> recover() {
+    Map<Integer, StoredReplica> replicas = new TreeMap<>();
+    shards.forEach(
+        (id, shard) -> {
+          StoredReplica replica = shard.recover();
+          if (replica != null) {
+            replicas.put(id, replica);
+          }
+        });
+    shards.keySet().retainAll(replicas.keySet());
+    return replicas;
+  }
+
+  List<Batch.Item> states() {
+    List<Batch.Item> states = new ArrayList<>();
+    shards.forEach((id, shard) -> states.add(new Batch.Item(id, shard.present())));
+    return states;
+  }
+
+  List<ShardIndex.Place> find(int shard, long fromIndex, int maxBytes) {
+    ShardIndex found = shards.get(shard);
+    return found == null ? List.of() : found.find(fromIndex, maxBytes);
+  }
+
+  Set<Integer> shardsNeeding(Segment segment) {
+    return ImmutableSortedSet.copyOf(
+        Maps.filterValues(shards, shard -> shard.needs(segment)).keySet());
+  }
+}

@@ -1,0 +1,225 @@
+package io.fencepost.raft.log;
+
+import io.fencepost.raft.Entry;
+import io.fencepost.raft.LogRecord;
+import io.fencepost.raft.ReplicaState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * A {@link NodeLog} in a series of {@link Segment} files. Every start begins a new one, so what is
+ * left of a torn batch can never line up with later ones. Each begins with all replicas' states, so
+ * an old one is needed only for its entries, and an idle shard holds none back.
+ */
+public final class SegmentedLog implements NodeLog {
+  private final Folder folder;
+  private final int segmentBytes;
+  private final long run;
+  private final Recovered recovered;
+
+  /** Guards itself and {@link #segments}. Only the writer changes them. */
+  private final Index index;
+
+  private final ArrayDeque<Segment> segments;
+
+  /** Guards itself and {@link #queuedTicket}. */
+  private final List<Batch.Item> queue = new ArrayList<>();
+
+  private long queuedTicket;
+
+  // The writer's own.
+  private long syncedTicket;
+  private long number;
+  private boolean failed;
+
+  private SegmentedLog(Folder folder, Recovery recovery, LogSettings settings, long run) {
+    this.run = run;
+    this.folder = folder;
+    segmentBytes = settings.segmentBytes();
+    index = recovery.index;
+    segments = recovery.segments;
+    number = recovery.number;
+    queuedTicket = recovery.end.ticket();
+    syncedTicket = recovery.end.ticket();
+    recovered = new Recovered(Collections.unmodifiableMap(index.recover()), recovery.end);
+  }
+
+  /**
+   * Reads the whole log, or begins one in an empty folder.
+   *
+   * @param random for stamps, which no client may be able to guess. Any thread may call it.
+   */
+  public static SegmentedLog open(Disk disk, LogSettings settings, LongSupplier random)
+      throws IOException {
+    Folder folder = new Folder(disk, settings, random);
+    Recovery recovery = new Recovery();
+    try {
+      recovery.read(folder);
+      SegmentedLog log = new SegmentedLog(folder, recovery, settings, random.getAsLong());
+      log.beginSegment();
+      log.freeSegments();
+      return log;
+    } catch (IOException e) {
+      closeAll(recovery.segments);
+      throw e;
+    }
+  }
+
+  @Override
+  public Recovered recovered() {
+    return recovered;
+  }
+
+  @Override
+  public long run() {
+    return run;
+  }
+
+  @Override
+  public long append(int shard, LogRecord record) {
+    synchronized (queue) {
+      queue.add(new Batch.Item(shard, record));
+      return ++queuedTicket;
+    }
+  }
+
+  @Override
+  public long flush() throws IOException {
+    if (failed) {
+      throw new IOException("An earlier write or sync of the log has failed");
+    }
+    List<Batch.Item> items;
+    long ticket;
+    synchronized (queue) {
+      items = List.copyOf(queue);
+      queue.clear();
+      ticket = queuedTicket;
+    }
+    if (items.isEmpty()) {
+      return syncedTicket;
+    }
+    failed = true;
+    if (segments.getLast().end() >= segmentBytes) {
+      beginSegment();
+    }
+    write(segments.getLast(), items, ticket);
+    syncedTicket = ticket;
+    if (items.stream().anyMatch(item -> item.record() instanceof ReplicaState)) {
+      freeSegments();
+    }
+    failed = false;
+    return ticket;
+  }
+
+  /**
+   * Makes the next file ready, unless one is. A sync of a file that need not grow takes half the
+   * time. One thread that is not the writer should call this now and then.
+   */
+  public void prepareSpare() throws IOException {
+    folder.prepareSpare();
+  }
+
+  @Override
+  public List<Entry> read(int shard, long fromIndex, int maxBytes) throws IOException {
+    List<ShardIndex.Place> places;
+    synchronized (index) {
+      places = index.find(shard, fromIndex, maxBytes);
+    }
+    List<Entry> entries = new ArrayList<>(places.size());
+    for (ShardIndex.Place place : places) {
+      try {
+        entries.add(read(place));
+      } catch (IOException e) {
+        synchronized (index) {
+          if (segments.contains(place.segment())) {
+            throw e;
+          }
+        }
+        break; // The file was freed meanwhile.
+      }
+    }
+    return entries;
+  }
+
+  @Override
+  public long bytes() {
+    synchronized (index) {
+      return segments.stream().mapToLong(segment -> Math.max(segment.end(), segmentBytes)).sum()
+          + (long) folder.spareCount() * segmentBytes;
+    }
+  }
+
+  @Override
+  public Set<Integer> shardsHoldingOldestSegment() {
+    synchronized (index) {
+      return segments.size() > 1 ? index.shardsNeeding(segments.getFirst()) : Set.of();
+    }
+  }
+
+  /** Drops what is queued. */
+  @Override
+  public void close() throws IOException {
+    failed = true;
+    closeAll(segments);
+  }
+
+  private static Entry read(ShardIndex.Place place) throws IOException {
+    ByteBuffer body = place.segment().read(place.offset(), place.length());
+    if (body.limit() != place.length() || Batch.checksum(body) != place.checksum()) {
+      throw new IOException(
+          "Entry " + place.position() + " in segment " + place.segment().sequence + " is damaged");
+    }
+    return RecordCodec.decodeEntry(place.position(), body);
+  }
+
+  /** A batch that is too large for a slot counts only once an empty one stands behind it. */
+  private void write(Segment segment, List<Batch.Item> items, long ticket) throws IOException {
+    LogEnd end = new LogEnd(run, ticket);
+    Batch batch = Batch.encode(segment.stamp, ++number, end, segment.end(), items);
+    if (!segment.append(batch)) {
+      segment.append(Batch.encode(segment.stamp, ++number, end, segment.end(), List.of()));
+    }
+    synchronized (index) {
+      index.add(segment, batch, true);
+    }
+  }
+
+  private void beginSegment() throws IOException {
+    Segment segment = folder.begin();
+    List<Batch.Item> states;
+    synchronized (index) {
+      segments.add(segment);
+      states = index.states();
+    }
+    write(segment, states, syncedTicket);
+    folder.setRange(folder.first(), segment.sequence);
+  }
+
+  private void freeSegments() throws IOException {
+    List<Segment> freed = new ArrayList<>();
+    synchronized (index) {
+      while (segments.size() > 1 && index.shardsNeeding(segments.getFirst()).isEmpty()) {
+        freed.add(segments.removeFirst());
+      }
+    }
+    if (segments.getFirst().sequence > folder.first()) {
+      folder.setRange(segments.getFirst().sequence, folder.last());
+    }
+    for (Segment segment : freed) {
+      folder.free(segment);
+    }
+  }
+
+  private static void closeAll(Collection<Segment> segments) throws IOException {
+    for (Segment segment : segments) {
+      segment.file.close();
+    }
+  }
+}
