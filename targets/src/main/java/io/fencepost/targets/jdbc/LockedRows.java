@@ -16,6 +16,11 @@ interface LockedRows {
 
     /** What the digest would be if the row held that part. Equal cells mean equal values. */
     RowDigest digestWith(ByteString part) throws SQLException;
+
+    /** The places of the columns that {@linkplain ValueForm#holdsLettersOf hold its letters}. */
+    default List<Integer> holdingLettersOf(ByteString part) {
+      return List.of();
+    }
   }
 
   interface Visitor {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A mapped table's rows within one transaction. */
@@ -47,6 +48,19 @@ final class MappedRows implements LockedRows {
         }
       }
       return digestOf(new Row(key, values));
+    }
+
+    @Override
+    public List<Integer> holdingLettersOf(ByteString part) {
+      if (row == null || part.isEmpty()) {
+        return List.of();
+      }
+      List<JsonNode> held = row.values();
+      List<JsonNode> values = fieldsOf(part);
+      return IntStream.range(0, values.size())
+          .filter(i -> table.columns().get(i).form().holdsLettersOf(values.get(i), held.get(i)))
+          .boxed()
+          .toList();
     }
   }
 

@@ -159,7 +159,31 @@ final class RowGuard implements RowChanges {
       look.expected = baseline.expected();
       judge(look, baseline, row, following.stream().filter(RowGuard::isUpdate).toList());
     }
+    if (noted == null) {
+      keepLetters(look, row, following);
+    }
     return look;
+  }
+
+  /**
+   * Nothing says which version wrote a row without a digest. If it holds an escape's own letters,
+   * the field may mean those or what they stand for, so neither is guessed.
+   */
+  private void keepLetters(Look look, LockedRows.Found row, List<Write> following) {
+    Write next = following.stream().filter(RowGuard::isUpdate).findFirst().orElse(null);
+    if (next == null) {
+      return;
+    }
+    List<Integer> places = new ArrayList<>(row.holdingLettersOf(next.getValue()));
+    if (!places.isEmpty() && next.hasReplaces()) {
+      places.retainAll(row.holdingLettersOf(next.getReplaces()));
+    }
+    if (!places.isEmpty()) {
+      look.refused = next.getToken();
+      look.why =
+          "The field for %s is an escape, and the column holds that escape's own letters, as an earlier version wrote them. `fencepost database reconcile` shows today's spelling of the row."
+              .formatted(names(places));
+    }
   }
 
   private static Baseline.@Nullable LastPart lastPart(Write write, LockedRows.Found row)

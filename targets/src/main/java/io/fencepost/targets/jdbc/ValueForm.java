@@ -41,6 +41,14 @@ interface ValueForm {
     return false;
   }
 
+  /**
+   * Whether the field is an escape, and the column holds the escape's own letters. A version from
+   * before there were escapes left it so, and writing the field now would change it.
+   */
+  default boolean holdsLettersOf(JsonNode field, JsonNode held) {
+    return false;
+  }
+
   enum Scalar implements ValueForm {
     /** Also whatever must be written just as the server spells it. */
     TEXT,
@@ -73,6 +81,14 @@ interface ValueForm {
         case TIME -> sameTime(wanted, found);
         case SERVER_TIME -> sameTime(wanted, found) || sameTime(wanted, Times.withoutOffset(found));
       };
+    }
+
+    @Override
+    public boolean holdsLettersOf(JsonNode field, JsonNode held) {
+      return this == JSON
+          && field.isObject()
+          && !same(field, held)
+          && JsonText.spells(JsonText.textOf(held), field);
     }
 
     @Override
@@ -138,6 +154,12 @@ interface ValueForm {
               && Bytes.spell(text.getBytes(UTF_8)).equals(held.asText())
           : Scalar.HEX.sameValue(field, held);
     }
+
+    @Override
+    public boolean holdsLettersOf(JsonNode field, JsonNode held) {
+      return Bytes.areSpelled(field.asText())
+          && Bytes.spell(field.asText().getBytes(UTF_8)).equals(held.asText());
+    }
   }
 
   /** MariaDB's text, which is given 1 or 0 for a truth value. Some versions gave it the word. */
@@ -151,6 +173,11 @@ interface ValueForm {
     public boolean sameValue(JsonNode field, JsonNode held) {
       return Scalar.TEXT.sameValue(field, held)
           || (field.isBoolean() && held.asText().equals(Integer.toString(field.asInt())));
+    }
+
+    @Override
+    public boolean holdsLettersOf(JsonNode field, JsonNode held) {
+      return Bytes.isEscaped(field) && held.isTextual() && JsonText.spells(held.asText(), field);
     }
   }
 
@@ -174,6 +201,17 @@ interface ValueForm {
           && IntStream.range(0, held.size())
               .allMatch(
                   i -> (held.get(i).isArray() ? this : element).same(field.get(i), held.get(i)));
+    }
+
+    @Override
+    public boolean holdsLettersOf(JsonNode field, JsonNode held) {
+      return field.isArray()
+          && held.isArray()
+          && IntStream.range(0, Math.min(field.size(), held.size()))
+              .anyMatch(
+                  i ->
+                      (held.get(i).isArray() ? this : element)
+                          .holdsLettersOf(field.get(i), held.get(i)));
     }
 
     @Override
