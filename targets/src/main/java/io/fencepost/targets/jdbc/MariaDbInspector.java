@@ -47,8 +47,12 @@ final class MariaDbInspector implements Inspector {
   @Override
   public void vet(Connection connection, String sql) throws SQLException {
     Sql.update(connection, "SET @fencepost_sql = ?", List.of(sql));
-    Sql.run(connection, "PREPARE fencepost_check FROM @fencepost_sql");
-    Sql.run(connection, "DEALLOCATE PREPARE fencepost_check");
+    try {
+      Sql.run(connection, "PREPARE fencepost_check FROM @fencepost_sql");
+      Sql.run(connection, "DEALLOCATE PREPARE fencepost_check");
+    } finally {
+      Sql.run(connection, "SET @fencepost_sql = NULL");
+    }
   }
 
   /** Preparing a CALL does not look for the procedure. */
@@ -165,12 +169,9 @@ final class MariaDbInspector implements Inspector {
                     .formatted(String.join(", ", others))));
   }
 
-  /** The high bits of a short UUID are the server's id and the second in which it started. */
   @Override
   public String placeOf(Connection connection, String table) throws SQLException {
-    String sql =
-        """
-        SELECT CONCAT_WS('/', UUID_SHORT() >> 24, HEX(@@hostname), @@port, HEX(@@datadir))""";
+    String sql = "SELECT " + MariaDbSession.THIS_SERVER;
     String name = table.replace("`", "");
     String schema = name.contains(".") ? "" : Sql.text(connection, "SELECT DATABASE()") + ".";
     return Sql.text(connection, sql) + "/" + (schema + name).toLowerCase(Locale.ROOT);
