@@ -307,6 +307,12 @@ final class StatusAdvice {
           "%1$s holds rows that were never adopted, and updates that would have replaced them are parked. Run `fencepost import %1$s` for the rows that no update has met yet.%2$s"
               .formatted(database.name(), advice));
     }
+    if (hasChain(database, ParkedChain.Reason.ROW_CHANGED)) {
+      alarms.add(
+          "%s holds rows that someone else has changed, such as those of %s, and updates that would have overwritten them are parked.%s"
+              .formatted(
+                  database.name(), firstNames(database, ParkedChain.Reason.ROW_CHANGED), advice));
+    }
     if (hasChain(database, ParkedChain.Reason.REJECTED)) {
       warnings.add(
           "%s rejected updates, and their entities are parked, such as %s.%s"
