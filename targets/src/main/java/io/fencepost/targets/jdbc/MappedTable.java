@@ -51,10 +51,6 @@ final class MappedTable implements WriteStrategy {
   /** The columns' forms at the latest reading of values, which {@link #matches} is about. */
   private volatile List<ValueForm> forms;
 
-  MappedTable(Dialect dialect, String fenceName, ColumnMapping mapping) {
-    this(dialect, fenceName, mapping, List.of());
-  }
-
   MappedTable(Dialect dialect, String fenceName, ColumnMapping mapping, List<String> adopting) {
     Map<String, String> columns = new TreeMap<>(mapping.getFieldsMap());
     checkArgument(
