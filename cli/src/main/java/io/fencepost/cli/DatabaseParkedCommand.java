@@ -97,6 +97,11 @@ final class DatabaseParkedCommand implements Callable<Integer> {
           "To see a row that someone else changed, and decide, run `fencepost database reconcile %1$s ENTITY`. To keep whole columns, run `fencepost database set %1$s --adopt-columns A,B`.%n",
           name);
     }
+    if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.CONFLICT)) {
+      System.err.printf(
+          "A conflict is tried again every few seconds, and passes once the other row has changed. To write those entities' newest parts instead, run `fencepost database reconcile %s --all --keep part --reason conflict`.%n",
+          name);
+    }
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.DATABASE_BEHIND)) {
       System.err.printf(
           "For what the database has lost, run `fencepost database resync %s`.%n", name);
@@ -104,7 +109,7 @@ final class DatabaseParkedCommand implements Callable<Integer> {
         && chains.stream().allMatch(it -> it.getReason() == ParkedChain.Reason.FAILING)) {
       System.err.println(
           "These are tried again every few seconds, and go on by themselves once the database takes them. For an update that it never will, see `fencepost database give-up --help`.");
-    } else if (!rows.isEmpty()) {
+    } else if (chains.stream().anyMatch(it -> it.getReason() != ParkedChain.Reason.CONFLICT)) {
       System.err.printf(
           "Once the database is put right, run `fencepost database retry %s`. For an update that it must never take, see `fencepost database give-up --help`.%n",
           name);

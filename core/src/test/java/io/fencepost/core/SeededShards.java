@@ -6,6 +6,7 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.MemoryTables;
+import io.fencepost.core.port.OtherShards;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Workers;
@@ -15,15 +16,20 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.MergeCall;
+import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.Split;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -51,6 +57,17 @@ final class SeededShards {
   }
 
   final Random random;
+
+  /** The first hashes of the shards that no other shard's courier reaches. */
+  final Set<Long> cutOff = new HashSet<>();
+
+  /** How far each replica's wall clock may be off. It counts for those that are made later. */
+  long mostSkewMicros;
+
+  /** Of a hundred calls between couriers, how many are lost on either way. */
+  int lossPercent;
+
+  int mergeCalls;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
   private final List<Group> groups = new ArrayList<>();
@@ -151,10 +168,63 @@ final class SeededShards {
         .orElseThrow();
   }
 
+  /** A call may come to the replica that does not lead, or no longer does. */
+  private final class Couriers implements OtherShards {
+    private static final long EPOCH_MICROS = 1L << 50;
+
+    private final long skewMicros = mostSkewMicros == 0 ? 0 : random.nextLong(mostSkewMicros);
+
+    @Override
+    public long wallMicros() {
+      return EPOCH_MICROS + nowNanos / 1_000 + skewMicros;
+    }
+
+    /** A node hears of a new shard late. */
+    @Override
+    public List<Long> firstHashes() {
+      return groups.stream()
+          .filter(it -> nowNanos - it.bornNanos > 500 * MILLISECOND || it.equals(groups.get(0)))
+          .map(it -> it.leader().range().getFrom())
+          .toList();
+    }
+
+    @Override
+    public void call(MergeCall call, Consumer<MergeReply> replied) {
+      mergeCalls++;
+      AtomicBoolean isOpen = new AtomicBoolean(true);
+      Consumer<MergeReply> once =
+          reply -> {
+            if (isOpen.getAndSet(false)) {
+              replied.accept(reply);
+            }
+          };
+      long deadlineNanos = nowNanos + CALL_MILLIS * MILLISECOND;
+      events.add(
+          new Event(
+              deadlineNanos, scheduled++, () -> once.accept(MergeReply.getDefaultInstance())));
+      for (Group group : groups) {
+        if (group.leader().range().getFrom() == call.getLender()) {
+          Shard callee =
+              random.nextInt(10) == 0 && call.hasBorrow() ? group.follower() : group.leader();
+          carry(call, () -> callee.merge(call, reply -> carry(call, () -> once.accept(reply))));
+        }
+      }
+    }
+
+    private void carry(MergeCall call, Runnable arrival) {
+      if (!cutOff.contains(call.getLender())
+          && !cutOff.contains(call.getMerger())
+          && random.nextInt(100) >= lossPercent) {
+        within(3, arrival);
+      }
+    }
+  }
+
   private final class Group implements Log, Workers {
     final List<Shard> replicas = new ArrayList<>();
     final List<Group> children = new ArrayList<>();
     final Databases reach;
+    final long bornNanos = nowNanos;
     long term = 1;
     long lastAppendNanos;
 
@@ -182,7 +252,8 @@ final class SeededShards {
               this,
               (split, image) -> foundChild(image, tables),
               () -> 1L << 30);
-      Shard replica = new Shard(range, List.copyOf(databases), Settings.DEFAULTS, ports);
+      Shard replica =
+          new Shard(range, List.copyOf(databases), Settings.DEFAULTS, ports.beside(new Couriers()));
       replicas.add(replica);
       return replica;
     }

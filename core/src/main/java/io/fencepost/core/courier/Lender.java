@@ -116,7 +116,7 @@ final class Lender {
     }
     MergeReply.Builder answer = MergeReply.newBuilder().setUntil(range.getUntil());
     if (queue.isPaused()) {
-      reply.accept(answer.build());
+      reply.accept(answer.setState(MergeReply.State.PAUSED).build());
     } else if (isLending()) {
       reply.accept(answer.setState(MergeReply.State.TAKEN).setTakenBy(merger).build());
     } else if (!source.prepare()) {

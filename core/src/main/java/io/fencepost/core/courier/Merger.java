@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Merger {
   /** It outlasts an election, and the lapse of what a dead merger had borrowed. */
-  static final long PATIENCE_NANOS = 5_000_000_000L;
+  private static final long PATIENCE_NANOS = 5_000_000_000L;
 
   /** For a shard that answers, but is reading a long backlog through. */
   private static final long PATIENCE_WHILE_PREPARING_NANOS = 60_000_000_000L;
@@ -46,15 +46,18 @@ final class Merger {
 
     boolean awaited;
     long awaitedSinceNanos;
-    long patienceNanos = PATIENCE_NANOS;
-    long nextAskNanos;
+    long askedNanos;
+    MergeReply.State state = MergeReply.State.LENT;
 
     Peer(long firstHash) {
       this.firstHash = firstHash;
     }
 
     boolean isGivenUp(long nowNanos) {
-      return awaited && nowNanos - awaitedSinceNanos >= patienceNanos;
+      boolean isPreparing = state == MergeReply.State.PREPARING;
+      return awaited
+          && nowNanos - awaitedSinceNanos
+              >= (isPreparing ? PATIENCE_WHILE_PREPARING_NANOS : PATIENCE_NANOS);
     }
   }
 
@@ -100,6 +103,10 @@ final class Merger {
   }
 
   void handle(MergeCall call, Consumer<MergeReply> reply) {
+    peer(call.getMerger());
+    if (round == null) {
+      beginWaitsAnew();
+    }
     own.handle(call, reply);
   }
 
@@ -121,7 +128,7 @@ final class Merger {
       goesOn = false;
     } else if (nowNanos >= nextRoundNanos && (goesOn || own.hasWork())) {
       if (nowNanos - endedNanos > PATIENCE_NANOS) {
-        peers.values().forEach(peer -> peer.awaited = false); // Those that were silent may be back.
+        beginWaitsAnew();
       }
       peer(own.range().getFrom());
       ports.otherShards().firstHashes().forEach(this::peer);
@@ -136,6 +143,7 @@ final class Merger {
       return;
     }
     if (queue.isPaused()) {
+      beginWaitsAnew();
       abandon(current);
       return;
     }
@@ -146,10 +154,18 @@ final class Merger {
       }
     }
     if (isGathering(current)
-        && peers.values().stream()
-            .allMatch(it -> current.loans.containsKey(it.firstHash) || it.isGivenUp(nowNanos))) {
+        && peers.values().stream().noneMatch(it -> isWaitedFor(it, current, nowNanos))) {
       offer(current);
     }
+  }
+
+  /** One that was given up may be back, and gets a moment to say so. */
+  private static boolean isWaitedFor(Peer peer, Round current, long nowNanos) {
+    return !current.loans.containsKey(peer.firstHash)
+        && (!peer.isGivenUp(nowNanos)
+            || peer.openCalls > 0
+                && peer.askedNanos >= current.beganNanos
+                && nowNanos - current.beganNanos < SLACK_NANOS);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -162,8 +178,11 @@ final class Merger {
       peer.awaited = true;
       peer.awaitedSinceNanos = nowNanos;
     }
-    if (peer.openCalls == 0 && nowNanos >= peer.nextAskNanos) {
-      peer.nextAskNanos = nowNanos + ASK_AGAIN_NANOS;
+    if (peer.openCalls == 0
+        && (peer.askedNanos < current.beganNanos
+            || peer.state == MergeReply.State.LENT
+            || nowNanos - peer.askedNanos >= ASK_AGAIN_NANOS)) {
+      peer.askedNanos = nowNanos;
       int most =
           hasFailed ? PROBE_ENTRIES : Math.max(PROBE_ENTRIES, 2 * Batch.MAX_ENTRIES / peers.size());
       send(peer, call().setBorrow(most), reply -> replied(peer, current, reply));
@@ -174,25 +193,35 @@ final class Merger {
     if (reply.getUntil() > peer.firstHash && reply.getUntil() < KeyHash.SPACE) {
       peer(reply.getUntil());
     }
-    peer.patienceNanos =
-        reply.getState() == MergeReply.State.PREPARING
-            ? PATIENCE_WHILE_PREPARING_NANOS
-            : PATIENCE_NANOS;
+    long nowNanos = ports.nanoClock().getAsLong();
+    if (peer.isGivenUp(nowNanos)
+        && peer.state == MergeReply.State.UNAVAILABLE
+        && reply.getState() != MergeReply.State.UNAVAILABLE) {
+      peer.awaited = false; // It is back, and is worth waiting for again.
+    }
+    peer.state = reply.getState();
     if (reply.getState() == MergeReply.State.LENT) {
       peer.awaited = false;
-      peer.nextAskNanos = 0;
       if (isGathering(askedIn)) {
         askedIn.loans.put(peer.firstHash, reply);
       } else {
         giveBack(peer.firstHash, reply, LoanOutcome.newBuilder());
       }
+    } else if (reply.getState() == MergeReply.State.PAUSED && isGathering(askedIn)) {
+      beginWaitsAnew();
+      abandon(askedIn);
     } else if (reply.getState() == MergeReply.State.TAKEN
         && reply.getTakenBy() < own.range().getFrom()
         && isGathering(askedIn)
-        && !peer.isGivenUp(ports.nanoClock().getAsLong())) {
+        && !peer.isGivenUp(nowNanos)) {
       abandon(askedIn);
     }
     advance();
+  }
+
+  /** Time in which this merger asked nobody is no shard's silence. */
+  private void beginWaitsAnew() {
+    peers.values().forEach(peer -> peer.awaited &= peer.isGivenUp(endedNanos));
   }
 
   private void abandon(Round current) {
@@ -237,10 +266,10 @@ final class Merger {
     boolean anyWaited =
         current.loans.values().stream()
             .anyMatch(it -> it.getWritesCount() > 0 || it.hasMoreFromUs());
-    LoanOutcome.Builder outcome = end(anyWaited, isBehind ? 0 : current.beganNanos + periodNanos);
-    outcome
-        .setReachedUs(hasAllVerdicts ? batch.reachedMicros() : 0)
-        .setUntied(!answers.isEmpty() && answers.get(0).getUntied());
+    boolean untied = !answers.isEmpty() && answers.get(0).getUntied();
+    LoanOutcome.Builder outcome =
+        end(anyWaited && !untied, isBehind ? 0 : current.beganNanos + periodNanos);
+    outcome.setReachedUs(hasAllVerdicts ? batch.reachedMicros() : 0).setUntied(untied);
     List<Long> lenders = new ArrayList<>(current.loans.keySet());
     for (int i = 0; i < lenders.size(); i++) {
       giveBack(

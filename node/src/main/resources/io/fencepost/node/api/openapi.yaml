@@ -443,7 +443,7 @@ components:
       properties:
         entity: { type: string }
         token: { $ref: "#/components/schemas/Version" }
-        reason: { enum: [REJECTED, DATABASE_BEHIND, DATABASE_AHEAD, FAILING, UNADOPTED_ROW, ROW_CHANGED] }
+        reason: { enum: [REJECTED, DATABASE_BEHIND, DATABASE_AHEAD, FAILING, UNADOPTED_ROW, ROW_CHANGED, CONFLICT] }
         database_token: { $ref: "#/components/schemas/Count" }
     RestoreAlarm:
       type: object

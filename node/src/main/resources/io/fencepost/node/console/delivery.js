@@ -31,6 +31,11 @@ const REASONS = {
     "keeps failing",
     "End the transaction that holds the row, or mend the trigger. It then goes on by itself.",
   ],
+  CONFLICT: [
+    "warning",
+    "conflicts with a row",
+    "A unique or foreign key refuses it. It goes on by itself once the other row has changed. `fencepost database parked NAME` says what else to do.",
+  ],
   DATABASE_BEHIND: ["alarm", "database behind", "The database has lost updates. Run `fencepost database resync NAME`."],
   DATABASE_AHEAD: [
     "alarm",

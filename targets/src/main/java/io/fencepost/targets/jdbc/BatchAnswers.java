@@ -12,12 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The answers to one batch so far, by each write's place in it. The thread that ends a late call
  * reads them while the delivery's own may still be adding to them.
  */
 final class BatchAnswers {
+  private static final Set<Verdict> OPEN = Set.of(Verdict.CONFLICT, Verdict.VERDICT_UNSPECIFIED);
+
   private final List<Write> batch;
   private final List<Answer> answers;
 
@@ -32,7 +35,11 @@ final class BatchAnswers {
   /** The writes of transactions that failed, perhaps only after they had been committed. */
   private final BitSet inDoubt = new BitSet();
 
+  /** Those of them that only a key has stopped. They may be tried again within this batch. */
+  private final Set<String> blocked = new HashSet<>();
+
   private boolean hasVerdict;
+  private boolean hasPassedConflict;
 
   BatchAnswers(List<Write> batch) {
     this.batch = batch;
@@ -48,6 +55,7 @@ final class BatchAnswers {
   synchronized void committed(List<Integer> places, List<Answer> given) {
     for (int i = 0; i < places.size(); i++) {
       Answer answer = given.get(i);
+      hasPassedConflict |= !blocked.isEmpty() && answer.getVerdict() == Verdict.APPLIED;
       boolean mayBeOwn = answer.getVerdict() == Verdict.STALE && inDoubt.get(places.get(i));
       answers.set(
           places.get(i), mayBeOwn ? answer.toBuilder().setTriedBefore(true).build() : answer);
@@ -64,7 +72,43 @@ final class BatchAnswers {
     unsynced.put(place, answer.setToken(heldToken).setMessage(words).build());
   }
 
+  synchronized void conflicted(int place, long heldToken, String words) {
+    Answer.Builder answer = Answer.newBuilder().setVerdict(Verdict.CONFLICT);
+    unsynced.put(place, answer.setToken(heldToken).setMessage(words).build());
+    stopped.add(batch.get(place).getEntity());
+    blocked.add(batch.get(place).getEntity());
+  }
+
+  /** The writes that a key has refused, and those behind them. They are open again. */
+  synchronized List<Integer> blocked() {
+    stopped.removeAll(blocked);
+    return IntStream.range(0, blocked.isEmpty() ? 0 : batch.size())
+        .filter(place -> blocked.contains(batch.get(place).getEntity()))
+        .filter(place -> OPEN.contains(answers.get(place).getVerdict()))
+        .boxed()
+        .toList();
+  }
+
+  /** Whether a write has been applied after a key refused another, since this was last asked. */
+  synchronized boolean takeProgressPastConflict() {
+    boolean had = hasPassedConflict;
+    hasPassedConflict = false;
+    return had;
+  }
+
+  /** While writes are tried again, their earlier answers may become untrue. Returns those. */
+  synchronized List<Answer> withdraw(List<Integer> places) {
+    return places.stream().map(place -> answers.set(place, Answer.getDefaultInstance())).toList();
+  }
+
+  synchronized void putBack(List<Integer> places, List<Answer> withdrawn) {
+    for (int i = 0; i < places.size(); i++) {
+      answers.set(places.get(i), withdrawn.get(i));
+    }
+  }
+
   synchronized void failed(int place, String words) {
+    blocked.remove(batch.get(place).getEntity());
     answers.set(place, Answer.newBuilder().setVerdict(Verdict.FAILED).setMessage(words).build());
     stopped.add(batch.get(place).getEntity());
     hasVerdict = true;
@@ -74,6 +118,7 @@ final class BatchAnswers {
     Answer none = Answer.newBuilder().setMessage(words).build();
     for (int place : places) {
       answers.set(place, none);
+      blocked.remove(batch.get(place).getEntity());
       stopped.add(batch.get(place).getEntity());
     }
   }

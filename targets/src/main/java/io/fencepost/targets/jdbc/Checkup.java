@@ -15,6 +15,7 @@ record Checkup(
     Dialect dialect,
     WriteStrategy strategy,
     OwnTables tables,
+    KnownTies ties,
     Function<SQLException, String> words) {
   List<Finding> run(Connection connection) throws SQLException {
     var server = connection.getMetaData();
@@ -30,6 +31,7 @@ record Checkup(
     if (findings.stream().noneMatch(it -> it.getLevel() == Finding.Level.PROBLEM)) {
       findings.addAll(step(connection, "durability", this::checkReach));
     }
+    findings.addAll(step(connection, "constraints", on -> ties.search(on).findings()));
     findings.addAll(step(connection, "existing rows", this::checkExistingRows));
     return findings;
   }

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
@@ -16,11 +18,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one batch, in one transaction if all goes well. If that fails for a reason that lies with
  * some of its writes, each half is tried in a transaction of its own, until those writes stand
- * alone. A failure that looks like an outage makes {@link Suspects} of them instead.
+ * alone. A failure that looks like an outage makes {@link Suspects} of them instead. Writes that a
+ * key refuses get {@link SecondTries}.
+ *
+ * <p>A batch in the order of commits takes effect in that order, but for the entities that fail.
  */
 final class Delivery {
   /** Well within MariaDB's and MySQL's default packet. */
@@ -57,6 +65,7 @@ final class Delivery {
       BatchSizer batchSizer,
       Suspects suspects,
       LockWaits lockWaits,
+      KnownTies ties,
       Function<Throwable, String> words) {}
 
   private final Shared shared;
@@ -72,6 +81,20 @@ final class Delivery {
   /** The writes that have thrown an unchecked exception while they stood alone. */
   private final Set<Integer> threwOnce = new HashSet<>();
 
+  private final SecondTries secondTries;
+  private final boolean inOrder;
+
+  /** Null until the first connection. */
+  private @Nullable Ties ties;
+
+  /**
+   * Whether writes of a batch in order have been passed over, for what may be an outage. The others
+   * must not overtake them, so one is only rehearsed, to show that it is none.
+   */
+  private boolean isTesting;
+
+  private boolean hasTested;
+  private List<Answer> withdrawn = List.of();
   private final long startNanos = System.nanoTime();
   private boolean waitsForLocks;
   private long waitedNanos;
@@ -86,13 +109,25 @@ final class Delivery {
     this.mayLead = mayLead;
     dialect = shared.dialect();
     answers = new BatchAnswers(batch);
-    turns = new ArrayDeque<>(shared.suspects().turnsFor(batch, answers::failed));
+    secondTries = new SecondTries(batch, answers);
+    inOrder = batch.get(0).getCommittedUs() != 0;
+    turns = new ArrayDeque<>(shared.suspects().turnsFor(batch, inOrder, answers::failed));
+    isTesting =
+        inOrder
+            && turns.stream().mapToInt(turn -> answers.stillOpen(turn.places()).size()).sum()
+                < answers.stillOpen(IntStream.range(0, batch.size()).boxed().toList()).size();
     waitsForLocks = shared.lockWaits().shouldWait();
     beginTurn();
   }
 
   /** Run again after a failure, it goes on from the transaction that failed. */
   List<Answer> run(Connection connection) throws SQLException {
+    if (ties == null) {
+      ties = shared.ties().get(connection);
+    }
+    if (ties.needOrder() && batch.get(0).getCouldBeOrdered()) {
+      return withFirst(answers.all(), first -> first.setNeedsOrder(true));
+    }
     while (!turns.isEmpty()) {
       while (!pieces.isEmpty() && !shouldReport()) {
         if (!mayLead.getAsBoolean()) {
@@ -106,16 +141,28 @@ final class Delivery {
         answers.synced();
       }
       turns.removeFirst();
+      if (turns.isEmpty() && !shouldReport()) {
+        secondTries.next(!ties.deferrable().isEmpty()).ifPresent(turns::add);
+      }
       beginTurn();
     }
     if (!waitsForLocks) {
       dialect.waitForLocks(connection, true);
     }
-    return answers.all();
+    return inOrder && !ties.needOrder()
+        ? withFirst(answers.all(), first -> first.setUntied(true))
+        : answers.all();
+  }
+
+  private static List<Answer> withFirst(List<Answer> all, UnaryOperator<Answer.Builder> change) {
+    List<Answer> changed = new ArrayList<>(all);
+    changed.set(0, change.apply(all.get(0).toBuilder()).build());
+    return changed;
   }
 
   /** What was settled before the call failed, if anything was. Any thread may ask. */
   Optional<List<Answer>> salvage(String why) {
+    shared.ties().forget();
     return answers.salvage(why);
   }
 
@@ -132,16 +179,20 @@ final class Delivery {
       return;
     }
     List<Write> writes = writesOf(piece);
-    Attempt attempt = new Attempt(shared.strategy(), shared.stamps(), shared.atomicity(), writes);
+    Atomicity atomicity = isTesting ? new Rehearsal(shared.atomicity()) : shared.atomicity();
+    Attempt attempt = new Attempt(shared.strategy(), shared.stamps(), atomicity, writes);
     long sentNanos = System.nanoTime();
     try {
       if (!waitsForLocks) {
         dialect.waitForLocks(connection, false);
       }
+      withdrawn = answers.withdraw(piece);
+      requireNonNull(ties).defer(connection);
       answers.committed(piece, shared.batchSizer().time(piece.size(), attempt::commit, connection));
       shared.suspects().acquit(writes);
       shared.lockWaits().committed();
       hasCommitted = true;
+      hasTested = isTesting;
       failuresInARow = 0;
     } catch (NotStamped notAboutTheWrites) {
       pieces.addFirst(piece);
@@ -163,7 +214,11 @@ final class Delivery {
   private List<Integer> nextPiece() {
     List<Integer> open = answers.stillOpen(pieces.removeFirst());
     int most =
-        Math.min(open.size(), turns.getFirst().oneByOne() ? 1 : shared.batchSizer().writes());
+        switch (isTesting ? Suspects.Split.ONE_BY_ONE : turns.getFirst().split()) {
+          case AS_NEEDED -> Math.min(open.size(), shared.batchSizer().writes());
+          case ONE_BY_ONE -> Math.min(open.size(), 1);
+          case NEVER -> open.size();
+        };
     int until = 0;
     for (long bytes = 0; until < most && bytes < FULL_BYTES; until++) {
       bytes += batch.get(open.get(until)).getValue().size();
@@ -183,8 +238,19 @@ final class Delivery {
       rejectAsHalfDone(piece, attempt);
       return;
     }
+    if (failure instanceof Rehearsal.Passed) {
+      connection.rollback();
+      shared.suspects().acquit(writesOf(piece));
+      hasTested = true;
+      return;
+    }
     if (Set.of(FailureKind.OUTAGE, FailureKind.LOST_CONNECTION, FailureKind.MISSING_TABLE)
         .contains(trouble)) {
+      if (inOrder && attempt.isInDoubt()) {
+        // No rehearsal could tell whether another write's commit would fail too.
+        pieces.addFirst(piece);
+        throw failure;
+      }
       suspect(piece, failure);
       throw new DatabaseCalls.Reconnect();
     }
@@ -196,6 +262,13 @@ final class Delivery {
         default -> {
           if (trouble == FailureKind.DUPLICATE && attempt.lostRace(connection)) {
             pieces.addFirst(piece);
+          } else if (turns.getFirst().split() == Suspects.Split.NEVER) {
+            answers.putBack(piece, withdrawn);
+            pieces.clear();
+          } else if (shared.ties().noteIfConflict(failure) && piece.size() == 1) {
+            long held = attempt.tokenBefore(batch.get(piece.get(0)));
+            shared.suspects().forget(writesOf(piece));
+            answers.conflicted(piece.get(0), held, wordsOfRejection(failure));
           } else {
             reject(piece, attempt, wordsOfRejection(failure));
           }
@@ -274,12 +347,16 @@ final class Delivery {
   private void suspect(List<Integer> piece, SQLException failure) throws SQLException {
     String words = shared.words().apply(failure);
     long wastedNanos = Math.min(System.nanoTime() - startNanos, 2 * PATIENCE_NANOS);
+    boolean hasFailedAlone = shared.suspects().hasFailedAlone(batch.get(piece.get(0)));
     Suspects.Evidence evidence = shared.suspects().blame(writesOf(piece), words, wastedNanos);
     if (evidence == Suspects.Evidence.PROOF) {
       fail(piece.get(0), words);
-    } else if (evidence == Suspects.Evidence.OTHERS_PASS
-        || hasCommitted && turns.getFirst().isSuspect()) {
+    } else if (inOrder
+        ? hasFailedAlone && piece.size() == 1
+        : evidence == Suspects.Evidence.OTHERS_PASS
+            || hasCommitted && turns.getFirst().isSuspect()) {
       answers.leftOpen(piece, words);
+      isTesting = inOrder;
       failuresInARow++;
     } else {
       pieces.addFirst(piece);
@@ -337,7 +414,7 @@ final class Delivery {
 
   /** Once true it stays true, so the answers never skip a write. */
   private boolean shouldReport() {
-    return isLate() && answers.hasAny() || failuresInARow >= MAX_FAILURES_IN_A_ROW;
+    return isLate() && answers.hasAny() || failuresInARow >= MAX_FAILURES_IN_A_ROW || hasTested;
   }
 
   private boolean isLate() {

@@ -127,6 +127,7 @@ public final class JdbcTarget implements StampedTarget {
             new BatchSizer(),
             new Suspects(),
             new LockWaits(),
+            new KnownTies(dialect, database.getJdbc()),
             calls::describe);
   }
 
@@ -249,7 +250,7 @@ public final class JdbcTarget implements StampedTarget {
   @Override
   public CompletableFuture<List<Finding>> check() {
     return calls
-        .submit(new Checkup(dialect, strategy, tables, calls::describe)::run)
+        .submit(new Checkup(dialect, strategy, tables, deliveries.ties(), calls::describe)::run)
         .exceptionally(
             failure -> {
               String words = calls.describe(Throwables.getRootCause(failure));

@@ -32,10 +32,12 @@ interface KeyCatalogue {
       String deferrable) {}
 
   /**
+   * @param columns in lower case, and in the order in which an insert takes them
    * @param triggers their SQL
    * @param view its query, if it is one
    */
-  record Table(Name name, List<Key> keys, List<String> triggers, String view) {}
+  record Table(
+      Name name, List<String> columns, List<Key> keys, List<String> triggers, String view) {}
 
   /**
    * @param body empty if the account may not read it

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -21,11 +22,12 @@ final class MariaDbKeys implements KeyCatalogue {
 
   private static final String OF_TABLE = " table_schema = ? AND table_name = ?";
 
-  private static final String GENERATED =
+  private static final String COLUMNS =
       """
-      SELECT LOWER(column_name) FROM information_schema.columns
-      WHERE (extra LIKE '%auto_increment%' OR column_default LIKE 'nextval(%' OR column_default LIKE 'uuid%(%') AND"""
-          + OF_TABLE;
+      SELECT LOWER(column_name),
+        extra LIKE '%%auto_increment%%' OR column_default LIKE 'nextval(%%' OR column_default LIKE 'uuid%%(%%'
+      FROM information_schema.columns WHERE%s ORDER BY ordinal_position"""
+          .formatted(OF_TABLE);
 
   private static final String UNIQUE =
       """
@@ -64,7 +66,11 @@ final class MariaDbKeys implements KeyCatalogue {
   public Optional<Table> table(Connection connection, Name given) throws SQLException {
     Name name = new Name(schemaOr(connection, given.schema()), given.name());
     List<String> which = List.of(name.schema(), name.name());
-    List<String> generated = Sql.query(connection, GENERATED, which, row -> row.getString(1));
+    List<Map.Entry<String, Boolean>> columns =
+        Sql.query(
+            connection, COLUMNS, which, row -> Map.entry(row.getString(1), row.getBoolean(2)));
+    List<String> generated =
+        columns.stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).toList();
     List<Key> keys = new ArrayList<>();
     keys.addAll(
         Sql.query(
@@ -97,6 +103,7 @@ final class MariaDbKeys implements KeyCatalogue {
     return Optional.of(
         new Table(
             name,
+            columns.stream().map(Map.Entry::getKey).toList(),
             keys,
             Sql.query(connection, TRIGGERS, which, row -> row.getString(1)),
             keys.isEmpty() ? Sql.text(connection, VIEW, which.toArray()) : ""));

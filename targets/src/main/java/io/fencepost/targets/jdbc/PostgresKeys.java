@@ -17,7 +17,9 @@ final class PostgresKeys implements KeyCatalogue {
       """
       SELECT c.oid::int8, nspname, relname, CASE relkind WHEN 'v' THEN pg_get_viewdef(c.oid) ELSE '' END,
         ARRAY(SELECT prosrc FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
-          WHERE tgrelid = c.oid AND NOT tgisinternal)
+          WHERE tgrelid = c.oid AND NOT tgisinternal),
+        ARRAY(SELECT lower(attname) FROM pg_attribute
+          WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
       WHERE relname IN (?::name, lower(?)::name) AND ? IN ('', nspname, lower(nspname))
         AND relkind IN ('r', 'p', 'v')
@@ -65,7 +67,8 @@ final class PostgresKeys implements KeyCatalogue {
       WHERE proname IN (%s) AND prokind IN ('f', 'p')
         AND nspname NOT IN ('pg_catalog', 'information_schema')""";
 
-  private record Found(long oid, Name name, String view, List<String> triggers) {}
+  private record Found(
+      long oid, Name name, String view, List<String> triggers, List<String> columns) {}
 
   @Override
   public Optional<Table> table(Connection connection, Name name) throws SQLException {
@@ -74,7 +77,13 @@ final class PostgresKeys implements KeyCatalogue {
             connection,
             TABLE,
             List.of(name.name(), name.name(), name.schema(), name.name()),
-            row -> new Found(row.getLong(1), nameAt(row, 2), row.getString(4), listAt(row, 5)));
+            row ->
+                new Found(
+                    row.getLong(1),
+                    nameAt(row, 2),
+                    row.getString(4),
+                    listAt(row, 5),
+                    listAt(row, 6)));
     if (found.isEmpty()) {
       return Optional.empty();
     }
@@ -109,7 +118,8 @@ final class PostgresKeys implements KeyCatalogue {
                     false,
                     row.getString(3))));
     return Optional.of(
-        new Table(table.name, keys, table.triggers, Objects.toString(table.view, "")));
+        new Table(
+            table.name, table.columns, keys, table.triggers, Objects.toString(table.view, "")));
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.google.common.math.IntMath;
 import io.fencepost.protocol.Write;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,9 +38,17 @@ final class Suspects {
    * Writes that must not share a transaction with the other turns'.
    *
    * @param places in the batch, in order
-   * @param oneByOne whether each needs a transaction of its own, to tell which of them fails
    */
-  record Turn(List<Integer> places, boolean isSuspect, boolean oneByOne) {}
+  record Turn(List<Integer> places, boolean isSuspect, Split split) {}
+
+  /** How a turn is divided into transactions. */
+  enum Split {
+    AS_NEEDED,
+    /** To tell which of its writes fails. */
+    ONE_BY_ONE,
+    /** Its writes can pass only together. */
+    NEVER
+  }
 
   /**
    * Groups take their turns by rank.
@@ -61,9 +70,12 @@ final class Suspects {
    * An entity's writes are all in one turn. Those that rest are left out, unless there are no
    * others.
    *
+   * @param inOrder whether the writes must keep their order. Groups then only say where a
+   *     transaction ends, and one rests only until the database has taken another write.
    * @param knownToFail takes the first write of each entity that rests after a proof, and why
    */
-  synchronized List<Turn> turnsFor(List<Write> writes, BiConsumer<Integer, String> knownToFail) {
+  synchronized List<Turn> turnsFor(
+      List<Write> writes, boolean inOrder, BiConsumer<Integer, String> knownToFail) {
     Map<Long, List<Integer>> ready = new TreeMap<>();
     Map<Long, List<Integer>> resting = new TreeMap<>();
     Set<String> answered = new HashSet<>();
@@ -73,6 +85,7 @@ final class Suspects {
       Group group = groups.getOrDefault(writes.get(i).getEntity(), trusted);
       boolean rests = group.restsUntilNanos - nowNanos > 0;
       if (!rests || group.proven == null) {
+        rests &= !inOrder || commits == group.commits;
         (rests ? resting : ready).computeIfAbsent(group.rank, rank -> new ArrayList<>()).add(i);
       } else if (answered.add(writes.get(i).getEntity())) {
         knownToFail.accept(i, group.proven);
@@ -81,9 +94,21 @@ final class Suspects {
     List<Turn> turns = new ArrayList<>();
     (ready.isEmpty() ? resting : ready)
         .forEach(
-            (rank, places) ->
-                turns.add(new Turn(places, rank > 0, rank > 0 && isOneEntity(writes, places))));
+            (rank, places) -> {
+              for (List<Integer> some : inOrder ? runsOf(places) : List.of(places)) {
+                boolean oneByOne = rank > 0 && isOneEntity(writes, some);
+                turns.add(new Turn(some, rank > 0, oneByOne ? Split.ONE_BY_ONE : Split.AS_NEEDED));
+              }
+            });
+    if (inOrder) {
+      turns.sort(Comparator.comparing(turn -> turn.places.get(0)));
+    }
     return turns;
+  }
+
+  synchronized boolean hasFailedAlone(Write write) {
+    Group group = groups.get(write.getEntity());
+    return group != null && group.wasAlone;
   }
 
   /** One that fails alone, slowly and not for the first time, rests for as long as it has cost. */
@@ -129,6 +154,18 @@ final class Suspects {
       return Evidence.PROOF;
     }
     return othersPassed ? Evidence.OTHERS_PASS : Evidence.NONE;
+  }
+
+  private static List<List<Integer>> runsOf(List<Integer> places) {
+    List<List<Integer>> runs = new ArrayList<>();
+    int from = 0;
+    for (int i = 1; i <= places.size(); i++) {
+      if (i == places.size() || places.get(i) != places.get(i - 1) + 1) {
+        runs.add(places.subList(from, i));
+        from = i;
+      }
+    }
+    return runs;
   }
 
   private static boolean isOneEntity(List<Write> writes, List<Integer> places) {

@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc;
 
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.CONFLICT;
 import static io.fencepost.protocol.Answer.Verdict.FAILED;
 import static io.fencepost.protocol.Answer.Verdict.GAP;
 import static io.fencepost.protocol.Answer.Verdict.REJECTED;
@@ -144,12 +145,12 @@ class DeliveryTest extends OnEachServer {
   }
 
   @Test
-  void aDuplicateIsARejectionEvenIfItShowsOnlyAtCommit() {
+  void aDuplicateIsAConflictEvenIfItShowsOnlyAtCommit() {
     server.execute(
         "CREATE TABLE beds (id int PRIMARY KEY, bed int UNIQUE %s)"
             .formatted(server.either("DEFERRABLE INITIALLY DEFERRED", "")));
     assertThat(verdicts(connect(MAPPED), bed(1, 1, "7"), bed(2, 1, "7"), bed(3, 1, "8")))
-        .containsExactly(APPLIED, REJECTED, APPLIED);
+        .containsExactly(APPLIED, CONFLICT, APPLIED);
     assertThat(server.query("SELECT entity FROM fencepost_fence")).containsOnly("1", "3");
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.Finding.Level;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
@@ -156,8 +157,9 @@ class MappingTest extends OnEachServer {
         "CREATE TABLE wards (id varchar(9) %s PRIMARY KEY, beds int)"
             .formatted(server.either("COLLATE blind", "")));
     Target target = connect("{columns: {table: wards, key_column: id, fields: {beds: ''}}}");
-    assertThat(verdicts(target, write("icu", 1, 0), write("ICU", 2, 0), write("ICU", 3, 0, "")))
-        .containsExactly(APPLIED, REJECTED, APPLIED);
+    assertThat(verdicts(target, write("icu", 1, 0), write("ICU", 2, 0)))
+        .containsExactly(APPLIED, Verdict.CONFLICT);
+    assertThat(verdicts(target, write("ICU", 3, 0, ""))).containsExactly(APPLIED);
     assertThat(server.query("SELECT concat(id, beds) FROM wards")).containsExactly("icu1");
   }
 

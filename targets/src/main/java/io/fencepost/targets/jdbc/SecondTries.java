@@ -1,0 +1,72 @@
+package io.fencepost.targets.jdbc;
+
+import io.fencepost.protocol.Write;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What a {@link Delivery} tries for the writes that a key has refused. The rows in their way may
+ * have changed later in the same batch. And where keys can be deferred, writes that fail alone may
+ * pass in one transaction: a chain that leaves a bed again, or two patients who swap theirs.
+ */
+final class SecondTries {
+  /** Those that belong together were committed close together. */
+  private static final int FARTHEST_PARTNER = 3;
+
+  private static final int LONGEST_PART_OF_A_CHAIN = 4;
+
+  private final List<Write> batch;
+  private final BatchAnswers answers;
+  private final ArrayDeque<List<Integer>> groups = new ArrayDeque<>();
+  private boolean hasMadeGroups;
+
+  SecondTries(List<Write> batch, BatchAnswers answers) {
+    this.batch = batch;
+    this.answers = answers;
+  }
+
+  Optional<Suspects.Turn> next(boolean mayDefer) {
+    List<Integer> blocked = answers.blocked();
+    if (blocked.isEmpty()) {
+      return Optional.empty();
+    }
+    if (answers.takeProgressPastConflict()) {
+      groups.clear();
+      hasMadeGroups = false;
+      return Optional.of(new Suspects.Turn(blocked, false, Suspects.Split.AS_NEEDED));
+    }
+    if (mayDefer && !hasMadeGroups) {
+      hasMadeGroups = true;
+      groupsOf(blocked).stream().filter(it -> it.size() > 1).distinct().forEach(groups::add);
+    }
+    return Optional.ofNullable(groups.poll())
+        .map(group -> new Suspects.Turn(group, false, Suspects.Split.NEVER));
+  }
+
+  /** One true conflict fails any group that has it, so small groups follow the large ones. */
+  private List<List<Integer>> groupsOf(List<Integer> blocked) {
+    Map<String, List<Integer>> chains = new LinkedHashMap<>();
+    for (int place : blocked) {
+      chains.computeIfAbsent(batch.get(place).getEntity(), entity -> new ArrayList<>()).add(place);
+    }
+    List<Integer> firsts = chains.values().stream().map(chain -> chain.get(0)).toList();
+    List<List<Integer>> found = new ArrayList<>(List.of(blocked, firsts));
+    for (List<Integer> chain : chains.values()) {
+      found.add(chain);
+      for (int length = 2; length <= Math.min(chain.size(), LONGEST_PART_OF_A_CHAIN); length++) {
+        found.add(chain.subList(0, length));
+      }
+    }
+    for (int apart = 1; apart <= FARTHEST_PARTNER; apart++) {
+      for (int i = 0; i + apart < firsts.size(); i++) {
+        found.add(List.of(firsts.get(i), firsts.get(i + apart)));
+        found.add(firsts.subList(i, i + apart + 1));
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,77 @@
+package io.fencepost.targets.jdbc;
+
+import io.fencepost.protocol.Finding;
+import io.fencepost.targets.Findings;
+import io.fencepost.targets.jdbc.KeyCatalogue.Key;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The constraints by which one entity's update may depend on another row.
+ *
+ * @param between those that tie entities together
+ * @param outside foreign keys to or from a table that deliveries do not write
+ * @param unreadable what the account could not look into
+ * @param deferrable as {@code SET CONSTRAINTS} names them
+ */
+record Ties(
+    List<Key> between, List<Key> outside, List<String> unreadable, List<String> deferrable) {
+  static final Ties NONE = new Ties(List.of(), List.of(), List.of(), List.of());
+
+  static final Ties UNKNOWN = new Ties(List.of(), List.of(), List.of("the catalogue"), List.of());
+
+  private static final String SUBJECT = "constraints";
+  private static final String IN_ORDER =
+      "So this database gets all updates in the order of their commits, one batch at a time, and after an outage new ones wait for the backlog.";
+
+  boolean needOrder() {
+    return !between.isEmpty() || !unreadable.isEmpty();
+  }
+
+  /** For the present transaction. Triggers are left as they are. */
+  void defer(Connection connection) throws SQLException {
+    if (!deferrable.isEmpty()) {
+      Sql.run(connection, "SET CONSTRAINTS " + String.join(", ", deferrable) + " DEFERRED");
+    }
+  }
+
+  List<Finding> findings() {
+    List<Finding> findings = new ArrayList<>();
+    if (!between.isEmpty()) {
+      findings.add(
+          Findings.warning(
+              SUBJECT,
+              "Entities are tied together by %s. %s Keep the nodes' clocks in time."
+                  .formatted(listed(between), IN_ORDER)));
+    } else if (!unreadable.isEmpty()) {
+      findings.add(
+          Findings.warning(
+              SUBJECT,
+              "This account cannot read %s, and so cannot tell whether keys tie entities together. %s"
+                  .formatted(String.join(", ", unreadable), IN_ORDER)));
+    }
+    if (!outside.isEmpty()) {
+      findings.add(
+          Findings.good(
+              SUBJECT,
+              "Rows that others write may hold an update up, by %s. It is then parked, and tried again until it passes."
+                  .formatted(listed(outside))));
+    }
+    return findings;
+  }
+
+  private static String listed(List<Key> keys) {
+    return String.join(", ", keys.stream().map(Ties::described).toList());
+  }
+
+  private static String described(Key key) {
+    return "the %s key %s of %s%s"
+        .formatted(
+            key.parent() == null ? "unique" : "foreign",
+            key.name(),
+            key.table().name(),
+            key.columns().isEmpty() ? "" : " (" + String.join(", ", key.columns()) + ")");
+  }
+}
