@@ -219,9 +219,11 @@ def restores(session, faults, servers):
         with faults.node(how):
             sleep(3)
     for name, process in zip(names, resyncing):
-        session.expect(session.finish(process)[0], 0, "a resync did not end equal", name)
+        session.expect(session.finish(process)[0], 5, "a resync did not end equal", name)
         session.facts[name].resynced = session.clock.now()
     session.expect(eventually(session.alarmed, []), [], "an alarm outlasted a resync")
+    for name in session.facts:
+        session.command("database", "lost", name, "--accept", "--yes")
     sleep(8)
     verify_all(session)
 

@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.core.state.Formats;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ComparisonGrpc.ComparisonBlockingStub;
@@ -107,8 +108,30 @@ final class ComparisonCalls implements AutoCloseable {
   }
 
   private Optional<Database> described(String database) {
-    List<String> addresses = status.nodes().stream().map(ClusterStatus.Node::address).toList();
-    return described(database, links.charter(addresses));
+    return described(database, charter());
+  }
+
+  private Charter charter() {
+    return links.charter(status.nodes().stream().map(ClusterStatus.Node::address).toList());
+  }
+
+  /** False in the middle of an upgrade, when no shard can have any. */
+  boolean keepsLosses() {
+    return Formats.reachedBy(charter()) >= Formats.REPAIR_NOTES;
+  }
+
+  void requireListed(String database) {
+    QueueControls.indexOf(
+        database, status.databases().stream().map(ClusterStatus.Database::name).toList());
+  }
+
+  /** A leader of an earlier version would pass over updates, and keep no list of them. */
+  void requireRepairable(String database) {
+    requireListed(database);
+    if (!keepsLosses()) {
+      throw new IllegalStateException(
+          Formats.NOT_REACHED.getDetail() + " Upgrade all the nodes first.");
+    }
   }
 
   boolean isImporting(String database) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param heldBack whether it lacks updates that are parked, or that it refused and has not yet
  *     taken
+ * @param lost what is on record and not yet accepted, also from earlier repairs
  * @param counts by standing
  * @param valuesCompared false if the database cannot give values back
  * @param rowsListed false while it is being imported, when rows without a part are to be expected
@@ -22,6 +23,7 @@ record ComparisonReport(
     String database,
     boolean differs,
     boolean heldBack,
+    Losses.Summary lost,
     Map<String, Long> counts,
     List<Example> examples,
     boolean valuesCompared,
@@ -35,6 +37,7 @@ record ComparisonReport(
           Standing.GIVEN_UP,
           Standing.BEHIND,
           Standing.DIFFERENT,
+          Standing.UNCHECKED,
           Standing.AHEAD,
           Standing.UNADOPTED,
           Standing.UNKNOWN);
@@ -50,6 +53,7 @@ record ComparisonReport(
       @Nullable Tally restoring,
       Tally verified,
       boolean heldBack,
+      Losses.Summary lost,
       boolean rowsListed,
       boolean withMessages) {
     Map<Standing, Tally> sources = new LinkedHashMap<>();
@@ -70,6 +74,7 @@ record ComparisonReport(
         database,
         verified.differences() > 0,
         heldBack,
+        lost,
         counts,
         examples,
         !verified.isOfTokensOnly(),
@@ -89,7 +94,10 @@ record ComparisonReport(
     if (!examples.isEmpty()) {
       text.append('\n').append(examplesTable());
     }
-    text.append('\n');
+    if (!lost.examples().isEmpty()) {
+      text.append('\n').append(Losses.table(lost.examples()));
+    }
+    text.append('\n').append(losses());
     if (!valuesCompared) {
       text.append("Only tokens were compared, since this database gives no values back.\n");
     }
@@ -101,7 +109,32 @@ record ComparisonReport(
           + "%1$s LACKS updates that are held back. See `fencepost database parked %1$s`.\n"
               .formatted(database);
     }
+    if (lost.entities() > 0 && !differs) {
+      return text + database + " lacks nothing else.\n";
+    }
     return text + database + (differs ? " DIFFERS from" : " agrees with") + " the coordinator.\n";
+  }
+
+  private String losses() {
+    String losses = "";
+    if (lost.entities() > 0) {
+      losses +=
+          String.format(
+              Locale.ROOT,
+              "%s has LOST acknowledged updates for good. Entities with such a loss: %,d.\n",
+              database,
+              lost.entities());
+    }
+    if (lost.passedOver() > 0) {
+      losses +=
+          String.format(
+              Locale.ROOT, "Updates that operators passed over: %,d.\n", lost.passedOver());
+    }
+    return losses.isEmpty()
+        ? losses
+        : losses
+            + "`fencepost database lost %s` lists them all, until you add --accept.\n"
+                .formatted(database);
   }
 
   private TextTable examplesTable() {
@@ -121,8 +154,9 @@ record ComparisonReport(
 
   private String meaning(Standing standing) {
     return switch (standing) {
-      case RESTORED -> "were given their current state, without the steps that led to it";
-      case REJECTED -> "the database refused their current state; --messages shows why";
+      case RESTORED -> "were brought up to date, and get every update that is still queued";
+      case REJECTED ->
+          "the database refused their next update or their state; --messages shows why";
       case UNDECIDED ->
           "deleted, but the database may still have them; decide with --deletions run|skip"
               + " or --only-fence-lost";
@@ -132,7 +166,10 @@ record ComparisonReport(
       case GIVEN_UP -> "an operator gave their latest update up; left alone";
       case BEHIND -> "the database lacks updates that it once confirmed; resync restores them";
       case DIFFERENT -> "the right token with another value, as after a write around Fencepost";
-      case AHEAD -> "the database has a token that was never committed; left alone";
+      case UNCHECKED ->
+          "their latest update was given up, and nothing tells what their rows should hold";
+      case AHEAD ->
+          "the database has a token that was never committed; left for `fencepost database reconcile`";
       case UNADOPTED ->
           "their rows were never adopted; left alone for `fencepost database reconcile`";
       case UNKNOWN -> "rows for which the coordinator has no part; left alone";

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       DatabaseRetryCommand.class,
       DatabaseVerifyCommand.class,
       DatabaseResyncCommand.class,
+      DatabaseLostCommand.class,
       DatabaseCreateTablesCommand.class,
       DatabaseTakeOverCommand.class,
       DatabaseGiveUpCommand.class,

@@ -2,24 +2,27 @@ package io.fencepost.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
-import io.fencepost.client.Change;
+import com.google.common.collect.Lists;
 import io.fencepost.client.EntityRecord;
 import io.fencepost.client.Fencepost;
-import io.fencepost.client.Grant;
-import io.fencepost.core.base.Json;
+import io.fencepost.node.compare.Comparer;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity;
-import io.fencepost.protocol.ComparedEntity.Standing;
-import io.fencepost.protocol.ComparedPage;
-import io.fencepost.protocol.KeyHash;
-import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Loss;
+import io.fencepost.protocol.ParkedChain.Reason;
 import io.fencepost.protocol.QueueControl;
-import io.fencepost.protocol.RecordCursor;
-import java.time.Duration;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -28,35 +31,42 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/**
- * The decision is an ordinary update, and reaches the database as a resync's write does. The parked
- * updates before it then find a later token of their own chain there, and count as delivered. Those
- * after it are delivered as usual.
- */
 @Command(
     name = "reconcile",
     description = {
-      "Settles an entity whose row holds something that the coordinator has never seen: a row that"
-          + " was never adopted, or one that is ahead.",
-      "It prints {\"version\", \"part\", \"row\"}, and without a decision changes nothing. A decision"
-          + " becomes the entity's part, and replaces the row in one write. THE UPDATES THAT WERE"
-          + " PARKED BEFORE IT NEVER REACH THE DATABASE, so put into it what is wanted of both sides. Only --bridge delivers them."
+      "Settles one entity, or all, whose row and part have gone different ways: the row is ahead,"
+          + " was never adopted, was changed by someone else, or conflicts with another row.",
+      "It prints both sides as JSON, and without a decision changes nothing. `--keep part`"
+          + " overwrites the row, and delivers the queued updates that the database can still take."
+          + " `--keep row` and `--value` make a new part, AND THE UPDATES THAT WERE QUEUED BEFORE IT"
+          + " NEVER REACH THE DATABASE. Whatever is passed over is printed, and stays listed in"
+          + " `database lost`. It is safe to interrupt, and to run again."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:Both sides were shown, and any decision has reached the database.",
-      "1:There is nothing to reconcile, the version is another, or it could not be finished."
+      "1:There is nothing to reconcile in that entity, the version is another, or it could not be finished.",
+      "2:The command line is wrong.",
+      "3:With --all: some entities could not be settled."
     },
     footerHeading = "%nExamples:%n",
     footer = {
       "  fencepost database reconcile clinic patient/17",
       "  fencepost database reconcile clinic patient/17 --if-version 1042 \\",
-      "    --value '{\"allergy\": \"nuts\", \"visits\": 8}'"
+      "    --value '{\"allergy\": \"nuts\", \"visits\": 8}'",
+      "  fencepost database reconcile clinic --all --keep row --reason ahead > replaced.jsonl"
     })
 final class DatabaseReconcileCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-  private static final long PAUSE_MILLIS = 200;
+  private static final int UNSETTLED = 3;
   private static final long PARKING_MILLIS = 1_000;
+  private static final Map<String, Reason> REASONS =
+      new TreeMap<>(
+          Map.of(
+              "ahead", Reason.DATABASE_AHEAD,
+              "unadopted-row", Reason.UNADOPTED_ROW,
+              "row-changed", Reason.ROW_CHANGED,
+              "conflict", Reason.CONFLICT,
+              "behind", Reason.DATABASE_BEHIND));
 
   private enum Side {
     row,
@@ -70,228 +80,235 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     @Option(names = "--value", paramLabel = "JSON", description = "Takes this. null deletes.")
     @Nullable String value;
 
-    // It delivers each parked update in order. It is off because only an operator can know that the
-    // row should get them. Give it once you have looked at the row. No gain was measured. See
-    // journal/bugs/G15-bridging-reorders-values.md.
+    // It needs no `restore` statement, and runs none. It is off because only an operator can know
+    // that the row should get the updates. Give it once you have looked at the row. No gain was
+    // measured. See journal/bugs/G15-bridging-reorders-values.md.
     @Option(
         names = "--bridge",
         description =
-            "For a row that is ahead, with a token below the parked one: gives it the parked updates after all, in order.")
+            "For a row that is ahead, with a token below the parked one: gives it the parked updates after all, in order, on top of what it holds.")
     boolean bridge;
   }
 
   @Mixin private ClientOptions client;
+  @Mixin private Question question;
 
   @Parameters(index = "0", paramLabel = "NAME")
   private String name;
 
-  @Parameters(index = "1", paramLabel = "ENTITY")
-  private String entity;
+  @Parameters(index = "1", paramLabel = "ENTITY", arity = "0..1")
+  private @Nullable String entity;
+
+  @Option(names = "--all", description = "Every such entity, parked or not. It asks first.")
+  private boolean all;
+
+  @Option(
+      names = "--reason",
+      split = ",",
+      paramLabel = "REASON",
+      description =
+          "With --all, only these: ahead, unadopted-row, row-changed, conflict, behind. Default: the"
+              + " first three, and conflict unless the row is kept. `behind` is for what a resync lists as rejected.")
+  private List<String> reasonNames = List.of();
 
   @ArgGroup private @Nullable Decision decision;
 
   @Option(
       names = "--if-version",
       paramLabel = "V",
-      description = "The version that was shown. A decision needs it, so that none is overlooked.")
+      description =
+          "The version that was shown. A decision for one entity needs it, so that none is overlooked.")
   private @Nullable Long ifVersion;
 
   @Override
-  public Integer call() throws InterruptedException {
-    if (decision != null && ifVersion == null) {
-      throw new IllegalArgumentException("Look first, and give its version with --if-version.");
-    }
+  public Integer call() throws InterruptedException, ExecutionException, IOException {
+    requireOneForm();
+    Set<Reason> reasons = reasons();
     try (Fencepost fencepost = client.connect();
         ComparisonCalls calls = new ComparisonCalls(client.endpoints())) {
-      ComparedEntity found = compare(calls, request());
-      if (!Set.of(Standing.UNADOPTED, Standing.AHEAD).contains(found.getStanding())) {
-        throw new IllegalStateException(
-            "There is nothing to reconcile: %s is %s. See `fencepost database verify %s`."
-                .formatted(entity, nameOf(found), name));
-      }
-      show(fencepost.get(entity, client.options()), found);
-      if (decision != null && decision.bridge) {
-        bridge(fencepost, calls);
-        System.err.printf("The parked updates of %s follow what is printed above.%n", entity);
-      } else if (decision != null) {
-        requireDeliverable(calls);
-        outbid(fencepost, calls, found.getDatabaseToken());
-        long token = commit(fencepost, decision, found);
-        try {
-          deliver(calls, token);
-        } catch (IllegalArgumentException | IllegalStateException failed) {
-          throw new IllegalStateException(
-              "The decision is saved, and queued as the update %d. %s"
-                  .formatted(token, failed.getMessage()),
-              failed);
-        }
-        System.err.printf("%s is reconciled. What it replaced is printed above.%n", entity);
-      }
+      calls.requireRepairable(name);
+      Reconciliation work = new Reconciliation(fencepost, client.options(), calls, name, reasons);
+      return entity == null
+          ? reconcileAll(calls, work, reasons)
+          : reconcile(entity, fencepost, calls, work);
     }
+  }
+
+  private void requireOneForm() {
+    if (all == (entity != null)) {
+      throw new IllegalArgumentException("Name one entity, or give --all.");
+    } else if (all && (ifVersion != null || (decision != null && decision.value != null))) {
+      throw new IllegalArgumentException("--value and --if-version are for one entity.");
+    } else if (!all && !reasonNames.isEmpty()) {
+      throw new IllegalArgumentException("--reason goes with --all.");
+    } else if (!all && decision != null && ifVersion == null) {
+      throw new IllegalArgumentException("Look first, and give its version with --if-version.");
+    }
+  }
+
+  private Set<Reason> reasons() {
+    if (!REASONS.keySet().containsAll(reasonNames)) {
+      throw new IllegalArgumentException(
+          "The reasons are: %s.".formatted(String.join(", ", REASONS.keySet())));
+    }
+    Set<Reason> reasons = EnumSet.copyOf(REASONS.values());
+    if (!reasonNames.isEmpty()) {
+      reasons.retainAll(reasonNames.stream().map(REASONS::get).toList());
+    } else if (all && decision != null && decision.bridge) {
+      reasons.retainAll(Set.of(Reason.DATABASE_AHEAD));
+    } else if (all) {
+      // A resync mends what is behind, and the row of a conflict holds nothing of its own.
+      reasons.remove(Reason.DATABASE_BEHIND);
+      reasons.removeIf(it -> it == Reason.CONFLICT && keepsRow());
+    }
+    return reasons;
+  }
+
+  private int reconcile(String one, Fencepost fencepost, ComparisonCalls calls, Reconciliation work)
+      throws InterruptedException {
+    ComparedEntity found = work.look(List.of(one)).get(0);
+    if (found.getReason() == Reason.REASON_UNSPECIFIED) {
+      throw new IllegalStateException(
+          "There is nothing to reconcile: %s is %s. See `fencepost database verify %s`."
+              .formatted(one, found.getStanding().name().toLowerCase(Locale.ROOT), name));
+    }
+    EntityRecord record = fencepost.get(one, client.options());
+    Sides.print(line().put("version", record.version()), record.part(name).orElse("null"), found);
+    if (decision == null) {
+      return ExitCode.OK;
+    }
+    requireVersion(record);
+    Map<String, String> unsettled = settle(work, decision, List.of(one));
+    if (!unsettled.isEmpty()) {
+      throw new IllegalStateException(unsettled.get(one));
+    }
+    retry(calls, QueueControl.newBuilder().setRetryEntity(one));
+    printLosses(calls, loss -> loss.getEntity().equals(one));
+    System.err.printf("%s is reconciled. What it replaced is printed above.%n", one);
     return ExitCode.OK;
   }
 
-  private void show(EntityRecord record, ComparedEntity found) {
-    ObjectNode both = JsonNodeFactory.instance.objectNode().put("version", record.version());
-    both.putRawValue("part", RecordJson.onOneLine(partOf(record)));
-    if (!found.getMessage().isEmpty()) {
-      both.put(
-          "row_not_shown", found.getMessage() + " Copy it from the database before you decide.");
-    } else if (found.hasRow() && (found.getRow().isEmpty() || Json.isValid(found.getRow()))) {
-      both.putRawValue("row", RecordJson.onOneLine(rowOf(found)));
-    } else if (found.hasRow()) {
-      both.put("row_text", found.getRow().toStringUtf8());
+  private int reconcileAll(ComparisonCalls calls, Reconciliation work, Set<Reason> reasons)
+      throws InterruptedException, ExecutionException, IOException {
+    Tally tally = new Tally(0, it -> reasons.contains(it.getReason()));
+    try (Sweep sweep = new Sweep(calls, name, 0)) {
+      sweep.records(CompareRequest.newBuilder().setAsOnlooker(decision == null).build(), tally);
     }
-    System.out.writeBytes(RecordJson.printableLine(both));
-    System.out.flush();
+    List<String> entities = Lists.transform(tally.chosen(), ComparedEntity::getEntity);
+    System.err.printf("Entities to reconcile: %d%s.%n", entities.size(), byReason(tally.chosen()));
+    if (decision != null && !entities.isEmpty()) {
+      if (keepsRow() && tally.isOfTokensOnly()) {
+        throw new IllegalArgumentException(
+            "Nothing was changed: this database gives no values back, so its rows cannot be kept.");
+      }
+      question.confirm(consequenceOf(decision));
+    }
+    for (List<String> some : Lists.partition(entities, Comparer.MAX_RECONCILED)) {
+      for (ComparedEntity found : work.look(some)) {
+        ObjectNode line = line().put("entity", found.getEntity());
+        line.put("token", found.getToken()).put("database_token", found.getDatabaseToken());
+        Sides.print(line.put("reason", nameOf(found.getReason())), Sides.partOf(found), found);
+      }
+    }
+    if (decision == null) {
+      return ExitCode.OK;
+    }
+    if (keepsRow()) {
+      work.finishEarlier(entities);
+    }
+    Map<String, String> unsettled = settle(work, decision, entities);
+    // Also if there were none: a run that was cut short may have left them parked, and unlisted.
+    retry(calls, QueueControl.newBuilder().setRetryParked(true));
+    Set<String> met = Set.copyOf(entities);
+    printLosses(
+        calls, it -> it.getCause() == Loss.Cause.PASSED_OVER || met.contains(it.getEntity()));
+    unsettled.forEach((one, why) -> System.err.println(TextTable.printable(one + ": " + why)));
+    System.err.printf(
+        "Reconciled: %d. Not settled: %d.%n", entities.size() - unsettled.size(), unsettled.size());
+    return unsettled.isEmpty() ? ExitCode.OK : UNSETTLED;
+  }
+
+  private Map<String, String> settle(Reconciliation work, Decision decided, List<String> entities)
+      throws InterruptedException {
+    Reconciliation.Choice choice =
+        (record, found) -> {
+          requireVersion(record);
+          return decided.value != null
+              ? RecordJson.checkedValue(decided.value)
+              : Sides.keepable(keepsRow() ? Sides.rowOf(found) : Sides.partOf(found));
+        };
+    if (decided.bridge) {
+      return work.bridge(entities);
+    }
+    return decided.side == Side.part
+        ? work.keepPart(entities, choice)
+        : work.decide(entities, choice);
+  }
+
+  private boolean keepsRow() {
+    return decision != null && decision.side == Side.row;
+  }
+
+  private String consequenceOf(Decision decided) {
+    if (decided.bridge) {
+      return "Their rows get the parked updates, on top of what they hold.";
+    }
+    return keepsRow()
+        ? "THEIR PARTS ARE REPLACED by their rows, and their queued updates never reach the database. Only the output keeps the parts."
+        : "THEIR ROWS ARE OVERWRITTEN, and queued updates that the database cannot take are passed over. Only the output keeps the rows.";
   }
 
   private void requireVersion(EntityRecord record) {
-    if (!Long.valueOf(record.version()).equals(ifVersion)) {
-      throw new IllegalStateException(
+    if (ifVersion != null && record.version() != ifVersion) {
+      throw new IllegalArgumentException(
           "Nothing was changed: the version is %d. Look again.".formatted(record.version()));
     }
   }
 
-  private void bridge(Fencepost fencepost, ComparisonCalls calls) throws InterruptedException {
-    requireVersion(fencepost.get(entity, client.options()));
-    ComparedEntity now = compare(calls, request().setBridge(true));
-    if (!Set.of(Standing.RESTORED, Standing.IN_STEP).contains(now.getStanding())) {
-      throw new IllegalStateException(
-          "The row is still %s. Only one that is ahead, with a token below the parked one, can be bridged. Look again, and decide with --keep or --value. %s"
-              .formatted(nameOf(now), now.getMessage()));
-    }
-    retry();
-  }
-
-  /** A decision that is committed stays in the queue, where it would pass for one more update. */
-  private void requireDeliverable(ComparisonCalls calls) throws InterruptedException {
-    try {
-      if (!page(calls, request().setDecision(0)).getKnowsDecisions()) {
-        throw new IllegalArgumentException(
-            "The entity's leader runs an earlier version, which could pass over later updates. Upgrade all the nodes first.");
-      }
-    } catch (IllegalArgumentException refused) {
-      throw new IllegalArgumentException("Nothing was changed. " + refused.getMessage(), refused);
-    }
-  }
-
-  /** A database takes no token below its own. If this fails, the commit says so. */
-  private void outbid(Fencepost fencepost, ComparisonCalls calls, long token)
-      throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (token < Limits.ROW_TOKEN_LIMIT && System.nanoTime() - deadlineNanos < 0) {
-      try (Grant grant = fencepost.lock(entity, client.options())) {
-        requireVersion(grant.record());
-        if (grant.token() > token) {
-          return;
+  /** A courier may have offered an update just before, and not yet have logged its parking. */
+  private void retry(ComparisonCalls calls, QueueControl.Builder wish) throws InterruptedException {
+    try (ParkingCalls parking = new ParkingCalls(client.endpoints(), name)) {
+      for (long waitMillis : List.of(0L, PARKING_MILLIS)) {
+        Thread.sleep(waitMillis);
+        if (wish.hasRetryEntity()) {
+          parking.tellOwner(wish.getRetryEntity(), wish);
+        } else {
+          calls.control(name, wish.build());
         }
       }
-      compare(calls, request().setOutbid(true));
-      Thread.sleep(PAUSE_MILLIS);
     }
   }
 
-  private long commit(Fencepost fencepost, Decision decided, ComparedEntity found) {
-    try (Grant grant = fencepost.lock(entity, client.options())) {
-      EntityRecord record = grant.record();
-      requireVersion(record);
-      if (grant.token() <= found.getDatabaseToken()) {
-        throw new IllegalStateException(
-            "Nothing was changed: the database's token %d is above this shard's, and it takes no lower one. See docs/recovery.md."
-                .formatted(found.getDatabaseToken()));
-      }
-      String value = decided.side == Side.row ? rowOf(found) : partOf(record);
-      grant.commit(
-          Change.put(
-              name,
-              decided.value == null ? keepable(value) : RecordJson.checkedValue(decided.value)));
-      return grant.token();
-    }
-  }
-
-  /** An earlier version, or the database's own writers, may have left what no commit takes. */
-  static String keepable(String side) {
-    if (!Json.isUnambiguous(ByteString.copyFromUtf8(side))) {
-      throw new IllegalArgumentException(
-          "Nothing was changed: that side is not JSON, or repeats a name, so only you can tell what it means. Give that with --value.");
-    }
-    return side;
-  }
-
-  private void deliver(ComparisonCalls calls, long token) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    ComparedEntity now = compare(calls, request().setDecision(token));
-    while (!hasReached(now, token)) {
-      if (now.getStanding() == Standing.REJECTED || System.nanoTime() - deadlineNanos > 0) {
-        throw new IllegalStateException(
-            "But the row is still %s. Look again, and decide again. %s"
-                .formatted(nameOf(now), now.getMessage()));
-      }
-      Thread.sleep(PAUSE_MILLIS);
-      now = compare(calls, request().setDecision(token));
-    }
-    retry();
-    // The courier may have offered the decision just before, and not yet have logged its parking.
-    Thread.sleep(PARKING_MILLIS);
-    retry();
-  }
-
-  /** If the answer to the write was lost, later updates may already be waiting behind it. */
-  private static boolean hasReached(ComparedEntity now, long token) {
-    return switch (now.getStanding()) {
-      case RESTORED, IN_STEP -> true;
-      case LAGGING, PARKED -> now.getDatabaseToken() >= token;
-      default -> false;
-    };
-  }
-
-  private void retry() throws InterruptedException {
-    try (ParkingCalls parking = new ParkingCalls(client.endpoints(), name)) {
-      parking.tellOwner(entity, QueueControl.newBuilder().setRetryEntity(entity));
-    }
-  }
-
-  private CompareRequest.Builder request() {
-    long hash = KeyHash.of(entity);
-    return CompareRequest.newBuilder()
-        .setDatabase(name)
-        .setFrom(RecordCursor.newBuilder().setHash(hash))
-        .setUntilHash(hash + 1)
-        .setMostRecords(Integer.MAX_VALUE)
-        .setReconcile(entity);
-  }
-
-  private ComparedPage page(ComparisonCalls calls, CompareRequest.Builder wish)
+  private void printLosses(ComparisonCalls calls, Predicate<Loss> wanted)
       throws InterruptedException {
-    long hash = KeyHash.of(entity);
-    CompareRequest request = wish.build();
-    return calls.persist(() -> calls.leaderOf(hash).compare(request), why -> {});
+    List<Losses.Line> lines = new Losses(calls, name).lines(wanted);
+    if (!lines.isEmpty()) {
+      System.err.print(Losses.table(lines));
+      System.err.printf(
+          "%1$s never gets those updates. `fencepost database lost %1$s` keeps the list.%n", name);
+    }
   }
 
-  private ComparedEntity compare(ComparisonCalls calls, CompareRequest.Builder wish)
-      throws InterruptedException {
-    ComparedPage page = page(calls, wish);
-    Standing otherwise = page.getInStep() > 0 ? Standing.IN_STEP : Standing.UNKNOWN;
-    return page.getOthersList().stream()
-        .filter(it -> it.getEntity().equals(entity))
+  private static String byReason(Collection<ComparedEntity> found) {
+    Map<String, Long> counts =
+        found.stream()
+            .collect(
+                Collectors.groupingBy(
+                    it -> nameOf(it.getReason()), TreeMap::new, Collectors.counting()));
+    return counts.entrySet().stream()
+        .map(it -> ", %d %s".formatted(it.getValue(), it.getKey()))
+        .collect(Collectors.joining());
+  }
+
+  private static String nameOf(Reason reason) {
+    return REASONS.entrySet().stream()
+        .filter(it -> it.getValue() == reason)
+        .map(Map.Entry::getKey)
         .findAny()
-        .orElse(ComparedEntity.newBuilder().setStanding(otherwise).build());
+        .orElse("none");
   }
 
-  private String partOf(EntityRecord record) {
-    return record.part(name).orElse("null");
-  }
-
-  private static String rowOf(ComparedEntity found) {
-    if (!found.hasRow()) {
-      throw new IllegalArgumentException("This database gives no values back. Give --value.");
-    }
-    ByteString row = found.getRow();
-    return row.isEmpty() ? "null" : row.toStringUtf8();
-  }
-
-  private static String nameOf(ComparedEntity found) {
-    return found.getStanding().name().toLowerCase(Locale.ROOT);
+  private static ObjectNode line() {
+    return JsonNodeFactory.instance.objectNode();
   }
 }

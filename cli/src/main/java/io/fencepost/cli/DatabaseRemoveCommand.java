@@ -130,7 +130,7 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
     if (tally.count(Standing.BEHIND, Standing.DIFFERENT, Standing.UNADOPTED) > 0) {
       throw new IllegalStateException(LACKS.formatted(name, KEPT));
     }
-    if (tally.count(Standing.GIVEN_UP) > 0) {
+    if (tally.count(Standing.GIVEN_UP, Standing.UNCHECKED) > 0) {
       throw new IllegalStateException(GIVEN_UP.formatted(name, KEPT));
     }
   }

@@ -14,20 +14,22 @@ import picocli.CommandLine.Option;
     description = {
       "Brings a database that was restored from an old backup, or emptied, to the current state,"
           + " deletions included, while updates go on.",
-      "IT RESTORES STATE, NOT EACH STEP IN BETWEEN: an entity that is behind gets its latest part"
-          + " in one write. It also overwrites values that were written around Fencepost, so see"
-          + " `database verify` first. Entities that merely lag still get every update, and rows"
-          + " that are ahead, unknown or unadopted are left alone.",
+      "Every update that is still queued is delivered, once and in order. THOSE THAT THE DATABASE"
+          + " CONFIRMED AND THEN LOST DO NOT COME BACK, but only the state that they led to. They"
+          + " stay listed in `database lost`. It also overwrites values that were written around"
+          + " Fencepost, so see `database verify` first. Rows that are ahead, unknown or unadopted"
+          + " are left alone.",
       "Then it retries parked updates, verifies, and clears the alarm if nothing is behind. It is"
           + " safe to interrupt, and to run again."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
-      "0:The database now agrees with the coordinator.",
+      "0:The database now agrees with the coordinator, and has lost no update.",
       "1:It could not be finished, or this database cannot be resynced.",
       "2:The command line is wrong.",
       "3:Some entities still differ.",
-      "4:Nothing else is wrong, but updates that the database had refused have still not arrived."
+      "4:Nothing else is wrong, but updates that the database had refused have still not arrived.",
+      "5:Nothing else is wrong, but it has lost updates for good. See `database lost`."
     },
     footerHeading = "%nExamples:%n",
     footer = {

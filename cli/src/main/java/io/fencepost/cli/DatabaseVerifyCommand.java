@@ -17,8 +17,9 @@ import picocli.CommandLine.Mixin;
       "0:The database agrees with the coordinator.",
       "1:The comparison could not be finished.",
       "2:The command line is wrong.",
-      "3:Some entities are behind, different, ahead or unknown.",
-      "4:Nothing else is wrong, but the database lacks updates that are parked."
+      "3:Some entities are behind, different, unchecked, ahead, unadopted or unknown.",
+      "4:Nothing else is wrong, but the database lacks updates that are parked.",
+      "5:Nothing else is wrong, but it has lost updates for good. See `database lost`."
     },
     footerHeading = "%nExamples:%n",
     footer = {

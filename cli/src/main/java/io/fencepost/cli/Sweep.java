@@ -20,7 +20,6 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -40,30 +39,6 @@ final class Sweep implements AutoCloseable {
   private final String database;
   private final RateLimiter rate;
   private final ExecutorService threads = Executors.newFixedThreadPool(LANES);
-
-  /** Pages shrink when one fails, since the database's values may be far larger than the parts. */
-  private final class Pager {
-    private final int most;
-    private final ProgressBar bar;
-    private int size;
-
-    Pager(ProgressBar bar) {
-      most = (int) Math.max(1, Math.min(RECORDS_PER_PAGE, rate.getRate() / PAGES_PER_SECOND));
-      this.bar = bar;
-      size = most;
-    }
-
-    ComparedPage next(IntFunction<ComparedPage> ofSize) throws InterruptedException {
-      ComparedPage page = calls.persist(() -> ofSize.apply(size), this::failed);
-      size = Math.min(most, size + size / 4 + 1);
-      return page;
-    }
-
-    private void failed(String why) {
-      size = Math.max(1, size / 4);
-      bar.waitingFor(why);
-    }
-  }
 
   /**
    * @param mostPerSecond entities, or 0 for no cap
@@ -129,11 +104,19 @@ final class Sweep implements AutoCloseable {
 
   private Tally compare(CompareRequest.Builder request, Tally tally, ProgressBar bar)
       throws InterruptedException {
-    Pager pager = new Pager(bar);
+    PageSize size =
+        new PageSize(
+            (int) Math.max(1, Math.min(RECORDS_PER_PAGE, rate.getRate() / PAGES_PER_SECOND)));
     while (request.getFrom().getHash() < request.getUntilHash()) {
       long hash = request.getFrom().getHash();
       ComparedPage page =
-          pager.next(size -> calls.leaderOf(hash).compare(request.setMostRecords(size).build()));
+          calls.persist(
+              () -> calls.leaderOf(hash).compare(request.setMostRecords(size.get()).build()),
+              why -> {
+                size.shrink();
+                bar.waitingFor(why);
+              });
+      size.grow();
       tally.add(page);
       bar.advance((double) (page.getNext().getHash() - hash) / KeyHash.SPACE, page.getRecords());
       request.setFrom(page.getNext());

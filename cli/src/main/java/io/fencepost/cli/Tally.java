@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** How many entities were found in each standing, and the first few of each. Thread-safe. */
@@ -14,10 +15,20 @@ final class Tally {
   private final int mostExamples;
   private final Map<Standing, Long> counts = new EnumMap<>(Standing.class);
   private final Map<Standing, List<ComparedEntity>> examples = new EnumMap<>(Standing.class);
+  private final Predicate<ComparedEntity> choice;
+  private final List<ComparedEntity> chosen = new ArrayList<>();
   private boolean tokensOnly;
 
   Tally(int mostExamples) {
+    this(mostExamples, entity -> false);
+  }
+
+  /**
+   * @param choice the entities that are to be kept, however many they are
+   */
+  Tally(int mostExamples, Predicate<ComparedEntity> choice) {
     this.mostExamples = mostExamples;
+    this.choice = choice;
   }
 
   synchronized void add(ComparedPage page) {
@@ -27,6 +38,9 @@ final class Tally {
   }
 
   synchronized void add(ComparedEntity entity) {
+    if (choice.test(entity)) {
+      chosen.add(entity);
+    }
     if (counts.merge(entity.getStanding(), 1L, Long::sum) <= mostExamples) {
       examples.computeIfAbsent(entity.getStanding(), none -> new ArrayList<>()).add(entity);
     }
@@ -43,11 +57,20 @@ final class Tally {
   /** Those that no courier will put right. */
   synchronized long differences() {
     return count(
-        Standing.BEHIND, Standing.DIFFERENT, Standing.AHEAD, Standing.UNADOPTED, Standing.UNKNOWN);
+        Standing.BEHIND,
+        Standing.DIFFERENT,
+        Standing.AHEAD,
+        Standing.UNADOPTED,
+        Standing.UNKNOWN,
+        Standing.UNCHECKED);
   }
 
   synchronized List<ComparedEntity> examples(Standing standing) {
     return List.copyOf(examples.getOrDefault(standing, List.of()));
+  }
+
+  synchronized List<ComparedEntity> chosen() {
+    return List.copyOf(chosen);
   }
 
   synchronized boolean isOfTokensOnly() {

@@ -19,6 +19,7 @@ import picocli.CommandLine.Parameters;
 final class Verification {
   private static final int DIFFERS = 3;
   private static final int HELD_BACK = 4;
+  private static final int LOST = 5;
   private static final Duration RETRY_PATIENCE = Duration.ofSeconds(10);
   private static final long PAUSE_MILLIS = 100;
   private static final QueueControl RETRY_PARKED =
@@ -60,6 +61,7 @@ final class Verification {
       throws InterruptedException, ExecutionException {
     try (ComparisonCalls calls = connect();
         Sweep sweep = new Sweep(calls, name, mostPerSecond)) {
+      calls.requireRepairable(name);
       Tally restoring = new Tally(mostExamples);
       sweep.records(choices.setRestore(true).build(), restoring);
       retryParked(calls);
@@ -72,8 +74,7 @@ final class Verification {
       throw new IllegalArgumentException("--rate must be positive, or 0 for no cap.");
     }
     ComparisonCalls calls = new ComparisonCalls(endpoints);
-    QueueControls.indexOf(
-        name, calls.status().databases().stream().map(ClusterStatus.Database::name).toList());
+    calls.requireListed(name);
     return calls;
   }
 
@@ -98,15 +99,19 @@ final class Verification {
         restoring == null
             ? tally.count(Standing.PARKED) > 0
             : hasRetriedRefused && !haveRetriedArrived(calls);
+    Losses.Summary lost = new Losses(calls, name).summary(mostExamples);
     ComparisonReport report =
-        ComparisonReport.of(name, restoring, tally, heldBack, listsRows, withMessages);
+        ComparisonReport.of(name, restoring, tally, heldBack, lost, listsRows, withMessages);
     System.out.print(json ? ClusterStatus.toJson(report) : report.toText());
     boolean repaired = restoring != null && tally.count(Standing.BEHIND, Standing.UNADOPTED) == 0;
     if (!alarms.isEmpty() && (repaired || !report.differs())) {
       calls.control(name, QueueControl.newBuilder().addAllClearAlarms(alarms).build());
       System.err.println("The alarm that " + name + " went back in time is cleared.");
     }
-    return report.differs() ? DIFFERS : heldBack ? HELD_BACK : ExitCode.OK;
+    if (report.differs()) {
+      return DIFFERS;
+    }
+    return heldBack ? HELD_BACK : lost.entities() > 0 ? LOST : ExitCode.OK;
   }
 
   private void retryParked(ComparisonCalls calls) throws InterruptedException {

@@ -49,8 +49,8 @@ final class DatabaseChecksTest {
 
   @Test
   void reconcileSaysWhatToDoWithASideThatRepeatsAName() {
-    assertThatThrownBy(() -> DatabaseReconcileCommand.keepable("{\"dose\":5,\"dose\":50}"))
+    assertThatThrownBy(() -> Sides.keepable("{\"dose\":5,\"dose\":50}"))
         .hasMessageContaining("--value");
-    assertThat(DatabaseReconcileCommand.keepable("null")).isEqualTo("null");
+    assertThat(Sides.keepable("null")).isEqualTo("null");
   }
 }

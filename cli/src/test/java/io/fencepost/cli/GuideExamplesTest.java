@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EnumSource(Kind.class)
 final class GuideExamplesTest {
   private static final int DIFFERS = 3;
+  private static final int LOST = 5;
   private static final int HELD_BACK = 4;
   private static final String PATIENTS =
       "SELECT concat_ws(' ', id, name, weight_kg, allergy) FROM pharmacy.patients ORDER BY id";
@@ -308,7 +309,10 @@ final class GuideExamplesTest {
     // Until their confirmations are logged, they only seem to lag.
     eventually().until(() -> database("verify", billing).exitCode() == DIFFERS);
     assertThat(database("resync", billing).out()).containsPattern("patient/2 +undecided");
-    database("resync", billing, "--deletions=skip").assertSucceeded();
+    assertThat(database("resync", billing, "--deletions=skip").exitCode()).isEqualTo(LOST);
+    assertThat(database("lost", billing, "--accept", "--yes").out())
+        .contains("patient/1", "patient/2");
+    database("verify", billing).assertSucceeded();
     assertThat(query(accounts)).containsExactly("patient/1 12");
   }
 

@@ -168,7 +168,7 @@ class ParkingTest {
     assertThat(database("verify", "lab").exitCode()).isNotZero();
     assertThat(lab().restoreAlarms()).isNotEmpty();
 
-    database("resync", "lab").assertSucceeded();
+    resyncAndAcceptLosses();
     assertThat(doseOf("cleo")).isEqualTo(7);
   }
 
@@ -198,10 +198,17 @@ class ParkingTest {
     eventually().until(() -> lab().parked() == 1 && !lab().restoreAlarms().isEmpty());
     // Another test may have left doses that the table would no longer take.
     server.execute("alter table orders drop constraint safe_dose");
-    database("resync", "lab").assertSucceeded();
+    resyncAndAcceptLosses();
     server.execute(LIMIT + " not valid");
     assertThat(doseOf("dora")).isEqualTo(3);
     eventually().until(() -> !isFenceMissed());
+  }
+
+  private void resyncAndAcceptLosses() {
+    CommandRun resync = database("resync", "lab");
+    assertThat(resync.exitCode()).as(resync.out() + resync.err()).isEqualTo(5);
+    database("lost", "lab", "--accept", "--yes").assertSucceeded();
+    database("verify", "lab").assertSucceeded();
   }
 
   /**

@@ -40,7 +40,8 @@ final class ReconcileTest {
       long version = parkACharge(server, client, WRITE + ", " + RESTORE);
       holder.setAutoCommit(false);
       lock.execute("SELECT * FROM account FOR UPDATE");
-      FutureTask<CommandRun> deciding = new FutureTask<>(() -> decide(version, "--keep=part"));
+      FutureTask<CommandRun> deciding =
+          new FutureTask<>(() -> decide(version, "--value={\"n\":20}"));
       new Thread(deciding).start();
       eventually().until(() -> client.get("a").version() > version);
       charge(client, 300);
@@ -50,7 +51,9 @@ final class ReconcileTest {
       eventually().until(() -> tries.addAll(waiters(server)) && tries.size() >= 3);
       holder.rollback();
 
-      deciding.get().assertSucceeded();
+      assertThat(deciding.get().assertSucceeded().err())
+          .as("What was passed over")
+          .containsPattern("a +passed_over +\\d+ +" + version + " +1 ");
       eventually().until(() -> cluster.completeStatusOf("billing").pending() == 0);
       assertThat(charges(server)).as("The charges after a decision").containsExactly(1, 300, 400);
       assertThat(numbers(server, "SELECT n FROM account")).containsExactly(20);

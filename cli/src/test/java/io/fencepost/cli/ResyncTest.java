@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Verify and resync on real processes. */
 class ResyncTest {
   private static final int DIFFERS = 3;
+  private static final int LOST = 5;
   private static final List<String> PATIENTS = patients(1_200);
   private static final List<String> BUSY = PATIENTS.subList(0, 200);
   private static final List<String> DELETED = PATIENTS.subList(200, 500);
@@ -128,7 +129,7 @@ class ResyncTest {
       processes.start("pharmacy");
       assertFoundBehind("pharmacy");
 
-      assertThat(count(run("resync", "pharmacy", "--json").assertSucceeded(), "restored"))
+      assertThat(count(resyncWithLoss("pharmacy", "--json"), "restored"))
           .isGreaterThanOrEqualTo(DELETED.size() + CHANGED.size() + NEW.size());
       writers.awaitMore(500);
     }
@@ -209,11 +210,11 @@ class ResyncTest {
         .containsExactly(entities.get(1));
 
     postgres.execute("DELETE FROM accounts_fence WHERE entity = 'patient/0'");
-    run("resync", "accounts", "--deletions=run").assertSucceeded();
+    resyncWithLoss("accounts", "--deletions=run");
     assertThat(query("SELECT entity FROM closed ORDER BY 1")).isEqualTo(entities);
 
     postgres.execute("DELETE FROM accounts_fence WHERE entity = 'patient/0'", "DELETE FROM closed");
-    CommandRun skipped = run("resync", "accounts", "--deletions=skip", "--json").assertSucceeded();
+    CommandRun skipped = resyncWithLoss("accounts", "--deletions=skip", "--json");
     assertThat(count(skipped, "restored")).isOne();
     assertThat(query("SELECT entity FROM closed")).isEmpty();
   }
@@ -279,7 +280,7 @@ class ResyncTest {
       run("pause", database).assertSucceeded();
       postgres.execute("DROP TABLE " + database + "_fence");
       run("create-tables", database, "--yes").assertSucceeded();
-      run("resync", database).assertSucceeded();
+      resyncWithLoss(database);
       run("resume", database).assertSucceeded();
     }
     postgres.copyTo(folder.resolve("repaired"));
@@ -420,12 +421,22 @@ class ResyncTest {
           .until(() -> lab.read(NEW, false).join().stream().anyMatch(row -> row.getToken() > 0));
       processes.kill(victim);
       assertThat(resync.waitFor(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
-      assertThat(resync.exitValue()).as(Files.readString(output)).isZero();
+      assertThat(resync.exitValue()).as(Files.readString(output)).isEqualTo(LOST);
     } finally {
       resync.destroyForcibly();
       processes.start(victim);
     }
     processes.awaitCaughtUp();
+    assertThat(run("lost", database, "--accept", "--yes").assertSucceeded().out())
+        .contains(NEW.stream().map(entity -> entity + " ").toList());
+  }
+
+  /** It must end with nothing wrong but a loss, which is then accepted. */
+  private CommandRun resyncWithLoss(String... arguments) throws Exception {
+    CommandRun resync = run("resync", arguments);
+    assertThat(resync.exitCode()).as(resync.out() + resync.err()).isEqualTo(LOST);
+    run("lost", arguments[0], "--accept", "--yes").assertSucceeded();
+    return resync;
   }
 
   private void assertEveryRowIsCurrent(String database, String address) {

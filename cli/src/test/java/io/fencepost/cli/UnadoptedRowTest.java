@@ -91,7 +91,9 @@ final class UnadoptedRowTest {
           "DELETE FROM fencepost_fence WHERE entity IN ('patient/4', 'patient/9')");
       assertThat(run("database", "resync", "clinic").exitCode()).isEqualTo(3);
       assertThat(rows(server)).contains("4 none 8 A", "9 7 B");
-      run("database", "resync", "clinic", "--replace-unadopted").assertSucceeded();
+      CommandRun replaced = run("database", "resync", "clinic", "--replace-unadopted");
+      assertThat(replaced.exitCode()).isEqualTo(5);
+      assertThat(replaced.out()).contains("with such a loss: 2.", "passed over: 3.");
       assertThat(rows(server)).contains("9 1 B");
     }
   }

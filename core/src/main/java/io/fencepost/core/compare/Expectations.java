@@ -6,16 +6,19 @@ import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.GivenUp;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.core.state.RecordDraft;
+import io.fencepost.core.state.RepairNotes;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.GiveUp;
+import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.ListLossesRequest;
+import io.fencepost.protocol.LossPage;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.RecordCursor;
 import io.fencepost.protocol.StoredPart;
 import io.fencepost.protocol.StoredRecord;
-import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,6 +41,9 @@ public final class Expectations {
   /** Of whole records, since a part's value keeps its record in memory. */
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
+  /** They fit one {@code QueueControl}, even with the longest keys. */
+  public static final int LOSSES_PER_PAGE = 1_000;
+
   /**
    * @param records how many were read, with a part for the database or without
    */
@@ -54,6 +60,15 @@ public final class Expectations {
     long bytes;
     String last = "";
     RecordCursor next = RecordCursor.getDefaultInstance();
+
+    /** Returns whether there is room for more. */
+    boolean add(String entity, StoredRecord record, int database) {
+      partOf(record, database).ifPresent(part -> byEntity.put(entity, part));
+      last = entity;
+      records++;
+      bytes += record.getSerializedSize();
+      return bytes < MAX_PAGE_BYTES;
+    }
   }
 
   private final ShardState state;
@@ -97,6 +112,19 @@ public final class Expectations {
   }
 
   /**
+   * The same for those entities, or for as many of the first as fit. That is the page's number of
+   * records, and it has no next.
+   */
+  public CompletableFuture<Page> pageOf(String database, List<String> entities) {
+    ApplyQueue queue = queue(database);
+    entities.forEach(entity -> requireOwned(KeyHash.of(entity)));
+    int id = queue.database().getId();
+    CompletableFuture<Page> answer = promise();
+    ports.fetchers().run(() -> readParts(id, entities), parts -> readQueue(queue, parts, answer));
+    return answer;
+  }
+
+  /**
    * The token of each entity's part, if it has one. A majority confirms this leader first, so no
    * token that any courier had delivered before this call is above these.
    */
@@ -123,34 +151,42 @@ public final class Expectations {
     return answer;
   }
 
-  /**
-   * That very update, as its courier would offer it, if the queue still holds it.
-   *
-   * @param after of the backlog, only the entity's oldest update above this token is looked at
-   */
-  public CompletableFuture<Optional<Write>> queued(
-      String database, String entity, long after, long token) {
+  /** One for each search, or for as many of the first as fit. A repair may then write them. */
+  public CompletableFuture<List<NextUpdate>> nextUpdates(
+      String database, List<NextUpdate.Search> searches) {
     ApplyQueue queue = queue(database);
-    List<QueueEntry> entries = new ArrayList<>(queue.line().between(0, queue.line().end()));
-    CompletableFuture<Optional<Write>> answer = promise();
+    searches.forEach(search -> requireOwned(KeyHash.of(search.entity())));
+    List<QueueEntry> line = queue.line().between(0, queue.line().end());
+    CompletableFuture<List<NextUpdate>> answer = promise();
     ports
         .fetchers()
         .run(
-            () -> {
-              queue
-                  .backlog()
-                  .readChain(
-                      entity,
-                      after,
-                      oldest -> {
-                        entries.add(oldest);
-                        return false;
-                      });
-              return entries.stream()
-                  .filter(it -> it.token() == token && it.entity().equals(entity))
-                  .findAny();
-            },
-            found -> fulfil(answer, found.map(queue.givenUp()::toWrite)));
+            () -> NextUpdate.findEach(queue, line, searches, MAX_PAGE_BYTES),
+            found -> {
+              found.stream()
+                  .flatMap(next -> next.update().stream())
+                  .forEach(update -> mayBeRestored.accept(queue, update.token()));
+              fulfil(answer, found);
+            });
+    return answer;
+  }
+
+  /** A majority confirms this leader first, so that none which was logged before is missing. */
+  public CompletableFuture<LossPage> losses(ListLossesRequest request) {
+    RepairNotes notes = queue(request.getDatabase()).repairNotes();
+    requireOwned(request.getFromHash());
+    HashRange rest = state.range().toBuilder().setFrom(request.getFromHash()).build();
+    CompletableFuture<LossPage> answer = promise();
+    Supplier<LossPage> read =
+        () ->
+            LossPage.newBuilder()
+                .setNextHash(rest.getUntil())
+                .addAllLosses(
+                    request.hasAfter()
+                        ? notes.lossesAfter(request.getAfter(), rest.getUntil(), LOSSES_PER_PAGE)
+                        : notes.losses(rest, LOSSES_PER_PAGE))
+                .build();
+    ports.log().confirm(term, () -> ports.fetchers().run(read, it -> fulfil(answer, it)));
     return answer;
   }
 
@@ -174,17 +210,23 @@ public final class Expectations {
             .readFrom(
                 from,
                 untilHash,
-                (entity, record) -> {
-                  partOf(record, database).ifPresent(part -> parts.byEntity.put(entity, part));
-                  parts.last = entity;
-                  parts.bytes += record.getSerializedSize();
-                  return ++parts.records < mostRecords && parts.bytes < MAX_PAGE_BYTES;
-                });
+                (entity, record) ->
+                    parts.add(entity, record, database) && parts.records < mostRecords);
     RecordCursor.Builder next = RecordCursor.newBuilder().setHash(untilHash);
     if (!reachedEnd) {
       next.setHash(KeyHash.of(parts.last)).setAfter(parts.last);
     }
     parts.next = next.build();
+    return parts;
+  }
+
+  private Parts readParts(int database, List<String> entities) {
+    Parts parts = new Parts();
+    for (String entity : entities) {
+      if (!parts.add(entity, state.records().read(entity), database)) {
+        break;
+      }
+    }
     return parts;
   }
 

@@ -2,9 +2,12 @@ package io.fencepost.core.courier;
 
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.RestoreAlarm;
 import io.fencepost.protocol.Witness;
 import java.util.ArrayDeque;
@@ -60,8 +63,25 @@ final class RestoreDetector {
             .build());
   }
 
-  /** Once retried, that entry will pass for delivered. The alarm stays until a comparison. */
+  /** Once retried, the entries up to that token will pass for delivered, so they are a loss. */
   void tokenWasTaken(QueueEntry entry, long held) {
+    raiseAlarm(entry, held);
+    if (log.mayLog(Formats.REPAIR_NOTES)) {
+      Loss.Builder loss =
+          Loss.newBuilder()
+              .setEntity(entry.entity())
+              .setCause(Loss.Cause.TOKEN_TAKEN)
+              .setAfter(entry.previous())
+              .setThrough(held)
+              .setUpdates(held == entry.token() ? 1 : 0)
+              .setAtMs(ports.wallClock().getAsLong());
+      String database = queue.database().getName();
+      log.add(QueueControl.newBuilder().setDatabase(database).addLosses(loss).build(), () -> {});
+    }
+  }
+
+  /** It stays until a comparison. */
+  private void raiseAlarm(QueueEntry entry, long held) {
     taken =
         RestoreAlarm.newBuilder()
             .setLost(Witness.newBuilder().setEntity(entry.entity()).setToken(entry.token()))
@@ -77,7 +97,7 @@ final class RestoreDetector {
   void rowHoldsOther(QueueEntry entry, long held) {
     RestoreAlarm standing = queue.witnesses().alarm().orElse(null);
     if (standing == null) {
-      tokenWasTaken(entry, held);
+      raiseAlarm(entry, held);
     } else if (taken == null) {
       long now = Math.max(standing.getNoticedMs() + 1, ports.wallClock().getAsLong());
       taken = standing.toBuilder().setNoticedMs(now).build();

@@ -5,6 +5,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fencepost.core.compare.Unanswerable;
 import io.fencepost.node.compare.Comparer;
 import io.fencepost.node.compare.Leader;
+import io.fencepost.node.compare.Refused;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedPage;
 import io.fencepost.protocol.ComparisonGrpc;
@@ -14,6 +15,10 @@ import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.InspectRequest;
 import io.fencepost.protocol.Inspection;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ListLossesRequest;
+import io.fencepost.protocol.LossPage;
+import io.fencepost.protocol.ReconcileRequest;
+import io.fencepost.protocol.ReconciledEntities;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -25,7 +30,10 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The calls behind {@code database verify}, {@code database resync} and {@code /v1/versions}. */
+/**
+ * The calls behind the commands that compare and repair a database, and behind {@code
+ * /v1/versions}.
+ */
 final class ComparisonService extends ComparisonGrpc.ComparisonImplBase {
   /** Each holds some megabytes, and may take one of a database's connections from its couriers. */
   private static final int MAX_CALLS = 4;
@@ -52,6 +60,20 @@ final class ComparisonService extends ComparisonGrpc.ComparisonImplBase {
     }
     long hash = KeyHash.of(request.getRows(0).getEntity());
     serve(hash, comparer -> comparer.findUnknown(request), observer);
+  }
+
+  @Override
+  public void reconcile(ReconcileRequest request, StreamObserver<ReconciledEntities> observer) {
+    if (request.getEntitiesCount() == 0 || request.getEntitiesCount() > Comparer.MAX_RECONCILED) {
+      throw refusal(Status.INVALID_ARGUMENT, "Name 1 to " + Comparer.MAX_RECONCILED + " entities.");
+    }
+    long hash = KeyHash.of(request.getEntities(0).getEntity());
+    serve(hash, comparer -> comparer.reconcile(request), observer);
+  }
+
+  @Override
+  public void listLosses(ListLossesRequest request, StreamObserver<LossPage> observer) {
+    serve(request.getFromHash(), comparer -> comparer.losses(request), observer);
   }
 
   @Override
@@ -98,7 +120,7 @@ final class ComparisonService extends ComparisonGrpc.ComparisonImplBase {
     if (cause instanceof Unanswerable) {
       return refusal(Status.UNAVAILABLE, cause.getMessage());
     }
-    if (cause instanceof Comparer.CannotRestore) {
+    if (cause instanceof Refused) {
       return refusal(Status.FAILED_PRECONDITION, cause.getMessage());
     }
     String why = cause instanceof TimeoutException ? "no answer in time" : cause.getMessage();

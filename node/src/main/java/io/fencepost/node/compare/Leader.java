@@ -3,8 +3,12 @@ package io.fencepost.node.compare;
 import io.fencepost.core.Shard;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.compare.Unanswerable;
+import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.targets.Target;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -27,6 +31,20 @@ public final class Leader {
             () -> question.apply(shard.expectations().orElseThrow(Unanswerable::notLeader)),
             shardThread)
         .thenCompose(answer -> answer);
+  }
+
+  /** It too completes on the shard's thread. If it fails, the control may still be logged. */
+  CompletableFuture<Void> log(QueueControl.Builder control) {
+    CompletableFuture<Optional<Failure>> outcome = new CompletableFuture<>();
+    shardThread.execute(() -> shard.control(control.build(), outcome::complete));
+    return outcome.thenAccept(
+        failure -> {
+          if (failure.equals(Optional.of(Formats.NOT_REACHED))) {
+            throw new Refused(Formats.NOT_REACHED.getDetail() + " Upgrade all the nodes first.");
+          } else if (failure.isPresent()) {
+            throw new Unanswerable(failure.get().getDetail());
+          }
+        });
   }
 
   Target target(Database database) {

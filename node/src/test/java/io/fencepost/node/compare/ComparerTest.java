@@ -1,39 +1,22 @@
 package io.fencepost.node.compare;
 
-import static io.fencepost.node.compare.PaperShards.DATABASE;
+import static io.fencepost.node.compare.Run.ENTITIES;
+import static io.fencepost.node.compare.Run.json;
+import static io.fencepost.node.compare.Run.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.ByteString;
-import io.fencepost.protocol.Commit;
-import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity.Standing;
-import io.fencepost.protocol.ComparedPage;
 import io.fencepost.protocol.HeldRow;
-import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Lock;
-import io.fencepost.protocol.Part;
-import io.fencepost.protocol.Read;
-import io.fencepost.protocol.RecordCursor;
-import io.fencepost.protocol.Request;
-import io.fencepost.protocol.Response;
-import io.fencepost.protocol.Update;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Sweeps under updates, deletions, backlogs, splits and deposed leaders, each run from a seed. */
 class ComparerTest {
-  private static final List<String> ENTITIES = entitiesOfWhichTwoShareAHash();
-  private static final int LONGEST_MILLIS = 600_000;
-
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("fencepost.seeds", 20));
   }
@@ -158,143 +141,5 @@ class ComparerTest {
 
     assertThat(run.sweep(/* restore= */ true)).containsOnlyOnce(Standing.AHEAD, Standing.LAGGING);
     assertThat(database.restores).isZero();
-  }
-
-  private static final class Run {
-    final Random random;
-    final PaperShards shards;
-    boolean busy = true;
-
-    Run(int seed) {
-      random = new Random(seed);
-      shards = new PaperShards(random);
-      until(() -> shards.database.rows.size() == ENTITIES.size());
-    }
-
-    Multiset<Standing> sweep(boolean restore) {
-      Sweep sweep = new Sweep(this, restore);
-      until(sweep::isDone);
-      return sweep.found;
-    }
-
-    void drain() {
-      busy = false;
-      pass(3_000);
-      shards.retryParked();
-      until(shards::isDrained);
-    }
-
-    ByteString partOf(String entity) {
-      List<Response> answers = new ArrayList<>();
-      shards.send(request(entity).setRead(Read.getDefaultInstance()), answers::add);
-      until(() -> !answers.isEmpty());
-      assertThat(answers.get(0).hasRecord()).isTrue();
-      return answers.get(0).getRecord().getPartsList().stream()
-          .map(Part::getValue)
-          .findAny()
-          .orElse(ByteString.EMPTY);
-    }
-
-    void pass(int millis) {
-      for (int i = 0; i < millis; i++) {
-        if (busy && random.nextInt(6) == 0) {
-          update(ENTITIES.get(random.nextInt(ENTITIES.size())));
-        }
-        if (busy && random.nextInt(500) == 0) {
-          shards.electOrSplit();
-        }
-        shards.passMillisecond();
-      }
-    }
-
-    void until(BooleanSupplier done) {
-      for (int millis = 0; !done.getAsBoolean(); millis += 10) {
-        assertThat(millis).isLessThan(LONGEST_MILLIS);
-        pass(10);
-      }
-    }
-
-    private void update(String entity) {
-      Part.Builder part = Part.newBuilder().setDatabase(DATABASE);
-      part.setValue(random.nextInt(4) == 0 ? ByteString.EMPTY : json(random.nextInt(1_000)));
-      Commit.Builder commit = Commit.newBuilder().addUpdates(Update.newBuilder().addParts(part));
-      shards.send(
-          request(entity).setLock(Lock.newBuilder().setLeaseMs(300).setWaitMs(100)),
-          answer -> {
-            if (answer.hasGranted()) {
-              commit.setToken(answer.getGranted().getToken());
-              shards.send(request(entity).setCommit(commit), saved -> {});
-            }
-          });
-    }
-  }
-
-  private static final class Sweep {
-    final Multiset<Standing> found = HashMultiset.create();
-    final Run run;
-    final boolean restore;
-    RecordCursor cursor = RecordCursor.getDefaultInstance();
-
-    Sweep(Run run, boolean restore) {
-      this.run = run;
-      this.restore = restore;
-      ask();
-    }
-
-    boolean isDone() {
-      return cursor.getHash() == KeyHash.SPACE;
-    }
-
-    private void ask() {
-      CompareRequest request =
-          CompareRequest.newBuilder()
-              .setDatabase(DATABASE)
-              .setFrom(cursor)
-              .setUntilHash(KeyHash.SPACE)
-              .setMostRecords(1 + run.random.nextInt(6))
-              .setRestore(restore)
-              .build();
-      run.shards
-          .comparerFor(cursor.getHash())
-          .compare(request)
-          .whenComplete(
-              (page, failure) -> {
-                if (failure == null) {
-                  add(page);
-                }
-                if (!isDone()) {
-                  run.shards.later(this::ask);
-                }
-              });
-    }
-
-    private void add(ComparedPage page) {
-      cursor = page.getNext();
-      found.add(Standing.IN_STEP, page.getInStep());
-      page.getOthersList().forEach(entity -> found.add(entity.getStanding()));
-    }
-  }
-
-  private static Request.Builder request(String entity) {
-    return Request.newBuilder().setEntity(entity);
-  }
-
-  private static ByteString json(int number) {
-    return ByteString.copyFromUtf8(Integer.toString(number));
-  }
-
-  private static List<String> entitiesOfWhichTwoShareAHash() {
-    List<String> entities = new ArrayList<>();
-    IntStream.range(0, 38).forEach(number -> entities.add("patient/" + number));
-    Map<Long, String> byHash = new HashMap<>();
-    Random random = new Random(1);
-    while (true) {
-      String entity = "patient/" + random.nextLong();
-      String twin = byHash.put(KeyHash.of(entity), entity);
-      if (twin != null) {
-        entities.addAll(List.of(entity, twin));
-        return entities;
-      }
-    }
   }
 }

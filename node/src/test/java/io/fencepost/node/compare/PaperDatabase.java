@@ -7,10 +7,12 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.FenceRule;
 import io.fencepost.targets.Target;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -18,6 +20,11 @@ import java.util.stream.IntStream;
 final class PaperDatabase implements Target {
   final TreeMap<String, HeldRow> rows = new TreeMap<>();
   int restores;
+
+  /** The writes that took effect, in order. */
+  final List<Write> history = new ArrayList<>();
+
+  Predicate<Write> rejects = write -> false;
 
   /** For couriers only, so that comparisons meet a backlog. */
   boolean refusesUpdates;
@@ -74,7 +81,14 @@ final class PaperDatabase implements Target {
     }
     HeldRow row = row(write.getEntity());
     Answer answer = FenceRule.judge(write, row.getToken(), row.getValue());
+    if (answer.getVerdict() == Answer.Verdict.APPLIED && rejects.test(write)) {
+      return answer.toBuilder()
+          .setVerdict(Answer.Verdict.REJECTED)
+          .setToken(row.getToken())
+          .build();
+    }
     if (answer.getVerdict() == Answer.Verdict.APPLIED) {
+      history.add(write);
       rows.put(
           write.getEntity(),
           row.toBuilder().setToken(write.getToken()).setValue(write.getValue()).build());

@@ -60,6 +60,40 @@ class OnceTest extends OnEachServer {
   }
 
   @Test
+  void aQueuedUpdateThatAResyncBringsIsWrittenOnceAndThenSetsTheState() {
+    offer(connect(OWN), write("a", 1, 0), write("b", 1, 0));
+
+    offerAtOnce(OWN, queued("a", 5, "5"), queued("b", 6, ""));
+
+    assertThat(effects())
+        .as("Effects of queued updates")
+        .containsExactly("write a", "write b", "write a", "restore a", "delete b");
+  }
+
+  @Test
+  void aStatementThatBothWritesAndRestoresRunsOnceForAQueuedUpdate() {
+    String both = "{statements: {write: \"%1$s\", restore: \"%1$s\"}}".formatted(noting("set"));
+
+    offer(connect(both), queued("a", 5, "5"));
+
+    assertThat(effects()).containsExactly("set a");
+  }
+
+  @Test
+  void aQueuedUpdateFiresATriggerOnceWhateverTheRowHolds() {
+    Target target = watchedParts();
+    offer(target, write("a", 1, 0));
+
+    offer(target, queued("a", 5, "1"));
+    server.execute("UPDATE fencepost_parts SET value = '7'");
+    List<String> before = effects();
+
+    assertThat(before).as("Effects of an equal value").startsWith("a 1", "a 5").hasSize(3);
+    assertThat(verdicts(target, queued("a", 5, "1"))).containsExactly(STALE);
+    assertThat(effects()).isEqualTo(before);
+  }
+
+  @Test
   void aResyncDeletesNoEntityThatTheDatabaseNeverHad() {
     Target target = connect(OWN);
 
@@ -266,6 +300,10 @@ class OnceTest extends OnEachServer {
 
   private static Write restore(String entity, long token, String value) {
     return of(Write.Kind.RESTORE, write(entity, token, 0, value));
+  }
+
+  private static Write queued(String entity, long token, String value) {
+    return restore(entity, token, value).toBuilder().setQueued(true).build();
   }
 
   private static Write givenUp(String entity, long token, long previous) {

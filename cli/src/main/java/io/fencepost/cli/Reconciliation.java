@@ -1,0 +1,306 @@
+package io.fencepost.cli;
+
+import com.google.common.collect.Sets;
+import io.fencepost.client.Change;
+import io.fencepost.client.EntityRecord;
+import io.fencepost.client.Fencepost;
+import io.fencepost.client.FencepostException;
+import io.fencepost.client.Grant;
+import io.fencepost.client.Options;
+import io.fencepost.client.RefusedException;
+import io.fencepost.node.compare.Comparer;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.Decision;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.ParkedChain.Reason;
+import io.fencepost.protocol.ReconcileRequest;
+import io.fencepost.protocol.ReconcileRequest.Step;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Settles any number of entities of one database, some hundreds at a time, while updates go on. The
+ * nodes judge each entity anew at every step, so a step may be repeated, and one that was settled
+ * meanwhile is left alone. The caller has the parked updates retried afterwards.
+ *
+ * <p>A decision is an ordinary update, and reaches the database as a resync's write does. The
+ * parked updates before it then find a later token of their own chain there, and count as
+ * delivered. Those after it are delivered as usual.
+ */
+final class Reconciliation {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final long PAUSE_MILLIS = 200;
+
+  /** It is not renewed, so that a database which hangs holds no update up for longer. */
+  private static final Duration LEASE = Duration.ofSeconds(5);
+
+  /** Makes a decision, under the entity's lock. */
+  interface Choice {
+    /**
+     * @return the part as JSON, which is {@code null} for a deletion
+     * @throws IllegalArgumentException to leave the entity as it is, with the reason
+     */
+    String valueFor(EntityRecord record, ComparedEntity found);
+  }
+
+  private interface Round {
+    void take(List<String> entities) throws InterruptedException;
+  }
+
+  /**
+   * @param mayPass whether it is worth waiting for, even if nothing else changes
+   */
+  private record Obstacle(String why, boolean mayPass) {}
+
+  private final Fencepost client;
+  private final Options options;
+  private final ComparisonCalls calls;
+  private final String database;
+  private final Set<Reason> reasons;
+  private final Map<String, Obstacle> unsettled = new LinkedHashMap<>();
+
+  /** The tokens of the decisions that this has committed. */
+  private final Map<String, Long> decided = new HashMap<>();
+
+  private final PageSize batchSize = new PageSize(Comparer.MAX_RECONCILED);
+
+  /**
+   * @param reasons an entity is changed only while it has one of these
+   */
+  Reconciliation(
+      Fencepost client,
+      Options options,
+      ComparisonCalls calls,
+      String database,
+      Set<Reason> reasons) {
+    this.client = client;
+    this.options = options.withLease(LEASE).withAutoRenew(false);
+    this.calls = calls;
+    this.database = database;
+    this.reasons = reasons;
+  }
+
+  /** Both sides of each, in any order. It changes nothing. */
+  List<ComparedEntity> look(List<String> entities) throws InterruptedException {
+    return ask(Step.LOOK, entities);
+  }
+
+  /**
+   * Overwrites the rows. Each gets its queued updates where it can take them, and otherwise only
+   * the part. This and the following return why each entity that is not settled is not.
+   */
+  Map<String, String> keepPart(List<String> entities, Choice part) throws InterruptedException {
+    return inRounds(entities, some -> keepPartOf(some, part));
+  }
+
+  /** Commits a value for each, and overwrites the row with it. */
+  Map<String, String> decide(List<String> entities, Choice choice) throws InterruptedException {
+    return inRounds(entities, some -> decideFor(some, choice));
+  }
+
+  /** Delivers the decisions that a command which was cut short has committed. */
+  void finishEarlier(List<String> entities) throws InterruptedException {
+    ask(Step.FINISH, entities);
+  }
+
+  Map<String, String> bridge(List<String> entities) throws InterruptedException {
+    String why =
+        "Only one that is ahead, with a token below the parked one, can be bridged. Look again, and decide with --keep or --value.";
+    return inRounds(
+        entities,
+        some ->
+            ask(Step.BRIDGE, some).stream()
+                .filter(this::isOpen)
+                .forEach(it -> leave(it, why, /* mayPass= */ false)));
+  }
+
+  /** One row may refuse a value only until another has changed, so all that are left go again. */
+  private Map<String, String> inRounds(List<String> entities, Round round)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    List<String> left = entities;
+    while (!left.isEmpty()) {
+      int before = left.size();
+      unsettled.clear();
+      for (int done = 0; done < before; ) {
+        List<String> some = left.subList(done, Math.min(before, done + batchSize.get()));
+        round.take(some);
+        done += some.size();
+      }
+      left = List.copyOf(unsettled.keySet());
+      if (left.size() < before) {
+        deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+      } else if (unsettled.values().stream().noneMatch(Obstacle::mayPass)
+          || System.nanoTime() - deadlineNanos > 0) {
+        break;
+      } else {
+        Thread.sleep(PAUSE_MILLIS);
+      }
+    }
+    Map<String, String> whys = new LinkedHashMap<>();
+    unsettled.forEach((entity, obstacle) -> whys.put(entity, obstacle.why()));
+    return whys;
+  }
+
+  /** A conflict was with a queued update, so offering that again is its courier's job. */
+  private void keepPartOf(List<String> entities, Choice part) throws InterruptedException {
+    List<String> refused = new ArrayList<>();
+    List<String> ahead = new ArrayList<>(entities.stream().filter(decided::containsKey).toList());
+    List<Decision> undecided =
+        named(entities.stream().filter(it -> !decided.containsKey(it)).toList());
+    Set<Reason> gentle = Sets.difference(reasons, Set.of(Reason.CONFLICT));
+    for (ComparedEntity found : ask(Step.KEEP_PART, undecided, gentle)) {
+      if (found.getStanding() == Standing.AHEAD && found.getDatabaseToken() >= found.getToken()) {
+        ahead.add(found.getEntity());
+      } else if (found.getStanding() == Standing.REJECTED || found.getReason() == Reason.CONFLICT) {
+        refused.add(found.getEntity());
+      } else if (isOpen(found)) {
+        leave(found, "", /* mayPass= */ true);
+      }
+    }
+    for (ComparedEntity found : ask(Step.PASS_OVER, refused)) {
+      if (isOpen(found)) {
+        leave(found, "", found.getStanding() != Standing.REJECTED);
+      }
+    }
+    decideFor(ahead, part);
+  }
+
+  private void decideFor(List<String> entities, Choice choice) throws InterruptedException {
+    List<String> undecided = entities.stream().filter(it -> !decided.containsKey(it)).toList();
+    try (HeldLocks locks = new HeldLocks(client, options, undecided)) {
+      locks.missed().forEach((entity, why) -> unsettled.put(entity, new Obstacle(why, true)));
+      commit(locks.grants(), choice);
+    }
+    for (ComparedEntity now :
+        ask(Step.FINISH, entities.stream().filter(decided::containsKey).toList())) {
+      long token = decided.getOrDefault(now.getEntity(), 0L);
+      if (!hasReached(now, token)) {
+        String saved =
+            "The decision is saved, and queued as the update %d. Look again, and decide again.";
+        leave(now, saved.formatted(token), now.getStanding() != Standing.REJECTED);
+      }
+    }
+  }
+
+  /**
+   * The rows are read under the locks, so that no decision rests on what an update has replaced.
+   */
+  private void commit(Map<String, Grant> grants, Choice choice) throws InterruptedException {
+    List<Decision> intended = new ArrayList<>();
+    grants.forEach(
+        (entity, grant) ->
+            intended.add(Decision.newBuilder().setEntity(entity).setToken(grant.token()).build()));
+    Map<String, CompletableFuture<Long>> commits = new LinkedHashMap<>();
+    for (ComparedEntity found : ask(Step.PREPARE, intended, reasons)) {
+      Grant grant = grants.get(found.getEntity());
+      if (grant != null && found.getPrepared()) {
+        try {
+          Change change = Change.put(database, choice.valueFor(grant.record(), found));
+          commits.put(found.getEntity(), grant.commitAsync(change).thenApply(it -> grant.token()));
+        } catch (IllegalArgumentException refused) {
+          unsettled.put(
+              found.getEntity(), new Obstacle(String.valueOf(refused.getMessage()), false));
+        }
+      } else if (found.getStanding() == Standing.REJECTED) {
+        leave(found, "Nothing was changed.", /* mayPass= */ false);
+      } else if (isOpen(found)) {
+        String why =
+            "Nothing was changed: the database's token %d is above this shard's, and it takes no lower one. See docs/recovery.md.";
+        long held = found.getDatabaseToken();
+        leave(found, why.formatted(held), held < Limits.ROW_TOKEN_LIMIT);
+      }
+    }
+    commits.forEach(this::await);
+    // The leases may have run out because the batch was too large for the database's pace.
+    if (decided.keySet().containsAll(commits.keySet())) {
+      batchSize.grow();
+    } else {
+      batchSize.shrink();
+    }
+  }
+
+  private void await(String entity, CompletableFuture<Long> commit) {
+    try {
+      decided.put(entity, commit.join());
+    } catch (CompletionException failed) {
+      if (!(failed.getCause() instanceof FencepostException cause)) {
+        throw failed;
+      }
+      boolean mayPass =
+          !(cause instanceof RefusedException refused) || refused.code() == Code.FENCED;
+      unsettled.put(entity, new Obstacle(String.valueOf(cause.getMessage()), mayPass));
+    }
+  }
+
+  /** If the answer to the write was lost, later updates may already be waiting behind it. */
+  private static boolean hasReached(ComparedEntity now, long token) {
+    return now.getStanding() == Standing.RESTORED
+        || now.getStanding() == Standing.IN_STEP
+        || (now.getStanding() != Standing.AHEAD && now.getDatabaseToken() >= token);
+  }
+
+  private boolean isOpen(ComparedEntity found) {
+    return found.getStanding() == Standing.REJECTED || reasons.contains(found.getReason());
+  }
+
+  private void leave(ComparedEntity found, String advice, boolean mayPass) {
+    String why =
+        "The row is still %s. %s %s"
+            .formatted(
+                found.getStanding().name().toLowerCase(Locale.ROOT), advice, found.getMessage());
+    unsettled.put(found.getEntity(), new Obstacle(why.strip(), mayPass));
+  }
+
+  private static List<Decision> named(List<String> entities) {
+    return entities.stream().map(it -> Decision.newBuilder().setEntity(it).build()).toList();
+  }
+
+  private List<ComparedEntity> ask(Step step, List<String> entities) throws InterruptedException {
+    return ask(step, named(entities), reasons);
+  }
+
+  private List<ComparedEntity> ask(Step step, List<Decision> entities, Set<Reason> wanted)
+      throws InterruptedException {
+    ReconcileRequest.Builder request =
+        ReconcileRequest.newBuilder().setDatabase(database).setStep(step).addAllReasons(wanted);
+    Map<String, Decision> left = new LinkedHashMap<>();
+    entities.forEach(it -> left.put(it.getEntity(), it));
+    List<ComparedEntity> found = new ArrayList<>();
+    PageSize size = new PageSize(Comparer.MAX_RECONCILED);
+    while (!left.isEmpty()) {
+      List<ComparedEntity> some =
+          calls.persist(() -> askOneShard(request, left, size.get()), why -> size.shrink());
+      size.grow();
+      some.forEach(it -> left.remove(it.getEntity()));
+      found.addAll(some);
+    }
+    return found;
+  }
+
+  private List<ComparedEntity> askOneShard(
+      ReconcileRequest.Builder request, Map<String, Decision> left, int most) {
+    long shard = shardOf(left.keySet().iterator().next());
+    request.clearEntities();
+    left.values().stream()
+        .filter(it -> shardOf(it.getEntity()) == shard)
+        .limit(most)
+        .forEach(request::addEntities);
+    return calls.leaderOf(shard).reconcile(request.build()).getEntitiesList();
+  }
+
+  private long shardOf(String entity) {
+    return calls.shardOf(KeyHash.of(entity)).range().from();
+  }
+}

@@ -1,0 +1,53 @@
+package io.fencepost.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import io.fencepost.core.base.Json;
+import io.fencepost.protocol.ComparedEntity;
+
+/** An entity's part and its row, as {@code database reconcile} prints and keeps them. */
+final class Sides {
+  private Sides() {}
+
+  /** Adds both to that object, and prints it on one line. */
+  static void print(ObjectNode line, String part, ComparedEntity found) {
+    line.putRawValue("part", RecordJson.onOneLine(part));
+    if (!found.getMessage().isEmpty()) {
+      line.put(
+          "row_not_shown", found.getMessage() + " Copy it from the database before you decide.");
+    } else if (found.hasRow() && (found.getRow().isEmpty() || Json.isValid(found.getRow()))) {
+      line.putRawValue("row", RecordJson.onOneLine(textOf(found.getRow())));
+    } else if (found.hasRow()) {
+      line.put("row_text", found.getRow().toStringUtf8());
+    }
+    System.out.writeBytes(RecordJson.printableLine(line));
+    if (System.out.checkError()) {
+      throw new IllegalStateException(
+          "The output could not be written, so nothing more is changed.");
+    }
+  }
+
+  static String partOf(ComparedEntity found) {
+    return textOf(found.getPart());
+  }
+
+  static String rowOf(ComparedEntity found) {
+    if (!found.hasRow()) {
+      throw new IllegalArgumentException("This database gives no values back. Give --value.");
+    }
+    return textOf(found.getRow());
+  }
+
+  /** An earlier version, or the database's own writers, may have left what no commit takes. */
+  static String keepable(String side) {
+    if (!Json.isUnambiguous(ByteString.copyFromUtf8(side))) {
+      throw new IllegalArgumentException(
+          "Nothing was changed: that side is not JSON, or repeats a name, so only you can tell what it means. Give that with --value.");
+    }
+    return side;
+  }
+
+  private static String textOf(ByteString value) {
+    return value.isEmpty() ? "null" : value.toStringUtf8();
+  }
+}

@@ -1,0 +1,155 @@
+package io.fencepost.node.compare;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import io.fencepost.core.compare.Expectations.Latest;
+import io.fencepost.core.compare.Expected;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.GiveUp;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.ParkedChain.Reason;
+import java.util.function.BiPredicate;
+
+/** One entity's part and its row, and how they stand. One step of a call at a time works on it. */
+final class Pair {
+  private static final int MAX_MESSAGE_CHARS = 500;
+
+  final Expected expected;
+  final HeldRow row;
+  private final ComparedEntity.Builder result;
+  private boolean isGivenUp;
+
+  Pair(Expected expected, HeldRow row, BiPredicate<ByteString, ByteString> matches) {
+    this.expected = expected;
+    this.row = row;
+    result =
+        ComparedEntity.newBuilder()
+            .setEntity(expected.entity())
+            .setToken(expected.token())
+            .setDatabaseToken(row.getToken())
+            .setStanding(expected.standingOf(row, matches));
+  }
+
+  boolean is(Standing standing) {
+    return result.getStanding() == standing;
+  }
+
+  void standAs(Standing standing) {
+    result.setStanding(standing);
+  }
+
+  /** Whether the queue held an update of it when the part was read. */
+  boolean hasQueued() {
+    return expected.confirmed() < expected.token();
+  }
+
+  boolean isSuspect() {
+    return row.getToken() > expected.token() || is(Standing.DIFFERENT);
+  }
+
+  /** It may be an update whose confirmation is on the way. */
+  boolean mayBeForeign() {
+    return (is(Standing.LAGGING) || is(Standing.PARKED))
+        && expected.confirmed() < row.getToken()
+        && row.getToken() < expected.token();
+  }
+
+  /** The second look at a suspect. */
+  void settle(Latest latest) {
+    long held = row.getToken();
+    result.setToken(latest.token());
+    if (held < latest.token()) {
+      standAs(Standing.LAGGING);
+    } else if (held == latest.token() && latest.givenUp().isPresent()) {
+      isGivenUp = true;
+      standAs(standingAfter(latest.givenUp().get()));
+    } else if (held == latest.token() && is(Standing.AHEAD)) {
+      standAs(Standing.IN_STEP);
+    }
+  }
+
+  /** Whether it has a row, and its part is a value that an operator has kept from that. */
+  boolean isSparedItsPart() {
+    return isGivenUp && !row.getValue().isEmpty();
+  }
+
+  /** Why it needs a decision, if it does. */
+  Reason reason() {
+    return switch (result.getStanding()) {
+      case AHEAD -> Reason.DATABASE_AHEAD;
+      case UNADOPTED -> Reason.UNADOPTED_ROW;
+      case DIFFERENT, UNCHECKED -> Reason.ROW_CHANGED;
+      // Once a decision has made the part like an unadopted row, that lacks only its token.
+      case BEHIND ->
+          row.getToken() == 0 && !row.getValue().isEmpty() && hasQueued()
+              ? Reason.UNADOPTED_ROW
+              : Reason.DATABASE_BEHIND;
+      case PARKED ->
+          expected
+              .parked()
+              .filter(chain -> chain.getToken() > row.getToken())
+              .map(ParkedChain::getReason)
+              .filter(it -> it == Reason.ROW_CHANGED || it == Reason.CONFLICT)
+              .orElse(Reason.REASON_UNSPECIFIED);
+      default -> Reason.REASON_UNSPECIFIED;
+    };
+  }
+
+  /**
+   * Takes the answer to a repair's write. Returns whether that is known to have changed nothing.
+   */
+  boolean isRefusedBy(Answer answer) {
+    switch (answer.getVerdict()) {
+      case APPLIED -> standAs(Standing.RESTORED);
+      // A later update, or another repair, came first.
+      case STALE -> standAs(Standing.IN_STEP);
+      case UNADOPTED -> standAs(Standing.UNADOPTED);
+      case REJECTED, CONFLICT, ROW_CHANGED -> reject(answer.getMessage());
+      default -> {
+        return false;
+      }
+    }
+    return is(Standing.UNADOPTED) || is(Standing.REJECTED);
+  }
+
+  void reject(String why) {
+    result.setStanding(Standing.REJECTED).setMessage(Ascii.truncate(why, MAX_MESSAGE_CHARS, "..."));
+  }
+
+  void notePrepared() {
+    result.setPrepared(true);
+  }
+
+  ComparedEntity result() {
+    return result.setReason(reason()).build();
+  }
+
+  /** The same with both sides' values, as they were before any repair. */
+  ComparedEntity resultWithValues() {
+    ComparedEntity.Builder shown =
+        result().toBuilder()
+            .setPart(expected.value())
+            .addAllChangedColumns(row.getChangedColumnsList());
+    if (row.hasValue()) {
+      shown.setRow(row.getValue());
+    }
+    return (is(Standing.REJECTED) ? shown : shown.setMessage(row.getUnfit())).build();
+  }
+
+  /** Giving an update up leaves the earlier value, which only the database's digest remembers. */
+  private Standing standingAfter(GiveUp decision) {
+    if (!is(Standing.DIFFERENT)) {
+      return Standing.GIVEN_UP;
+    }
+    boolean hasLostRow = decision.getKeepsRow() && row.getValue().isEmpty();
+    return switch (row.getSince()) {
+      case UNCHANGED -> Standing.GIVEN_UP;
+      case CHANGED -> Standing.DIFFERENT;
+      case UNRECORDED -> hasLostRow ? Standing.DIFFERENT : Standing.UNCHECKED;
+      default -> hasLostRow ? Standing.DIFFERENT : Standing.GIVEN_UP;
+    };
+  }
+}

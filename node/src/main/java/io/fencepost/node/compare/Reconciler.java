@@ -1,0 +1,154 @@
+package io.fencepost.node.compare;
+
+import com.google.common.collect.Maps;
+import io.fencepost.core.compare.NextUpdate;
+import io.fencepost.protocol.CompareRequest;
+import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Decision;
+import io.fencepost.protocol.ParkedChain.Reason;
+import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.ReconcileRequest;
+import io.fencepost.protocol.ReconcileRequest.Step;
+import io.fencepost.protocol.ReconciledEntities;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Takes one step of {@code database reconcile}, for entities that have just been compared. */
+final class Reconciler {
+  /** With one more entity, the answer still fits the 4 MiB that a caller takes. */
+  private static final int MAX_ANSWER_BYTES = 1 << 20;
+
+  private static final CompareRequest NO_WORD = CompareRequest.getDefaultInstance();
+
+  private final ReconcileRequest request;
+  private final Leader leader;
+  private final Database database;
+  private final Executor worker;
+  private final Restorer restorer;
+
+  Reconciler(ReconcileRequest request, Leader leader, Database database, Executor worker) {
+    restorer = new Restorer(leader, database, worker);
+    if (request.getStep() != Step.LOOK && request.getStep() != Step.BRIDGE) {
+      restorer.requireRestorable();
+    }
+    this.request = request;
+    this.leader = leader;
+    this.database = database;
+    this.worker = worker;
+  }
+
+  /**
+   * @param read how many of the request's entities were read
+   * @param pairs those of them that have a part
+   */
+  CompletableFuture<ReconciledEntities> take(int read, List<Pair> pairs) {
+    Map<String, Pair> byEntity = Maps.uniqueIndex(pairs, it -> it.expected.entity());
+    List<Decision> taken = new ArrayList<>();
+    List<Pair> found = new ArrayList<>();
+    long bytes = 0;
+    for (int i = 0; i < read && bytes < MAX_ANSWER_BYTES; i++) {
+      taken.add(request.getEntities(i));
+      Pair pair = byEntity.get(request.getEntities(i).getEntity());
+      if (pair != null) {
+        found.add(pair);
+        bytes += pair.expected.value().size() + pair.row.getValue().size();
+      }
+    }
+    return act(taken, found)
+        .thenApplyAsync(
+            done -> {
+              ReconciledEntities.Builder answer = ReconciledEntities.newBuilder();
+              taken.forEach(it -> answer.addEntities(resultOf(it.getEntity(), byEntity)));
+              return answer.build();
+            },
+            worker);
+  }
+
+  private CompletableFuture<?> act(List<Decision> taken, List<Pair> pairs) {
+    List<Pair> wanted =
+        pairs.stream()
+            .filter(it -> it.reason() != Reason.REASON_UNSPECIFIED)
+            .filter(it -> request.getReasonsList().contains(it.reason()))
+            .toList();
+    return switch (request.getStep()) {
+      case KEEP_PART -> restorer.repair(wanted, Reconciler::held, this::keepPart);
+      case PASS_OVER ->
+          restorer.repair(
+              wanted, it -> Math.max(held(it), it.expected.token() - 1), this::passOver);
+      case BRIDGE -> restorer.repair(wanted, Reconciler::held, Reconciler::bridge);
+      case PREPARE -> prepare(taken, wanted);
+      case FINISH -> restorer.repair(pairs, Reconciler::held, this::finish);
+      case LOOK, UNRECOGNIZED -> CompletableFuture.allOf();
+    };
+  }
+
+  private Optional<Repair> keepPart(Pair pair, NextUpdate next) {
+    return restore(pair, next, /* asEvent= */ true);
+  }
+
+  /** A table gets the latest update by its value. A department's `write` may be what fails. */
+  private Optional<Repair> passOver(Pair pair, NextUpdate next) {
+    return restore(pair, next, /* asEvent= */ !database.getJdbc().hasStatements());
+  }
+
+  /** Where the updates before a decision are free to arrive, they are left to do so. */
+  private Optional<Repair> finish(Pair pair, NextUpdate next) {
+    boolean isBlocked = pair.reason() != Reason.REASON_UNSPECIFIED;
+    return next.isDecision() && (isBlocked || next.before().updates() == 0)
+        ? restore(pair, next, /* asEvent= */ false)
+        : Optional.empty();
+  }
+
+  /** A row that is ahead of all that was committed can take nothing but a decision. */
+  private Optional<Repair> restore(Pair pair, NextUpdate next, boolean asEvent) {
+    return pair.is(Standing.AHEAD) && next.update().isEmpty() && pair.expected.token() <= held(pair)
+        ? Optional.empty()
+        : Optional.of(Repair.restoring(pair, next, asEvent, database, NO_WORD));
+  }
+
+  private static Optional<Repair> bridge(Pair pair, NextUpdate next) {
+    boolean losesNothing = !next.isDecision() && next.before().updates() == 0;
+    return next.update()
+        .filter(update -> pair.is(Standing.AHEAD) && losesNothing)
+        .map(update -> Repair.bridging(pair, update));
+  }
+
+  /** A database takes no token below its own. */
+  private CompletableFuture<?> prepare(List<Decision> taken, List<Pair> wanted) {
+    Map<String, Decision> decisions = Maps.uniqueIndex(taken, Decision::getEntity);
+    QueueControl.Builder notes = QueueControl.newBuilder().setDatabase(request.getDatabase());
+    List<CompletableFuture<?>> steps = new ArrayList<>();
+    for (Pair pair : wanted) {
+      Decision decision = decisions.get(pair.expected.entity());
+      if (database.getJdbc().hasStatements() && pair.reason() == Reason.ROW_CHANGED) {
+        // Nothing holds this entity's updates back, so the courier might be first.
+        pair.reject(
+            "A decision could run the department's `write`. Keep the part, or update the entity.");
+      } else if (decision != null && decision.getToken() > held(pair)) {
+        notes.addDecisions(decision);
+        pair.notePrepared();
+      } else {
+        steps.add(leader.ask(it -> it.outbid(held(pair))));
+      }
+    }
+    steps.add(leader.log(notes));
+    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static long held(Pair pair) {
+    return pair.row.getToken();
+  }
+
+  private static ComparedEntity resultOf(String entity, Map<String, Pair> pairs) {
+    Pair pair = pairs.get(entity);
+    return pair != null
+        ? pair.resultWithValues()
+        : ComparedEntity.newBuilder().setEntity(entity).setStanding(Standing.UNKNOWN).build();
+  }
+}

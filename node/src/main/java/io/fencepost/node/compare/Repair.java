@@ -1,0 +1,109 @@
+package io.fencepost.node.compare;
+
+import io.fencepost.core.compare.Expected;
+import io.fencepost.core.compare.NextUpdate;
+import io.fencepost.core.compare.NextUpdate.Passed;
+import io.fencepost.core.state.QueueEntry;
+import io.fencepost.protocol.CompareRequest;
+import io.fencepost.protocol.CompareRequest.Deletions;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Loss;
+import io.fencepost.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One write that puts an entity's row right, and the acknowledged updates that the database will
+ * never get once it has taken that write. Every repair is made here, so that none leaves those out.
+ *
+ * <p>The write is a committed value under its own token. It is the oldest queued update where there
+ * is one, which leaves the later ones to their courier.
+ */
+record Repair(Pair pair, Write write, List<Loss> losses) {
+  /**
+   * @param asEvent whether a queued update is to take effect as such, rather than only set the
+   *     state
+   * @param word what the operator has said of the database
+   */
+  static Repair restoring(
+      Pair pair, NextUpdate next, boolean asEvent, Database database, CompareRequest word) {
+    Expected expected = pair.expected;
+    HeldRow row = pair.row;
+    Write.Builder write = expected.toRestore().toBuilder();
+    next.update().ifPresent(update -> write.setToken(update.token()).setValue(update.value()));
+    // If there was no row, one that is inserted before the write arrives must not be replaced.
+    write.setFirst(!expected.adopted() && row.getToken() == 0 && row.getValue().isEmpty());
+    next.update().filter(it -> !write.getFirst()).ifPresent(it -> write.setPrevious(it.previous()));
+    write.setMayBeHeld(
+        write.getValue().isEmpty()
+            && row.getToken() == 0
+            && (!row.getValue().isEmpty()
+                || word.getDeletions() == Deletions.RUN
+                || (word.getOnlyFenceLost() && next.update().isPresent())));
+    Passed passed = next.before();
+    if (next.update().isPresent() && !next.isDecision()) {
+      if (asEvent && !skipsDeletion(write.build(), row, database)) {
+        write.setQueued(true);
+      } else {
+        passed = passed.and(next.update().get());
+      }
+    }
+    return new Repair(pair, write.build(), lossesOf(pair, passed, word));
+  }
+
+  /** The database takes it only if it still holds the token that was read, so at most once. */
+  static Repair bridging(Pair pair, QueueEntry update) {
+    Write write = update.toWrite().toBuilder().setPrevious(pair.row.getToken()).build();
+    return new Repair(pair, write, List.of());
+  }
+
+  /**
+   * Whether it would bring a deletion's token without running the department's {@code delete},
+   * which need not be right for an entity that the database does not have.
+   */
+  boolean skipsDeletion(Database database) {
+    return skipsDeletion(write, pair.row, database);
+  }
+
+  private static boolean skipsDeletion(Write write, HeldRow row, Database database) {
+    return write.getValue().isEmpty()
+        && row.getToken() == 0
+        && !write.getMayBeHeld()
+        && !database.getJdbc().getStatements().getDelete().isBlank();
+  }
+
+  private static List<Loss> lossesOf(Pair pair, Passed passed, CompareRequest word) {
+    List<Loss> losses = new ArrayList<>();
+    if (hasLostUpdates(pair, word)) {
+      losses.add(
+          loss(pair, Loss.Cause.WENT_BACK, pair.row.getToken(), pair.expected.confirmed()).build());
+    }
+    if (passed.updates() > 0) {
+      losses.add(
+          loss(pair, Loss.Cause.PASSED_OVER, passed.after(), passed.through())
+              .setUpdates(passed.updates())
+              .build());
+    }
+    return losses;
+  }
+
+  /** An operator's word that only the fence was lost counts unless the row shows otherwise. */
+  private static boolean hasLostUpdates(Pair pair, CompareRequest word) {
+    Expected expected = pair.expected;
+    boolean hadRow = pair.hasQueued() ? expected.awaitsChange() : !expected.value().isEmpty();
+    boolean hasLostRow = hadRow && pair.row.hasValue() && pair.row.getValue().isEmpty();
+    return pair.row.getToken() < expected.confirmed()
+        && !pair.is(Standing.AHEAD)
+        && !(word.getOnlyFenceLost() && pair.row.getToken() == 0 && !hasLostRow);
+  }
+
+  private static Loss.Builder loss(Pair pair, Loss.Cause cause, long after, long through) {
+    return Loss.newBuilder()
+        .setEntity(pair.expected.entity())
+        .setCause(cause)
+        .setAfter(after)
+        .setThrough(through);
+  }
+}

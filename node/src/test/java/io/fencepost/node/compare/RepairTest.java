@@ -1,0 +1,204 @@
+package io.fencepost.node.compare;
+
+import static io.fencepost.node.compare.PaperShards.DATABASE;
+import static io.fencepost.node.compare.Run.ENTITIES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.Decision;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.ListLossesRequest;
+import io.fencepost.protocol.Loss;
+import io.fencepost.protocol.LossPage;
+import io.fencepost.protocol.ParkedChain.Reason;
+import io.fencepost.protocol.ReconcileRequest;
+import io.fencepost.protocol.ReconcileRequest.Step;
+import io.fencepost.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Every acknowledged update reaches the database once and in order, or is on the list of losses.
+ */
+class RepairTest {
+  static IntStream seeds() {
+    return ComparerTest.seeds();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aResyncDeliversAllThatIsQueuedAndListsTheRestThoughItIsCutShort(int seed) {
+    Run run = new Run(seed);
+    PaperDatabase database = run.shards.database;
+    Map<String, HeldRow> backup = seed % 2 == 0 ? Map.copyOf(database.rows) : Map.of();
+    int kept = seed % 2 == 0 ? database.history.size() : 0;
+    run.pass(1_000);
+    List<Write> undone = List.copyOf(database.history.subList(kept, database.history.size()));
+    database.history.subList(kept, database.history.size()).clear();
+    database.rows.clear();
+    database.rows.putAll(backup);
+    run.pass(seed % 4 < 2 ? 1_000 : 4_000);
+
+    Sweep cutShort = new Sweep(run, /* restore= */ true);
+    run.until(() -> database.restores > 0);
+    cutShort.isKilled = true;
+    run.sweep(/* restore= */ true);
+    run.drain();
+
+    List<Loss> losses = losses(run);
+    for (String entity : ENTITIES) {
+      List<Long> arrived = tokensOf(entity, database.history);
+      List<Long> missing = new ArrayList<>(run.saved.get(entity));
+      missing.removeAll(arrived);
+      assertThat(arrived).isSorted().doesNotHaveDuplicates();
+      assertThat(missing).as("Updates that were dropped").isSubsetOf(tokensOf(entity, undone));
+      assertThat(missing).as("Losses unlisted").allMatch(it -> isListed(entity, it, losses));
+      assertThat(run.saved.get(entity))
+          .as("Updates that are wrongly listed")
+          .filteredOn(it -> isListed(entity, it, losses))
+          .isSubsetOf(tokensOf(entity, undone));
+      assertThat(database.row(entity).getValue()).isEqualTo(run.partOf(entity));
+    }
+    assertThat(losses).extracting(Loss::getCause).containsOnly(Loss.Cause.WENT_BACK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aQueuedUpdateThatIsRefusedStaysQueuedUntilAnOperatorPassesOverIt(int seed) {
+    Run run = new Run(seed);
+    run.drain();
+    PaperDatabase database = run.shards.database;
+    String entity = ENTITIES.get(0);
+    database.rows.remove(entity);
+    List<Long> queued = update(run, entity, 3);
+    database.rejects = write -> write.getToken() == queued.get(0);
+
+    assertThat(run.sweep(/* restore= */ true)).containsOnlyOnce(Standing.REJECTED);
+    assertThat(database.row(entity).getToken()).isZero();
+    assertThat(losses(run)).as("Losses of a write that was refused").isEmpty();
+
+    reconcile(run, Step.PASS_OVER, entity, Reason.DATABASE_BEHIND);
+    run.drain();
+    assertThat(database.row(entity).getToken()).isEqualTo(queued.get(2));
+    assertThat(losses(run))
+        .as("What was passed over")
+        .filteredOn(it -> it.getCause() == Loss.Cause.PASSED_OVER)
+        .singleElement()
+        .extracting(Loss::getUpdates, Loss::getThrough)
+        .containsExactly(2L, queued.get(1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void keepingThePartPassesOverOnlyWhatARowThatIsAheadCannotTake(int seed) {
+    Run run = new Run(seed);
+    run.drain();
+    PaperDatabase database = run.shards.database;
+    String entity = ENTITIES.get(0);
+    database.refusesUpdates = true;
+    long below = update(run, entity, 1).get(0);
+    long foreign = run.lapsedToken(entity);
+    List<Long> above = update(run, entity, 3);
+    database.rows.put(entity, database.row(entity).toBuilder().setToken(foreign).build());
+    database.history.clear();
+    database.refusesUpdates = false;
+    run.pass(seed % 2 == 0 ? 0 : 5_000);
+
+    assertThat(reconcile(run, Step.KEEP_PART, entity, Reason.CONFLICT).getStanding())
+        .as("Standing under another reason")
+        .isEqualTo(Standing.AHEAD);
+    reconcile(run, Step.KEEP_PART, entity, Reason.DATABASE_AHEAD);
+    run.drain();
+
+    assertThat(tokensOf(entity, database.history))
+        .as("Updates after a foreign token")
+        .isEqualTo(above);
+    assertThat(losses(run))
+        .singleElement()
+        .extracting(Loss::getCause, Loss::getUpdates, Loss::getThrough)
+        .containsExactly(Loss.Cause.PASSED_OVER, 1L, below);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anUpdateWhoseTokenTheDatabaseHadFromElsewhereIsListed(int seed) {
+    Run run = new Run(seed);
+    run.drain();
+    PaperDatabase database = run.shards.database;
+    String entity = ENTITIES.get(0);
+    long taken = run.lapsedToken(entity) + 1;
+    database.rows.put(entity, database.row(entity).toBuilder().setToken(taken).build());
+
+    assertThat(update(run, entity, 1)).containsExactly(taken);
+    run.drain();
+
+    assertThat(losses(run))
+        .as("Losses after a taken token")
+        .extracting(Loss::getCause, Loss::getThrough)
+        .containsExactly(tuple(Loss.Cause.TOKEN_TAKEN, taken));
+  }
+
+  /** Returns the new updates' tokens. */
+  private static List<Long> update(Run run, String entity, int times) {
+    int before = run.saved.get(entity).size();
+    for (int i = 1; i <= times; i++) {
+      while (run.saved.get(entity).size() < before + i) {
+        run.update(entity);
+        run.pass(1_000);
+      }
+    }
+    return run.saved.get(entity).stream().skip(before).toList();
+  }
+
+  private static ComparedEntity reconcile(Run run, Step step, String entity, Reason reason) {
+    ReconcileRequest request =
+        ReconcileRequest.newBuilder()
+            .setDatabase(DATABASE)
+            .setStep(step)
+            .addEntities(Decision.newBuilder().setEntity(entity))
+            .addReasons(reason)
+            .build();
+    return ask(run, KeyHash.of(entity), it -> it.reconcile(request)).getEntities(0);
+  }
+
+  private static List<Loss> losses(Run run) {
+    List<Loss> losses = new ArrayList<>();
+    for (long hash = 0; hash < KeyHash.SPACE; ) {
+      ListLossesRequest request =
+          ListLossesRequest.newBuilder().setDatabase(DATABASE).setFromHash(hash).build();
+      LossPage page = ask(run, hash, it -> it.losses(request));
+      losses.addAll(page.getLossesList());
+      hash = page.getNextHash();
+    }
+    return losses;
+  }
+
+  private static <T> T ask(Run run, long hash, Function<Comparer, CompletableFuture<T>> call) {
+    CompletableFuture<T> answer = call.apply(run.shards.comparerFor(hash));
+    run.until(answer::isDone);
+    return answer.join();
+  }
+
+  private static boolean isListed(String entity, long token, List<Loss> losses) {
+    return losses.stream()
+        .anyMatch(
+            it ->
+                it.getEntity().equals(entity) && it.getAfter() < token && token <= it.getThrough());
+  }
+
+  private static List<Long> tokensOf(String entity, List<Write> writes) {
+    return writes.stream()
+        .filter(it -> it.getEntity().equals(entity))
+        .map(Write::getToken)
+        .toList();
+  }
+}
