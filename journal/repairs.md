@@ -47,7 +47,15 @@ The leader now logs the grant's token as a decision before the commit, and no re
 
 ## Measured
 
-MEASURED
+One run of each case, on four cores of a machine whose load average was 40 to 110, so only the counts mean much.
+
+| case | result |
+| --- | --- |
+| A2: a backup is restored in each way of writing and in a stand-in, with and without a pause | In all eight, the 100 queued updates arrived once and in order, and exactly the 200 lost ones were listed. The earlier version kept 20 of 100 |
+| L1: a failover under load, and a resync that is killed once | 96 charges were missing, all of them taken by the failover, and exactly those were listed |
+| L2: 3,300 entities ahead in two databases, beside live updates, each command killed once | The second runs settled 3,133 entities in 30 s by keeping the parts, and 2,800 in 13 s by keeping the rows. All 13,880 charges were booked once |
+
+`RepairTest` holds seeded shards to the same rule, through elections and splits: every acknowledged update arrives or is listed, and none is listed that the database did not lose.
 
 ## Left open
 
