@@ -1,23 +1,25 @@
-"""A cluster of one node that commit cffc0f2 founds, and that this version then takes over."""
+"""A cluster, by default of one node, that an earlier commit founds, and that this version then takes over."""
 from lib.blackbox import *
 
 
-def earlier_jars():
-    built = subprocess.run(["lab/harness/earlier-build", "cffc0f2"], capture_output=True, text=True)
-    need(built.returncode == 0, f"commit cffc0f2 could not be built: {built.stderr.strip()[-160:]}")
+def earlier_jars(commit: str = "cffc0f2") -> str:
+    built = subprocess.run(["lab/harness/earlier-build", commit], capture_output=True, text=True)
+    need(built.returncode == 0, f"commit {commit} could not be built: {built.stderr.strip()[-160:]}")
     return built.stdout.strip()
 
 
 class EarlierCluster(Cluster):
+    commit = "cffc0f2"
+
     def __enter__(self):
-        self.earlier("cluster", "up", "--dir", self.dir, "--databases", self.databases, "--port", PORT, "--nodes", 1, "--shards", 1)
+        self.earlier("cluster", "up", "--dir", self.dir, "--databases", self.databases, "--port", PORT, *(self.options or ("--nodes", 1, "--shards", 1)))
         self.urls = {n["name"]: urlsplit(n["url"]).netloc for n in self.layout()["nodes"]}
         self.nodes = list(self.urls)
         return self
 
     def earlier(self, *args):
         with tempfile.TemporaryFile("w+") as out:
-            code = subprocess.run(["java", "io.fencepost.cli.Main", *map(str, args)], stdout=out, stderr=out, env={**os.environ, "CLASSPATH": f"{earlier_jars()}/*"}).returncode
+            code = subprocess.run(["java", "io.fencepost.cli.Main", *map(str, args)], stdout=out, stderr=out, env={**os.environ, "CLASSPATH": f"{earlier_jars(self.commit)}/*"}).returncode
             out.seek(0)
             need(code == 0, f"the earlier fencepost {args[0]} exited {code}: {out.read().strip()[-300:]}")
 

@@ -1,13 +1,17 @@
 package io.fencepost.cli;
 
+import io.fencepost.client.Fencepost;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckRequest;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.targets.DatabaseSpec;
+import io.fencepost.targets.jdbc.AdoptedColumns;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -24,12 +28,13 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:Every shard has the change.",
-      "1:It was refused, or some shard is still to take it up."
+      "1:It was refused, some shard is still to take it up, or some entity's columns were not adopted."
     },
     footerHeading = "%nExamples:%n",
     footer = {
       "  fencepost database set lab jdbc:postgresql://new-lab-db/lab",
-      "  fencepost database set lab --connections 8"
+      "  fencepost database set lab --connections 8",
+      "  fencepost database set lab --options with-allergy.json --adopt-columns allergy"
     })
 final class DatabaseSetCommand implements Callable<Integer> {
   @Mixin private Endpoints endpoints;
@@ -58,13 +63,22 @@ final class DatabaseSetCommand implements Callable<Integer> {
   @Option(names = "--force", description = "Changes it even if the check finds a problem.")
   private boolean force;
 
-  // It lets a column in use be mapped. It is off because the next update erases that column. Give
+  @Option(
+      names = "--adopt-columns",
+      paramLabel = "COLUMN",
+      split = ",",
+      description =
+          "Brings the values of these mapped columns into the parts, while updates go on.")
+  private List<String> adoptColumns = List.of();
+
+  // It lets a column in use be mapped. It is off because updates are then parked wherever that
+  // column holds what the part lacks. Give
   // it if the column was renamed, or its values are in the parts. No gain was measured. See
   // journal/bugs/D2-new-mapped-column-is-erased.md.
   @Option(
       names = "--overwrite-columns",
       description =
-          "Consents to the loss of whatever newly mapped columns hold and the parts lack. --force does not.")
+          "Maps columns that hold values without adopting them. A resync erases what the parts lack. --force does not.")
   private boolean overwriteColumns;
 
   // It lets a move go ahead beside a silent server. It is off because only that server can show the
@@ -77,7 +91,7 @@ final class DatabaseSetCommand implements Callable<Integer> {
   private boolean separateTable;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     try (DatabaseList list = new DatabaseList(endpoints)) {
       Charter charter = list.charter();
       Database before = DatabaseList.named(name, charter);
@@ -85,7 +99,10 @@ final class DatabaseSetCommand implements Callable<Integer> {
           options.appliedTo(
               before.toBuilder()
                   .setAddress(address == null ? before.getAddress() : address)
-                  .setClosed(before.getClosed() && !reopen));
+                  .setClosed(before.getClosed() && !reopen)
+                  .clearAdoptingColumns()
+                  .addAllAdoptingColumns(adoptColumns));
+      AdoptedColumns adopted = new AdoptedColumns(after.getJdbc().getColumns(), adoptColumns);
       PlacementChange.Builder wish = PlacementChange.newBuilder().setReplaceDatabase(after);
       DatabaseList.foresee(charter, wish);
       boolean connectsAnew =
@@ -102,12 +119,38 @@ final class DatabaseSetCommand implements Callable<Integer> {
         System.err.printf(
             "Its tokens must have moved with it. `fencepost database verify %s` tells.%n", name);
       }
+      if (!adoptColumns.isEmpty()) {
+        adopt(list, adopted);
+      }
     }
     return ExitCode.OK;
   }
 
+  private void adopt(DatabaseList list, AdoptedColumns columns)
+      throws InterruptedException, ExecutionException {
+    ColumnAdoption.Result result;
+    try (Fencepost client = Fencepost.connect(String.join(",", endpoints.addresses()));
+        ComparisonCalls calls = new ComparisonCalls(endpoints)) {
+      result = new ColumnAdoption(client, calls, name, columns).run();
+    }
+    list.update(name, Database.Builder::clearAdoptingColumns);
+    System.err.printf("Parts that have taken their rows' values: %d.%n", result.adopted());
+    if (!result.left().isEmpty()) {
+      TextTable table = new TextTable("ENTITY", "WHY IT WAS LEFT");
+      result.left().forEach(table::add);
+      System.out.print(table);
+      throw new IllegalStateException(
+          "%d entities were left as they are. Run this again, or see `fencepost database reconcile --help`."
+              .formatted(result.left().size()));
+    }
+  }
+
   private void check(Charter charter, Database before, Database after) throws InterruptedException {
-    List<String> atRisk = overwriteColumns ? List.of() : DatabaseSpec.newlyMapped(before, after);
+    List<String> atRisk =
+        new ArrayList<>(overwriteColumns ? List.of() : DatabaseSpec.newlyMapped(before, after));
+    // An update would take a column that only gets another field for its own, and clear it.
+    atRisk.removeIf(
+        it -> adoptColumns.contains(it) && !before.getJdbc().getColumns().containsFields(it));
     DatabaseCheckRequest request =
         DatabaseCheckRequest.newBuilder().setDatabase(after).addAllNewlyMapped(atRisk).build();
     boolean passed = checks.pass(charter, request);

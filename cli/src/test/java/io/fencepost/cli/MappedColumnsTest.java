@@ -63,7 +63,32 @@ final class MappedColumnsTest {
       server.execute("UPDATE patients SET photo = x'ffd8ffe1' WHERE id = 41");
       assertThat(run("database", "verify", "clinic").out())
           .containsPattern("patient/41 +different");
+
+      aChangedAndANewColumnAreAdoptedWithTheParkedUpdate(server);
     }
+  }
+
+  private void aChangedAndANewColumnAreAdoptedWithTheParkedUpdate(DatabaseServer server)
+      throws Exception {
+    cluster.connect().patch("patient/41", Patch.create().increment("clinic", "/visits", 1));
+    eventually()
+        .until(() -> cluster.status().alarms().toString().contains("someone else has changed"));
+    assertThat(run("database", "parked", "clinic").out())
+        .containsPattern("patient/41 +ROW_CHANGED");
+    server.execute("ALTER TABLE patients ADD allergy text DEFAULT 'nuts'");
+    Path wider =
+        Files.writeString(
+            folder.resolve("wider.json"),
+            MAPPING.replace("{\"photo\"", "{\"allergy\": \"allergy\", \"photo\""));
+
+    run("database", "set", "clinic", "--options", wider, "--adopt-columns", "allergy,photo")
+        .assertSucceeded();
+
+    cluster.connect().patch("patient/41", Patch.create().increment("clinic", "/visits", 1));
+    String row = "SELECT concat_ws(' ', hex(photo), allergy, visits) FROM patients WHERE id = 41";
+    eventually().until(() -> text(server, row).equals("FFD8FFE1 nuts 3"));
+    assertThat(cluster.connect().get("patient/0").part("clinic").orElseThrow()).contains("nuts");
+    run("database", "verify", "clinic").assertSucceeded();
   }
 
   private static String text(DatabaseServer server, String query) throws SQLException {

@@ -235,7 +235,7 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
         ? Findings.good(Findings.NEW_COLUMNS, "What is newly mapped holds no values yet.")
         : Findings.problem(
             Findings.NEW_COLUMNS,
-            "Rows hold values in %s that the parts did not begin from. An update or a resync would erase them, and an import would not adopt them. See \"Changing a mapping\" in docs/databases.md."
+            "Rows hold values in %s that the parts did not begin from. Updates would be parked, and a resync would erase them. Give `database set` --adopt-columns, or see \"Changing a mapping\" in docs/databases.md."
                 .formatted(String.join(", ", inUse)));
   }
 

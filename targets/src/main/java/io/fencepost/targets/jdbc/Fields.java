@@ -35,7 +35,7 @@ final class Fields {
   /**
    * What one field may put in front of itself in arrays. A larger number is a code, and no index.
    */
-  private static final int MAX_NULLS = 1_000;
+  static final int MAX_NULLS = 1_000;
 
   private Fields() {}
 
@@ -116,6 +116,11 @@ final class Fields {
   private static JsonNode containerIn(JsonNode text) {
     JsonNode json = JsonText.fieldOf(text.asText());
     return json.isContainerNode() && json.toString().equals(text.asText()) ? json : text;
+  }
+
+  /** Changes the parent, and returns what stands in its place. An absent value is null. */
+  static JsonNode with(JsonNode parent, JsonPointer path, JsonNode value) {
+    return with(parent, path, value.isMissingNode() ? NullNode.getInstance() : value, MAX_NULLS);
   }
 
   private static JsonNode with(JsonNode parent, JsonPointer path, JsonNode value, int mostNulls) {

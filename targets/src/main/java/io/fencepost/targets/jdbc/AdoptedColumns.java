@@ -1,0 +1,97 @@
+package io.fencepost.targets.jdbc;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.protocol.ColumnMapping;
+import io.fencepost.protocol.ComparedEntity;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Brings the values of some of a row's columns into its part, and leaves the rest of the part. */
+public final class AdoptedColumns {
+  private final Map<String, JsonPointer> fields = new TreeMap<>();
+
+  /**
+   * @throws IllegalArgumentException unless the columns are mapped
+   */
+  public AdoptedColumns(ColumnMapping mapping, List<String> columns) {
+    for (String column : columns) {
+      checkArgument(
+          mapping.containsFields(column),
+          "Only a mapped column can be adopted, and '%s' is none. Map it with --options.",
+          column);
+      fields.put(column, Fields.pointer(mapping.getFieldsOrThrow(column)));
+    }
+  }
+
+  /**
+   * A column's value is taken if the part has none, or if someone has changed the column since it
+   * was given the part's.
+   *
+   * @param found its row must have had all of the entity's updates
+   * @return empty if there is nothing to take
+   * @throws IllegalArgumentException if only an operator can tell what is right. It quotes no data
+   */
+  public Optional<String> partWithRow(ComparedEntity found) {
+    checkArgument(found.getMessage().isEmpty(), "%s", found.getMessage());
+    if (found.getPart().isEmpty() || found.getRow().isEmpty()) {
+      checkArgument(
+          found.getPart().equals(found.getRow()), "Either its part or its row is deleted.");
+      return Optional.empty();
+    }
+    JsonNode row = parse(found.getRow().toStringUtf8());
+    JsonNode part = parse(found.getPart().toStringUtf8());
+    boolean hasTaken = false;
+    for (Map.Entry<String, JsonPointer> each : fields.entrySet()) {
+      JsonPointer field = each.getValue();
+      JsonNode theirs = row.at(field);
+      if (found.getChangedColumnsList().contains(each.getKey())
+          || isAbsent(part.at(field)) && !isAbsent(theirs)) {
+        checkArgument(
+            hasPlaceFor(part, field) && !(field.matches() && isAbsent(theirs)),
+            "Its part has no place for the value of %s.",
+            each.getKey());
+        part = Fields.with(part, field, theirs);
+        hasTaken = true;
+      } else {
+        checkArgument(
+            isAbsent(theirs)
+                || JsonText.same(part.at(field), theirs)
+                || found.getStanding() != ComparedEntity.Standing.DIFFERENT,
+            "Its part and its row each have a value for %s.",
+            each.getKey());
+      }
+    }
+    return hasTaken ? Optional.of(part.toString()) : Optional.empty();
+  }
+
+  private static boolean isAbsent(JsonNode field) {
+    return field.isMissingNode() || field.isNull();
+  }
+
+  /** Whether the field can be set without replacing a value on the way to it. */
+  private static boolean hasPlaceFor(JsonNode parent, JsonPointer field) {
+    if (field.matches() || isAbsent(parent)) {
+      return true;
+    }
+    if (parent.isArray()) {
+      int index = field.getMatchingIndex();
+      return index >= 0
+          && index <= Fields.MAX_NULLS
+          && hasPlaceFor(parent.path(index), field.tail());
+    }
+    return parent.isObject() && hasPlaceFor(parent.path(field.getMatchingProperty()), field.tail());
+  }
+
+  private static JsonNode parse(String json) {
+    try {
+      return Fields.parse(json);
+    } catch (RejectedValue unreadable) {
+      throw new IllegalArgumentException(unreadable.getMessage(), unreadable);
+    }
+  }
+}
