@@ -186,9 +186,10 @@ final class ImportCommandTest {
     try (DatabaseServer server =
         DatabaseServer.start(DatabaseServer.Kind.POSTGRES, folder.resolve("server"))) {
       server.execute(
-          "CREATE TABLE patients (id bigint UNIQUE, name text, visits int)",
-          "INSERT INTO patients VALUES (NULL, 'Al', 1)");
-      Path mapping = Files.writeString(folder.resolve("gate.json"), MAPPING);
+          "CREATE TABLE arrivals (id bigint UNIQUE, name text, visits int)",
+          "INSERT INTO arrivals VALUES (NULL, 'Al', 1)");
+      Path mapping =
+          Files.writeString(folder.resolve("gate.json"), MAPPING.replace("patients", "arrivals"));
       run("database", "add", "gate", server.url(), "--options", mapping, "--import")
           .assertSucceeded();
       try {
@@ -196,7 +197,7 @@ final class ImportCommandTest {
         assertThat(first.out()).as("The row without a key").contains("key is NULL");
         assertThat(first.exitCode()).isOne();
 
-        server.execute("UPDATE patients SET id = 0");
+        server.execute("UPDATE arrivals SET id = 0");
         run("import", "gate").assertSucceeded();
         assertThat(cluster.connect().get("patient/0").part("gate")).isPresent();
       } finally {

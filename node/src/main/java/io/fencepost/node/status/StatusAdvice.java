@@ -126,7 +126,7 @@ final class StatusAdvice {
 
   void fenceIsForeign(String database) {
     alarms.add(
-        "The fence of %s belongs to another database or cluster, so its updates are kept for it. Give it another address or fence_table, or see `fencepost database take-over --help`."
+        "The fence of %s belongs to another database or cluster, so its updates are kept for it. See `fencepost database take-over --help`."
             .formatted(database));
   }
 
