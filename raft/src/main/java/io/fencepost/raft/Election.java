@@ -32,10 +32,6 @@ final class Election {
     standsAside = aside;
   }
 
-  boolean mayTakeOver() {
-    return mayStand() && !standsAside;
-  }
-
   /** Rule pre_vote_for_strangers: its own configuration may be out of date, so it is not asked. */
   void answer(NodeId from, PreVote request, boolean hasLeader) {
     boolean granted = !hasLeader && request.term() == store.term() && mayElect(request.last());
@@ -113,7 +109,7 @@ final class Election {
     return timer.nanosLeft(nowNanos);
   }
 
-  private boolean mayStand() {
+  boolean mayStand() {
     return store.members().isVoter(store.self) && guard.accepts(store.last());
   }
 

@@ -148,16 +148,20 @@ final class Guard {
       return Finding.NOTHING;
     }
     RaftSettings settings = store.settings;
-    boolean due =
-        inquiry.tick(floor == null ? settings.retryNanos() : settings.reviewNanos(), nowNanos);
-    return inquiry.takeNews() ? consider(survey(), due) : Finding.NOTHING;
+    inquiry.tick(floor == null ? settings.retryNanos() : settings.reviewNanos(), nowNanos);
+    return inquiry.takeNews() ? consider(survey()) : Finding.NOTHING;
   }
 
   long nanosLeft(long nowNanos) {
     return inquiry.nanosLeft(nowNanos);
   }
 
-  Survey survey() {
+  /** The answers so far, if it still needs some. */
+  @Nullable Survey unfinishedSurvey() {
+    return !isSound() && inquiry.isOpen() ? survey() : null;
+  }
+
+  private Survey survey() {
     return inquiry.survey(ownAnswer(0), idleBefore);
   }
 
@@ -165,9 +169,9 @@ final class Guard {
     return floor == null && marks == Marks.ASKED;
   }
 
-  private Finding consider(Survey survey, boolean overdue) {
+  private Finding consider(Survey survey) {
     // An answer that has yet to come may name it again, and save it from a needless copy.
-    if (survey.showsRemovalOf(store.self) && (overdue || survey.unheard().isEmpty())) {
+    if (survey.showsRemovalOf(store.self) && inquiry.hasHeardAllAlive(survey.unheard())) {
       withdraw();
       store.bury(survey.settled());
       return Finding.REMOVAL;

@@ -49,6 +49,10 @@ final class Inquiry {
     }
   }
 
+  boolean isOpen() {
+    return open;
+  }
+
   void hint(NodeId node) {
     hasNews |= !node.equals(store.self) && hints.add(node);
   }
@@ -75,11 +79,8 @@ final class Inquiry {
     hasNews = true;
   }
 
-  /**
-   * Returns whether it is time to ask again. That goes to those who have answered too, since what
-   * made the asker wait may be over.
-   */
-  boolean tick(long everyNanos, long nowNanos) {
+  /** Asks again those who have answered too, since what made the asker wait may be over. */
+  void tick(long everyNanos, long nowNanos) {
     boolean due = timer.fires(true, everyNanos, nowNanos);
     if (due && !open) {
       beginRound();
@@ -87,7 +88,10 @@ final class Inquiry {
       asked.clear();
       hasNews = true;
     }
-    return due;
+  }
+
+  boolean hasHeardAllAlive(Set<NodeId> unheard) {
+    return !answers.isEmpty() && unheard.stream().noneMatch(store.host::isAlive);
   }
 
   boolean takeNews() {

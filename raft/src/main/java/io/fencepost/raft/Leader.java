@@ -31,7 +31,7 @@ final class Leader {
   private final Timer handOverLimit = new Timer();
   private final long firstIndex;
   private long unusedAttempt;
-  private long storedIndex;
+
   private long syncedIndex;
   private boolean serving;
   private @Nullable Goal goal;
@@ -140,7 +140,7 @@ final class Leader {
       confirmationStall.stop();
     }
     changeMembers();
-    countOwnSync();
+
     followers.values().forEach(progress -> progress.tick(nowNanos));
     return store.members().isQuorum(this::isAlive) && !isStalled(nowNanos) && !handOver(nowNanos);
   }
@@ -156,18 +156,12 @@ final class Leader {
   }
 
   private void append(ByteString command, @Nullable Members members) {
-    store.append(new Entry(new Position(store.term(), store.last().index() + 1), command, members));
+    long index = store.last().index() + 1;
+    store.append(new Entry(new Position(store.term(), index), command, members));
+    // Its own copy counts like a follower's: once it is synced.
+    store.onceSynced(() -> syncedIndex = index);
     if (members != null) {
       trackMembers();
-    }
-  }
-
-  /** Its own copy counts like a follower's: once it is synced. */
-  private void countOwnSync() {
-    long index = store.last().index();
-    if (index > storedIndex) {
-      storedIndex = index;
-      store.onceSynced(() -> syncedIndex = index);
     }
   }
 
@@ -202,7 +196,6 @@ final class Leader {
       next.voters().stream().filter(this::isReady).forEach(this::handOverTo);
     } else if (next != now) {
       append(ByteString.EMPTY, next);
-      commit();
     }
   }
 
@@ -225,7 +218,8 @@ final class Leader {
 
   private boolean isStalled(long nowNanos) {
     long limit = patience.stretch(store.settings.stallNanos());
-    boolean commits = commitStall.fires(store.commitIndex() < storedIndex, limit, nowNanos);
+    boolean commits =
+        commitStall.fires(store.commitIndex() < store.last().index(), limit, nowNanos);
     boolean checks = confirmationStall.fires(confirmations.isWaiting(), limit, nowNanos);
     if (commits || checks) {
       patience.failed(nowNanos);

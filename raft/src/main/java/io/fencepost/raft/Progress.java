@@ -29,7 +29,7 @@ final class Progress {
   private final NodeId peer;
   private final Timer retry = new Timer();
   private final ArrayDeque<Sent> window = new ArrayDeque<>();
-  private State state = State.PROBING;
+  private State state = State.STREAMING;
   private long attempt;
   private long windowBytes;
   private long nextIndex;
@@ -40,6 +40,8 @@ final class Progress {
   private boolean hasSentAll;
 
   /**
+   * Begins with the guess that the follower is up to date, which saves a new leader a round trip.
+   *
    * @param attempt above that of any message which this peer was sent in this term
    */
   Progress(Store store, NodeId peer, long nextIndex, long attempt) {

@@ -265,14 +265,14 @@ public final class RaftReplica {
     }
   }
 
-  /** While it stands aside, it lets the others stand first, and accepts no transfer. */
+  /** While it stands aside, it lets the others stand first. It still accepts a transfer. */
   public void standAside(boolean aside) {
     election.standAside(aside);
   }
 
   /** Stands at once, with no pre-vote, as a new shard's chosen leader does. */
   public void stand() {
-    if (takesPart() && !hasLeader() && election.mayTakeOver()) {
+    if (takesPart() && !hasLeader() && election.mayStand()) {
       become(Role.CANDIDATE);
       election.beginVote();
     }
@@ -283,7 +283,7 @@ public final class RaftReplica {
   }
 
   public ReplicaStatus status() {
-    Survey survey = role == Role.RECOVERING ? guard.survey() : null;
+    Survey survey = guard.unfinishedSurvey();
     return new ReplicaStatus(
         role,
         store.term(),

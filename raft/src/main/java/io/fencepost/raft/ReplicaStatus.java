@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What an operator, or placement, may want to know of a replica.
  *
  * @param sound whether it holds all that it may have promised before it started
- * @param waitingFor the nodes that it must hear, if it is recovering
+ * @param waitingFor the nodes that it must hear, to learn or to review its floor
  * @param lostDisks the voters whose lost disks may have taken an update along, if that is why it
  *     waits. Only their return, or an override, ends that.
  */

@@ -62,6 +62,9 @@ final class Segment {
    * sync or with a failed one. Returns the highest number among them, or 0.
    */
   long restoreSlots() throws IOException {
+    if (file.size() <= firstOffset()) {
+      return 0; // It was cut short within the slots, and the older alone would pass for the end.
+    }
     long highest = 0;
     for (int slot = 0; slot < 2; slot++) {
       Batch copy = Batch.decode(stamp, read((long) slot * slotBytes, slotBytes), 0);

@@ -4,10 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.fencepost.harness.timeline.Timeline;
+import io.fencepost.raft.Message.Accepted;
+import io.fencepost.raft.Message.Answer;
+import io.fencepost.raft.Message.Append;
+import io.fencepost.raft.Message.Check;
+import io.fencepost.raft.Message.Checked;
+import io.fencepost.raft.Message.Offer;
+import io.fencepost.raft.Message.PreVote;
+import io.fencepost.raft.Message.PreVoted;
+import io.fencepost.raft.Message.Rejected;
+import io.fencepost.raft.Message.VoteRequest;
+import io.fencepost.raft.Message.Voted;
 import io.fencepost.raft.Role;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +27,19 @@ import java.util.Set;
 /** Overlapping faults, at random. Each seed leaves some kinds out, so that the others go deeper. */
 final class Faults {
   static final long LONGEST_MICROS = 1_500 * Timeline.MILLISECOND;
+
+  private static final List<Class<?>> RAFT_MESSAGES =
+      List.of(
+          Append.class,
+          Accepted.class,
+          Rejected.class,
+          Offer.class,
+          Check.class,
+          Checked.class,
+          PreVote.class,
+          PreVoted.class,
+          VoteRequest.class,
+          Voted.class);
 
   private final Site site;
   private final Timeline timeline;
@@ -57,6 +82,14 @@ final class Faults {
         ifAllAreWhole(this::putBackOldDisk),
         unlessAnyIsLost(this::putBackOldDisk),
         unlessAnyIsLost(this::revert));
+    addSome(
+        this::filter,
+        this::filter,
+        this::filter,
+        this::forceElection,
+        this::forceElection,
+        this::depose);
+    addSome(unlessAnyIsLost(() -> forgetSoon(victim())));
     if (site.mayRot) {
       addSome(ifAllAreWhole(this::rot), ifAllAreWhole(this::rot));
     }
@@ -71,6 +104,8 @@ final class Faults {
         kinds.add(this::override);
       }
     }
+    double ambushes = timeline.oneOf(0, 5, 25) / 100.0;
+    site.atDelicateMoment = machine -> ambush(machine, ambushes);
     double mishaps = timeline.oneOf(0, 1, 5, 20) / 100.0;
     site.wires.setMishaps(mishaps);
     timeline.setLateness(mishaps / 2);
@@ -116,16 +151,89 @@ final class Faults {
           if (!over) {
             if (timeline.chance(0.3)) {
               Machine machine = timeline.pick(site.machines);
-              if (machine.isUp()) {
-                backups
-                    .computeIfAbsent(machine, unused -> new ArrayList<>())
-                    .add(machine.volume.copy());
-              }
+              backUp(machine);
             }
             timeline.pick(kinds).run();
             strikeLater();
           }
         });
+  }
+
+  private void ambush(Machine machine, double probability) {
+    if (!over && timeline.chance(probability)) {
+      if (timeline.chance(0.3)) {
+        unlessAnyIsLost(() -> forgetSoon(machine)).run();
+      }
+      unlessOverAfter(timeline.anyMagnitude(1, 20_000), () -> timeline.pick(kinds).run());
+    }
+  }
+
+  private void unlessOverAfter(long micros, Runnable fault) {
+    timeline.after(
+        micros,
+        () -> {
+          if (!over) {
+            fault.run();
+          }
+        });
+  }
+
+  private Volume backUp(Machine machine) {
+    Volume copy = machine.volume.copy();
+    backups.computeIfAbsent(machine, unused -> new ArrayList<>()).add(copy);
+    return copy;
+  }
+
+  /** The machine will forget just what it promises next. */
+  private void forgetSoon(Machine machine) {
+    Volume copy = backUp(machine);
+    unlessOverAfter(
+        timeline.anyMagnitude(5_000, 400_000),
+        unlessAnyIsLost(
+            () -> {
+              if (mayGoBack(machine) && requireNonNull(backups.get(machine)).contains(copy)) {
+                machine.cutPower();
+                goBack(machine, copy);
+                site.startLater(machine, timeline.anyMagnitude(100, 5_000));
+              }
+            }));
+  }
+
+  private void filter() {
+    Set<Class<?>> chosen = new HashSet<>();
+    double share = timeline.oneOf(20, 50, 80) / 100.0;
+    for (Class<?> kind : RAFT_MESSAGES) {
+      if (timeline.chance(share)) {
+        chosen.add(kind);
+      }
+    }
+    if (timeline.chance(0.1)) {
+      chosen.add(Answer.class);
+    }
+    site.wires.filter(victim(), chosen, timeline.chance(0.5), aWhile());
+  }
+
+  /** As if it had been handed the lead. */
+  private void forceElection() {
+    Machine machine = timeline.pick(site.machines);
+    machine.later(
+        1,
+        () ->
+            machine.forEachHost(
+                host -> {
+                  site.machines.forEach(peer -> host.replica.peerLeads(peer.id, 0));
+                  host.replica.stand();
+                }));
+  }
+
+  /** A leader or candidate hears nothing of the election that follows, but answers the guard. */
+  private void depose() {
+    site.wires.filter(victim(), Set.copyOf(RAFT_MESSAGES), timeline.chance(0.5), aWhile());
+    forceElection();
+    if (timeline.chance(0.5)) {
+      forgetSoon(timeline.pick(placement.inService()));
+    }
+    unlessOverAfter(aWhile() / 2, this::filter);
   }
 
   private void cutOff() {
@@ -197,7 +305,7 @@ final class Faults {
   private void putBackOldDisk() {
     Machine machine = victim();
     if (mayGoBack(machine)) {
-      restart(machine, () -> goBack(machine));
+      restart(machine, () -> goBack(machine, anyBackupOf(machine)));
     }
   }
 
@@ -206,7 +314,7 @@ final class Faults {
     Machine machine = victim();
     if (mayGoBack(machine)) {
       machine.cutPower();
-      goBack(machine);
+      goBack(machine, anyBackupOf(machine));
       machine.reverted = true;
       site.startLater(machine, 1);
     }
@@ -226,9 +334,13 @@ final class Faults {
                     Sets.difference(history.stale, Set.of(machine.id)).size() < mostOldDisks);
   }
 
-  private void goBack(Machine machine) {
+  private Volume anyBackupOf(Machine machine) {
+    return timeline.pick(requireNonNull(backups.get(machine)));
+  }
+
+  private void goBack(Machine machine, Volume backup) {
     timeline.tell(() -> machine + " gets an old disk");
-    machine.volume = timeline.pick(requireNonNull(backups.get(machine))).copy();
+    machine.volume = backup.copy();
     for (History history : site.shards) {
       history.stale.add(machine.id);
       timeline.saw(history.stale.size() > 1 ? RaftSighting.TWO_OLD_DISKS : RaftSighting.OLD_DISK);

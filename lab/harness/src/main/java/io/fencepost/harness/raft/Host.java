@@ -338,6 +338,7 @@ public final class Host implements RaftHost {
     }
     if (entry.members() != null) {
       lastConfigurationIndex = entry.index();
+      site.atDelicateMoment.accept(machine);
     }
     beforeLast = last;
     last = entry.position();
@@ -359,6 +360,9 @@ public final class Host implements RaftHost {
         && recalled(next).isBehind(recalled(state))
         && next.loss() != null) {
       timeline.saw(RaftSighting.FLOOR_LOWERED);
+    }
+    if (next.vote() != null && !next.vote().equals(state.vote()) && role != Role.RECOVERING) {
+      site.atDelicateMoment.accept(machine);
     }
     state = next;
   }

@@ -24,6 +24,7 @@ public final class SimulatedDisk implements Disk {
   /** The names as they were synced, and after each change since. A power cut keeps any of them. */
   private final List<Map<String, Content>> namings = new ArrayList<>(List.of(Map.of()));
 
+  private int syncs;
   private int changesUntilFailure = Integer.MAX_VALUE;
 
   public SimulatedDisk(Timeline timeline) {
@@ -33,6 +34,10 @@ public final class SimulatedDisk implements Disk {
   /** That many more changes work. The next one does part of its job, and fails. */
   public void failAfter(int changes) {
     changesUntilFailure = changes;
+  }
+
+  public int syncs() {
+    return syncs;
   }
 
   public void mend() {
@@ -115,6 +120,7 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void syncFolder() throws IOException {
     failIfDue(() -> {});
+    syncs++;
     settleNames();
   }
 
@@ -171,6 +177,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void sync() throws IOException {
       failIfDue(() -> content.persist(timeline.oneOf(0, 50, 100) / 100.0));
+      syncs++;
       content.persist(1);
       content.durableSize = content.size;
     }

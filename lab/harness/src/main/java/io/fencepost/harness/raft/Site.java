@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -35,6 +36,10 @@ public final class Site {
   final Set<Machine> retired = new HashSet<>();
 
   boolean mayRot;
+
+  /** Is told when a machine votes, or appends a change of members. Faults do the most harm then. */
+  Consumer<Machine> atDelicateMoment = machine -> {};
+
   private final Map<NodeId, Machine> byId = new HashMap<>();
   private final Map<Long, History> histories = new HashMap<>();
 

@@ -2,9 +2,11 @@ package io.fencepost.harness.raft;
 
 import io.fencepost.harness.timeline.Timeline;
 import io.fencepost.raft.Envelope;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The network, and the beats by which each node tells which of its peers are alive. */
 public final class Wires {
@@ -18,9 +20,13 @@ public final class Wires {
     private int senderLife;
   }
 
+  /** Loses or delays some kinds of messages to and from one machine, but not its beats. */
+  private record Filter(Machine machine, Set<Class<?>> kinds, boolean delays, long endMicros) {}
+
   private final Site site;
   private final Timeline timeline;
   private final Map<Machine, Map<Machine, Wire>> wires = new HashMap<>();
+  private final List<Filter> filters = new ArrayList<>();
   private double mishaps;
   private long beats;
   private long sent;
@@ -57,6 +63,21 @@ public final class Wires {
     }
   }
 
+  void filter(Machine machine, Set<Class<?>> kinds, boolean delays, long micros) {
+    timeline.tell(
+        () ->
+            (delays ? "held up" : "lost")
+                + " at "
+                + machine
+                + " for "
+                + micros / Timeline.MILLISECOND
+                + " ms: "
+                + kinds.stream().map(Class::getSimpleName).sorted().toList());
+    Filter filter = new Filter(machine, kinds, delays, timeline.nowMicros() + micros);
+    filters.add(filter);
+    timeline.after(micros, () -> filters.remove(filter));
+  }
+
   long sent() {
     return sent;
   }
@@ -72,6 +93,16 @@ public final class Wires {
     Machine to = site.machine(envelope.to());
     if (from.reverted || timeline.chance(mishaps)) {
       return;
+    }
+    for (Filter filter : filters) {
+      if ((filter.machine == from || filter.machine == to)
+          && filter.kinds.contains(envelope.message().getClass())) {
+        if (filter.delays) {
+          deliver(
+              filter.endMicros - timeline.nowMicros() + timeline.delay(1_000), to, shard, envelope);
+        }
+        return;
+      }
     }
     if (wire(from, to).cuts == 0) {
       deliver(timeline.delay(site.conditions.wireMicros()), to, shard, envelope);
