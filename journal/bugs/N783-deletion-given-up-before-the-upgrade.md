@@ -6,7 +6,6 @@
 
 **Cause.** Commit cffc0f2 did not note such a key among the deleted ones. The database then looks just as it does for a row that the same version misread as a deletion (N241).
 
-**Still open.** No fix was built. Letting the update pass would let it overwrite a misread row, which loses data. Only the shard's list of given-up updates tells the two apart, and a write does not carry it.
-Nothing is lost: commit the part again, and give the rejected update up.
+**Fix.** Only the shard's list of given-up updates tells the two apart, so a write now says whether the update before it is on that list. A misread row is [parked as a changed one](../changed-rows.md).
 
-**Test.** The case N783, which is expected to fail.
+**Test.** `ReplacedPartTest.aPartThatWasGivenUpIsMarkedAsNoWitness`, and the case N783.

@@ -1,4 +1,4 @@
-# N789. An update that an earlier version gave up can hide a lost row (open)
+# N789. An update that an earlier version gave up can hide a lost row
 
 **How it showed.** Commit cffc0f2 gave up an entity's latest update. After the upgrade its table was emptied, and `verify` exited 0.
 
@@ -6,8 +6,7 @@
 
 **Cause.** That fix notes in each decision whether the database keeps a row. An earlier version's decision has no such note.
 
-**Still open.** No exact fix is possible. In one history the entity's first update is given up, and it never has a row. In the other its second is given up, and the row is lost later.
-Once the queue has let go of those updates, the record, the decision and the database have the same form in both. Calling both `different` would be wrong for the first, and a resync would then deliver what an operator gave up.
-The entity is still listed, as `given_up`. Its next update ends the doubt, and until then [`database remove` refuses](N882-remove-drops-a-given-up-part.md).
+**Fix.** What the database held under such a decision stays unknown. An entity whose first update was given up looks just like one whose row was lost. But there is a third answer besides passing it and calling it `different`:
+`verify` lists it as `unchecked` and does not exit 0, and a resync leaves it. Its next update or a `reconcile` ends that.
 
-**Test.** The case N789, which is expected to fail.
+**Test.** `ChangedRowTest.givingAnUpdateUpKeepsWhatTheRowShouldHold`, and the case N789. The case now demands `unchecked` where it demanded `different`, and its control still demands `different`.

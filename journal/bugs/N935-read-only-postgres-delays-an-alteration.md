@@ -1,4 +1,4 @@
-# N935. On PostgreSQL, a spell of read-only still parks the deletion of a longer key (open)
+# N935. On PostgreSQL, a spell of read-only still parks the deletion of a longer key
 
 **How it showed.** A key column was widened, and the server was read-only when the next deletion came. Within a minute of its being writable again, the deletion of a longer key was rejected as too long. Nothing was lost.
 
@@ -6,6 +6,6 @@
 
 **Cause.** That fix asks only MariaDB. PostgreSQL's refusal counts as a failed alteration of the deleted keys' table, after which a node rests for a minute.
 
-**Still open.** No fix was built. Taking no rest after SQLSTATE 25006 should do. Until then, `database retry` lets the deletion go on once that minute is over.
+**Fix.** SQLSTATE 25006 is an outage, and brings no rest.
 
-**Test.** The case N935, which is expected to fail.
+**Test.** `KeyColumnTest.theDeletedKeysFollowAsSoonAsAReadOnlyServerIsWritableAgain`, which now runs on both servers, the mutant `read-only-server-brings-a-rest`, and the case N935.

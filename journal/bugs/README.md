@@ -220,7 +220,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N785. A decision to keep the row never arrived](N785-keeping-the-row-never-arrives.md)
 - [N787. `verify` could not read a MariaDB that chains its transactions](N787-server-chains-its-transactions.md)
 - [N788. After an upgrade, imported rows with a `jsonb[]` took no update](N788-upgrade-parks-an-imported-array.md)
-- [N789. An update that an earlier version gave up can hide a lost row (open)](N789-earlier-give-up-hides-a-lost-row.md)
+- [N789. An update that an earlier version gave up can hide a lost row](N789-earlier-give-up-hides-a-lost-row.md)
 - [N790. A table with another type of key failed the check](N790-another-key-type-fails-the-check.md)
 - [N792. The lists of refused calls stayed in memory](N792-refused-lists-stay-in-memory.md)
 - [N820. A repeat without a row was stuck after the key column had changed its type](N820-repeat-without-a-row.md)
@@ -240,7 +240,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N880. A deletion that was given up still hid a lost row](N880-given-up-deletion-hides-a-lost-row.md)
 - [N881. A node ended a department's own PostgreSQL sessions](N881-departments-sessions-are-ended.md)
 - [N882. `database remove` dropped a part that a given-up update had left unchecked](N882-remove-drops-a-given-up-part.md)
-- [N883. An update that was given up can hide a row that has gone back (open)](N883-given-up-hides-an-old-row.md)
+- [N883. An update that was given up can hide a row that has gone back](N883-given-up-hides-an-old-row.md)
 - [N884. After an upgrade, what cffc0f2 had written to MariaDB was parked or respelled](N884-upgrade-parks-what-was-written-to-mariadb.md)
 - [N885. An import passed over rows when its keys got another order](N885-import-goes-on-in-another-order.md)
 - [N886. Resync runs `delete` for an entity that the backup has deleted already (open)](N886-resync-deletes-what-the-backup-lacks.md)
@@ -267,7 +267,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N932. Single updates waited for minutes behind a bulk job](N932-bulk-job-keeps-the-front.md)
 - [N933. A key column that was widened under `read_only` parked a later deletion](N933-read-only-server-delays-an-alteration.md)
 - [N934. During a slow catch-up, an entity's second update can wait behind the backlog (open)](N934-second-update-waits-for-the-backlog.md)
-- [N935. On PostgreSQL, a spell of read-only still parks the deletion of a longer key (open)](N935-read-only-postgres-delays-an-alteration.md)
+- [N935. On PostgreSQL, a spell of read-only still parks the deletion of a longer key](N935-read-only-postgres-delays-an-alteration.md)
 - [PR1. A leader that nobody could connect to kept its shard](PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](R1-stale-with-a-taken-token.md)
