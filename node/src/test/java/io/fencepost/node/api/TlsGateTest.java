@@ -43,7 +43,8 @@ class TlsGateTest {
   private static final byte[] PING = Frame.encode(List.of(Frame.hello(), Frame.empty(Frame.PING)));
   private static final String FOR_APPLICATIONS =
       "/fencepost.v1.Coordinator/.*|/v1/entities.*|/healthz|/readyz|/metrics|/openapi.yaml|/|/console/.*";
-  private static final String FOR_NODES_ALONE = "/fencepost.v1.Admin/(Share|Reshape)";
+  private static final String FOR_NODES_ALONE =
+      "/fencepost.v1.(Admin/Share|Admin/Reshape|Merge/Call)";
 
   private static final int HEAD_BYTES = 4096;
 

@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.collect.Lists;
 import io.fencepost.protocol.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,20 +54,27 @@ final class SecondTries {
     for (int place : blocked) {
       chains.computeIfAbsent(batch.get(place).getEntity(), entity -> new ArrayList<>()).add(place);
     }
-    List<Integer> firsts = chains.values().stream().map(chain -> chain.get(0)).toList();
-    List<List<Integer>> found = new ArrayList<>(List.of(blocked, firsts));
-    for (List<Integer> chain : chains.values()) {
+    List<List<Integer>> whole = List.copyOf(chains.values());
+    List<List<Integer>> firsts = Lists.transform(whole, chain -> chain.subList(0, 1));
+    List<List<Integer>> found = new ArrayList<>(List.of(blocked, together(firsts)));
+    for (List<Integer> chain : whole) {
       found.add(chain);
       for (int length = 2; length <= Math.min(chain.size(), LONGEST_PART_OF_A_CHAIN); length++) {
         found.add(chain.subList(0, length));
       }
     }
     for (int apart = 1; apart <= FARTHEST_PARTNER; apart++) {
-      for (int i = 0; i + apart < firsts.size(); i++) {
-        found.add(List.of(firsts.get(i), firsts.get(i + apart)));
-        found.add(firsts.subList(i, i + apart + 1));
+      for (int i = 0; i + apart < whole.size(); i++) {
+        for (List<List<Integer>> parts : List.of(firsts, whole)) {
+          found.add(together(List.of(parts.get(i), parts.get(i + apart))));
+          found.add(together(parts.subList(i, i + apart + 1)));
+        }
       }
     }
     return found;
+  }
+
+  private static List<Integer> together(List<List<Integer>> parts) {
+    return parts.stream().flatMap(List::stream).sorted().toList();
   }
 }

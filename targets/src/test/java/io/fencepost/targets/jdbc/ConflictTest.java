@@ -114,6 +114,16 @@ class ConflictTest extends OnEachServer {
             server.either(List.of("holder=3", "x=2", "y=1"), List.of("holder=3", "x=1", "y=2")));
   }
 
+  @Test
+  void deferralLetsASwapPassThatComesAfterAStepWhichNeverCould() {
+    Target target = connect(MAPPED);
+    offer(target, move("x", "1"), move("y", "2"), move("holder", "3"));
+    offer(target, move("x", "3"), move("late", "3"), move("x", "2"), move("y", "1"));
+    assertThat(beds())
+        .contains(server.either("x=2", "x=1"), server.either("y=1", "y=2"))
+        .hasSize(3);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 7})
   void anOutageThatEndsAtAnyMomentLeavesTheOrderAsItWas(int failingTransactions) {
