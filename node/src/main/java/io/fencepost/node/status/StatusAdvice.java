@@ -319,6 +319,12 @@ final class StatusAdvice {
               .formatted(
                   database.name(), firstNames(database, ParkedChain.Reason.REJECTED), advice));
     }
+    if (hasChain(database, ParkedChain.Reason.CONFLICT)) {
+      warnings.add(
+          "A unique or foreign key of %s refuses the updates of some entities, such as %s. They are parked, and go on by themselves once the rows in their way have changed.%s"
+              .formatted(
+                  database.name(), firstNames(database, ParkedChain.Reason.CONFLICT), advice));
+    }
     if (hasChain(database, ParkedChain.Reason.FAILING)) {
       warnings.add(
           "%s keeps failing to take the updates of some entities, such as %s. They are parked, and go on by themselves once it can.%s"
