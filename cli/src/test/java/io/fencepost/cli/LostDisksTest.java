@@ -98,7 +98,7 @@ class LostDisksTest {
 
   /** Nobody can tell this from a restart. With the third old too, tokens can even come again. */
   @Test
-  void afterSeveralOldDisksNoDatabaseDropsAnUpdateInSilence() throws Exception {
+  void oldDisksWaitForAnOverrideAndThenNoDatabaseDropsAnUpdateInSilence() throws Exception {
     LocalCluster nodes = cluster.processes();
     HttpNode http = new HttpNode(nodes.process("node-1"));
     nodes.kill(nodes.nodes());
@@ -113,9 +113,16 @@ class LostDisksTest {
     for (ClusterProcess node : nodes.nodes()) {
       cluster.restore(node.name());
     }
-    nodes.up();
+    nodes.nodes().forEach(node -> nodes.launch(node.name()));
 
-    // In this order, a reign that began at the same token gives a lower, an equal and a higher one.
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(cluster.status().alarms())
+                    .as("The alarms on old disks")
+                    .anyMatch(it -> it.contains("older than what records has seen")));
+    assertThat(http.get("first").response().statusCode()).isEqualTo(503);
+    eventually().untilAsserted(() -> run("nodes", "override-guard", "--yes").assertSucceeded());
     for (String entity : Lists.reverse(entities)) {
       eventually().untilAsserted(() -> http.increment(entity).ok());
     }

@@ -261,10 +261,6 @@ public final class Node implements Host, AutoCloseable {
     // Streams that opened meanwhile have been told of no leader.
     shards.leaders().forEach(server::announce);
     LOG.info("{} is a member of cluster {}", config.member().getName(), charter.getClusterId());
-    if (!founding && charter.getMembersCount() == 1) {
-      LOG.warn(
-          "This is the only node, so it cannot tell whether its data folder is an earlier copy. If it is, run `fencepost nodes override-guard --yes` before any client connects, and then `fencepost database verify` for each database.");
-    }
     Runnable close =
         () -> {
           placing.close();

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.Shard;
+import io.fencepost.core.marks.Marking;
 import io.fencepost.core.request.Call;
 import io.fencepost.node.health.Watchdog;
 import io.fencepost.node.replication.LogListener;
@@ -59,6 +60,7 @@ final class Replica implements LogListener {
   private final Owner owner;
   private final StateStore store;
   private final TokenSkip tokenSkip;
+  private final MarkCheck markCheck;
   private final ShardThread thread;
   private final Shard shard;
   private final Claims claims;
@@ -109,6 +111,12 @@ final class Replica implements LogListener {
                 this::mayDeliverTo,
                 thread,
                 this::crash));
+    markCheck = new MarkCheck(id, folder, node.marks, node.disk);
+    shard.keepMarks(
+        new Marking(
+            new RealMarks(id, () -> replayingIndex, log::join, node, this::mayDeliverTo, thread),
+            markCheck::history,
+            tokenSkip::tokensAbove));
     claims = new Claims(shard, tokenSkip, node.borders, node.gaps, () -> log().votersForSplit());
     inbox = new Inbox(thread, shard::handle);
     housekeeping = new Housekeeping(store, node, log, this::crash);
@@ -203,6 +211,7 @@ final class Replica implements LogListener {
   }
 
   void adoptDatabases(Charter charter) {
+    markCheck.adopt(charter);
     thread.execute(() -> claims.adoptDatabases(charter));
   }
 
@@ -227,6 +236,7 @@ final class Replica implements LogListener {
 
   CompletableFuture<ReplicaReport> report() {
     ReplicaReport.Builder report = log.join().report().toBuilder().setReplayedIndex(replayedIndex);
+    markCheck.objection().ifPresent(report::setMarks);
     if (hasState) {
       report.setRange(range);
       report.setRecordBytes(store.liveRecordBytes()).setRecordFileBytes(store.recordBytes());
@@ -239,6 +249,12 @@ final class Replica implements LogListener {
         () -> {
           // With the range that the figures are for, which a split may have changed meanwhile.
           shard.report().ifPresent(figures -> report.setLeading(figures).setRange(shard.range()));
+          if (shard.isServing()) {
+            shard
+                .lineage()
+                .lossShownBy()
+                .ifPresent(it -> report.getMarksBuilder().setLossShownBy(it));
+          }
           return report.build();
         },
         thread);
@@ -306,6 +322,11 @@ final class Replica implements LogListener {
   }
 
   @Override
+  public boolean databasesAllow(long logTerm, long logIndex) {
+    return markCheck.allows(logTerm, logIndex);
+  }
+
+  @Override
   public boolean hasRoomForLog() {
     return node.hasRoomForLog();
   }
@@ -365,6 +386,7 @@ final class Replica implements LogListener {
 
   private void restore(ShardImage image) {
     shard.restore(image);
+    markCheck.replayed(shard.lineage().outline());
     noteLogTime();
     range = shard.range();
     hasState = image.getReign() > 0;
@@ -394,6 +416,9 @@ final class Replica implements LogListener {
       if (shard.isServing() && !claims.claimAtNextBorder()) {
         beganServing(entry);
       }
+    }
+    if (entry.getLineageNotesCount() > 0) {
+      markCheck.replayed(shard.lineage().outline());
     }
     if (entry.hasHorizon()) {
       housekeeping.freeDiskOfDroppedRows();

@@ -3,8 +3,10 @@ package io.fencepost.harness.sim;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.RestoreAlarm;
+import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,6 +44,7 @@ final class DatabaseModel {
 
   private final World world;
   private final Database listing;
+  private final KeptMarks marks;
   private final Map<String, Long> tokens = new HashMap<>();
   private final List<Offer> inFlight = new ArrayList<>();
   private final Set<Long> rejected = new HashSet<>();
@@ -53,6 +56,7 @@ final class DatabaseModel {
   DatabaseModel(World world, int id, String name) {
     this.world = world;
     listing = Database.newBuilder().setId(id).setName(name).build();
+    marks = new KeptMarks(world);
     expected = new Deliveries(name);
     lockedRows = new LockedRows(world, name);
   }
@@ -78,6 +82,7 @@ final class DatabaseModel {
   /** As if from an old copy: each entity loses up to three updates. */
   void goBackInTime() {
     world.tell(() -> name() + " is restored from an old copy");
+    marks.goBackInTime();
     for (String entity : expected.entities()) {
       setToken(entity, expected.appliedToken(entity, (int) world.between(0, 3)));
     }
@@ -90,6 +95,7 @@ final class DatabaseModel {
   /** Back to one moment. */
   void restore(Map<String, Long> backup) {
     world.tell(() -> name() + " is restored from a backup");
+    marks.goBackInTime();
     expected.entities().forEach(entity -> setToken(entity, backup.getOrDefault(entity, 0L)));
   }
 
@@ -142,6 +148,31 @@ final class DatabaseModel {
     }
   }
 
+  void mark(Node node, MarkChange change, Consumer<List<ShardMark>> done, Consumer<String> failed) {
+    Health met = health == Health.FLAPPING ? world.pick(List.of(Health.values())) : health;
+    long usualMicros = (met == Health.SLOW ? 50 : 1) * World.MILLISECOND;
+    Runnable fail = () -> failed.accept("The database is " + met);
+    int life = node.life();
+    switch (met) {
+      case UP, SLOW ->
+          world.after(
+              world.delay(usualMicros),
+              () -> {
+                List<ShardMark> held = marks.change(change);
+                if (node.life() == life) {
+                  node.later(world.delay(usualMicros), () -> done.accept(held));
+                }
+              });
+      case DOWN -> node.later(world.delay(usualMicros), fail);
+      case HANGING, FLAPPING -> {
+        node.later(TIME_OUT_MICROS, fail);
+        if (world.chance(0.5)) {
+          world.after(world.between(0, 2 * TIME_OUT_MICROS), () -> marks.change(change));
+        }
+      }
+    }
+  }
+
   /** It keeps no values, so its rows have only their tokens. */
   void read(
       Node node, List<String> entities, Consumer<List<HeldRow>> done, Consumer<String> failed) {
@@ -169,6 +200,9 @@ final class DatabaseModel {
 
   private void admit(Offer offer, Node node) {
     offer.writes().forEach(it -> expected.checkCommitted(it, rejections.isGivenUp(it, node)));
+    if (!node.shard().lineage().isBlank()) {
+      offer.writes().forEach(it -> marks.checkCovers(it, expected.logSizeWith(it)));
+    }
     if (!node.wasSupportedSince(world.nowMicros())) {
       world.saw(Sighting.DELIVERY_BY_DEPOSED_LEADER);
     }

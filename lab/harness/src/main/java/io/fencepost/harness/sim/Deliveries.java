@@ -79,6 +79,10 @@ final class Deliveries {
         write.getToken());
   }
 
+  int logSizeWith(Write write) {
+    return dueFor(write).logSize();
+  }
+
   /** Only a database that went back in time may apply an update again. */
   void applied(Write write, boolean mayRepeat) {
     Due due = dueFor(write);

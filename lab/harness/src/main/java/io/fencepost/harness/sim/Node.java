@@ -1,7 +1,9 @@
 package io.fencepost.harness.sim;
 
 import io.fencepost.core.Shard;
+import io.fencepost.core.marks.Marking;
 import io.fencepost.core.port.Databases;
+import io.fencepost.core.port.Marks;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Workers;
@@ -10,8 +12,10 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Split;
 import io.fencepost.protocol.Write;
 import java.util.ArrayDeque;
@@ -256,7 +260,33 @@ final class Node {
             () -> DISK_BUDGET_BYTES);
     List<Database> databases =
         group.cluster.databases.stream().map(DatabaseModel::listing).toList();
-    return new Shard(ALL_KEYS, databases, group.settings, ports);
+    Shard made = new Shard(ALL_KEYS, databases, group.settings, ports);
+    made.keepMarks(new Marking(marks(), () -> 0, ceiling -> 0));
+    return made;
+  }
+
+  private Marks marks() {
+    return new Marks() {
+      @Override
+      public int shard() {
+        return group.id;
+      }
+
+      @Override
+      public long replayedIndex() {
+        return replayed;
+      }
+
+      @Override
+      public void change(
+          Database database,
+          MarkChange change,
+          boolean beforeDelivery,
+          Consumer<List<ShardMark>> answered,
+          Consumer<String> failed) {
+        group.database(database.getName()).mark(Node.this, change, answered, failed);
+      }
+    };
   }
 
   /** The work reads at one moment, and its result comes back at a later one. */

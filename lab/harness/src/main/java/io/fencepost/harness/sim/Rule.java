@@ -24,6 +24,8 @@ enum Rule {
   LOCKS,
   ONE_ANSWER,
   PARKING,
+  /** A database has a mark of each update before it is offered that, and no mark is misjudged. */
+  MARKS,
   BOUNDS,
   /** Once the faults end, all work does too. */
   PROGRESS;

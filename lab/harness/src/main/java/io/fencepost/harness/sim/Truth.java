@@ -126,6 +126,9 @@ final class Truth {
       sawIf(entry.getReserveTokens() > 0, Sighting.TOKEN_BLOCK_RESERVED);
       sawIf(entry.hasHorizon(), Sighting.HORIZON_MOVED);
       entry.getControlsList().forEach(this::take);
+      Rule.MARKS.require(
+          entry.getLineageNotesList().stream().allMatch(it -> it.getLossShownBy().isEmpty()),
+          "a loss is logged, but no disk went back");
     }
   }
 

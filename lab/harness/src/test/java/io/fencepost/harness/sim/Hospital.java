@@ -2,6 +2,7 @@ package io.fencepost.harness.sim;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.EntityRecord;
 import io.fencepost.protocol.Granted;
@@ -46,7 +47,13 @@ final class Hospital {
   private long lastId;
 
   Hospital(Settings settings) {
+    this(settings, Formats.NEWEST);
+  }
+
+  /** Its cluster has reached only that format. */
+  Hospital(Settings settings, int format) {
     group = new Cluster(world, settings, List.of("records", "pharmacy"), 1, 1, 1).groups.get(0);
+    group.nodes.forEach(it -> it.shard().limitFormat(format));
     node = group.nodes.get(0);
     pass(Duration.ofMillis(200));
   }

@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StuckEntitiesTest {
   private static final String PHARMACY = "pharmacy";
 
-  private final Hospital hospital = new Hospital(Settings.DEFAULTS);
-  private final DatabaseModel pharmacy = hospital.group.database(PHARMACY);
+  private Hospital hospital = new Hospital(Settings.DEFAULTS);
+  private DatabaseModel pharmacy = hospital.group.database(PHARMACY);
 
   /** With a chance of 0, the database never even says which update fails. */
   @ParameterizedTest
@@ -111,7 +111,8 @@ class StuckEntitiesTest {
 
   @Test
   void inMidUpgradeItIsOnlySetAside() {
-    hospital.group.nodes.forEach(node -> node.shard().limitFormat(Formats.REAL_DATABASES));
+    hospital = new Hospital(Settings.DEFAULTS, Formats.REAL_DATABASES);
+    pharmacy = hospital.group.database(PHARMACY);
     List<String> stuck = lockAndUpdate(1, 1);
 
     assertOthersArrive(stuck, 40);
