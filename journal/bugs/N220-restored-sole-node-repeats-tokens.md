@@ -6,7 +6,9 @@
 
 **Cause.** The copy looks just like the disk that the node stopped with, and there is no other replica to ask. An override made tokens leap only in a new reign, and ended none of a sole voter's.
 
-**Fix.** In part. An override now makes a sole voter leap at once, above all that the databases hold, and the two messages say to run it. A restore that nobody tells of is still open, and **no fix for it is possible** within the promises:
+**Fix.** The node notices the copy by [its note](../evidence-outside-the-disks.md), or after a reboot by [the databases' marks](../marks.md), and waits for the override. Step 1 below no longer holds: a node that has rebooted waits for the first database.
+
+**What was believed before.** In part. An override now makes a sole voter leap at once, above all that the databases hold, and the two messages say to run it. A restore that nobody tells of is still open, and **no fix for it is possible** within the promises:
 
 1. Stop the node, and call its folder S. Take every database down. Start the node. It must serve, since a database that is down delays nobody. A client locks an entity, and gets the token t.
 2. Stop the node, put S back, and start it. A new client locks that entity, and gets the token u.
@@ -31,6 +33,6 @@ None of them would bring back the updates that the copy lacks.
 What can be done is to say it. The only node of a cluster now warns in its log at every restart that it cannot tell, and names the two commands. That costs nothing.
 An entity whose lost update was delivered is parked with an alarm at its next update, and `database verify` lists all of those. Until then a read gives the copy's value. Of a lost update that was never delivered, no trace is left anywhere.
 
-**Test.** `RestoredSoleNodeTest`. Mutant: `sole-voter-keeps-its-tokens`. The case N220 is expected to fail, and says `gone` with `--control`, which runs the override. In either run it first demands the warning, the alarm, and that `verify` fails.
+**Test.** The cases N220 and Z9, and `RestoredSoleNodeTest`. N220 demands a refusal with its reason, and after the override a higher token, the alarm, and that `verify` fails. Mutant: `sole-voter-keeps-its-tokens`.
 
 An independent check read the fix, and found no fault in it.

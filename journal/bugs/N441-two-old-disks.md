@@ -7,7 +7,10 @@ The shard went on by itself, and a read gave the older version with no alarm. Th
 
 **Cause.** No disk has the update any more, and none shows that it ever had.
 
-**Fix.** No rule can keep the update, and none can notice the loss and still start by itself after a power cut. Let C be down, and copy the disks of A and B at one moment.
+**Fix.** A node whose machine kept running notices the copy by [its note](../evidence-outside-the-disks.md). After a reboot, [the databases' marks](../marks.md) show it. The shard waits either way, and heals if a newer disk returns.
+The argument below overlooked that a database can speak for a whole shard in one row, and that any one database is enough.
+
+**What was believed before.** No rule can keep the update, and none can notice the loss and still start by itself after a power cut. Let C be down, and copy the disks of A and B at one moment.
 In one history the power fails at that moment. In the other, A and B save an update, stop, and come back on the copies. All three nodes start with the same disks in both, and so do the same.
 A database is no witness to rely on: it may be down, or not have got the update yet, and waiting for it would break promise 5.
 
@@ -22,4 +25,4 @@ A tester proposed an earlier alarm: after a start, ask each database that answer
 The cheap form is not exact either. A database's highest token belongs to any of the shards, so it says nothing of this one's, and other entities soon pass the lost token.
 The exact form compares every entity, which is what `database verify` does, and it would read every table after every power cut. So it was not built. Run `verify` if disks may have gone back.
 
-**Test.** The case N441, which is expected to fail, and `LostDisksTest.afterSeveralOldDisksNoDatabaseDropsAnUpdateInSilence`.
+**Test.** The cases N441, Z4 and A4, `MarkReadingsTest`, and `LostDisksTest.oldDisksWaitForAnOverrideAndThenNoDatabaseDropsAnUpdateInSilence`. Mutant: `marks-not-read`.

@@ -8,7 +8,10 @@ an update draws the very token that its entity lost, which happens to at most on
 **Cause.** The database has that token, whether it applied this update or the lost one. Comparing values tells them apart, but a statement gives no value back.
 Nor does the comparison help if its answer is lost too, after a later update of the entity has replaced the value. That row is then right, but has skipped a step.
 
-**Fix.** It is open. Two fixes narrowed the fault: random first tokens (N230) and the comparison (N440). A third was built, failed its own tests, and was not kept.
+**Fix.** A database is offered nothing until [its mark](../marks.md) is found to be of this log, and the lost update left one that is not. The shard then stops with an alarm.
+After the override, the updates that this log never offered to that database do not count as repeats, so the one with the lost token is parked.
+
+**What was believed before.** It is open. Two fixes narrowed the fault: random first tokens (N230) and the comparison (N440). A third was built, failed its own tests, and was not kept.
 
 **No rule on what is stored today can work.** Take two histories in which the log holds the update, unconfirmed, and its leader dies. In one, that leader had delivered it. In the other it had not, and the token is the lost update's.
 The next leader finds the same log and the same fence in both, and a statement gives no value back. Silence is wrong in the second, and an alarm in the first would come after each failover under load.
@@ -27,4 +30,4 @@ With it the case says `gone`, and another leader tells the two updates apart. Bu
 So it would narrow the fault once more, and leave it open. Its price is a new table in every such department's database, and a second row to lock and write for each update.
 The other exact way, a read and a log record before each first offer, needs a new format of the queue, and was not built.
 
-**Test.** The case N442, which is expected to fail. It says `gone` with `--control`, where the first offer is answered.
+**Test.** The case N442 and `MarksTest`. Mutants: `mark-judged-by-position` and `lost-token-passes-after-override`.

@@ -23,7 +23,7 @@ For **two old disks** nothing can be done. Each is a state that its node really 
 breaks safety, and the only rule that waits there, `kept_disks_go_on` taken away, needs an operator after two plain restarts. Databases that had the lost updates are found ahead, with an alarm.
 
 **Test.** `RestartTest.anOldDiskAndAnEmptyOneDoNotGoOnWithALaggardThatNeverRestarted`, `aRestartBesideAnEmptyDiskThatHasItsFloorNeedsNoOperator` and `aRestartOfAllInMidCatchUpNeedsNoOperator`, three tests in `RestartGuardTest`, and
-`LostDisksTest.afterSeveralOldDisksNoDatabaseDropsAnUpdateInSilence`. Mutants: `lost-beside-old-goes-on` and `any-floor-ends-doubt`.
+`LostDisksTest.oldDisksWaitForAnOverrideAndThenNoDatabaseDropsAnUpdateInSilence`. Mutants: `lost-beside-old-goes-on` and `any-floor-ends-doubt`.
 
 These demanded recovery with no operator in the very state of the bug. Each now demands the wait with its reason, and that an override then loses nothing.
 
