@@ -61,3 +61,9 @@ inline readWithout() {
 #define silent_stay_out               (without != 46)  /* override */
 #define silent_are_not_heard          (without != 48)  /* override */
 #define leap_beyond_listed_overrides  (without != 47)  /* override */
+
+#define marks_hold_elections          (without != 35)  /* marks */
+#define reviews_heed_marks            (without != 36)  /* marks */
+#define wait_for_a_database           (without != 37)  /* marks */
+#define mark_before_each_batch        (without != 38)  /* marks */
+#define marks_name_their_reign        (without != 39)  /* marks */
