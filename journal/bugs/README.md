@@ -253,7 +253,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N893. A waiting request kept its dropped stream's unfinished frame](N893-waiting-request-keeps-a-dropped-frame.md)
 - [N894. `database check` did not look for the table that giving up needs](N894-check-misses-the-table-for-giving-up.md)
 - [N895. `database add` of a mapped MariaDB table failed at random](N895-add-fails-while-a-table-is-made.md)
-- [N896. After an upgrade, a value that looks like an escape gets that meaning (open)](N896-upgrade-takes-a-text-for-an-escape.md)
+- [N896. After an upgrade, a value that looks like an escape gets that meaning](N896-upgrade-takes-a-text-for-an-escape.md)
 - [N897. A primary's short spell of `read_only` diverted updates to its replica](N897-maintenance-diverts-updates.md)
 - [N898. Updates were written into a read-only replica](N898-replica-takes-updates.md)
 - [N899. A key column that was widened under traffic parked later deletions](N899-altered-key-is-missed.md)
