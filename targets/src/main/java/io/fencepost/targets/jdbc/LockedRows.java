@@ -28,10 +28,10 @@ interface LockedRows {
   }
 
   /**
-   * Visits each entity, and keeps others from changing its row until the transaction ends. A row
-   * that is inserted after this is neither replaced nor deleted.
+   * Visits each entity. Locking keeps others from changing its row until the transaction ends. A
+   * row that is inserted after this is neither replaced nor deleted.
    */
-  void lock(List<String> entities, Visitor visitor) throws SQLException;
+  void visit(List<String> entities, boolean locking, Visitor visitor) throws SQLException;
 
   /**
    * Changes the rows of entities that were locked, each in the order of its writes.

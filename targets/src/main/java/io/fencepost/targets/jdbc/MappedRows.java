@@ -87,10 +87,11 @@ final class MappedRows implements LockedRows {
 
   /** A row that the collation finds under another spelling is not the entity's. */
   @Override
-  public void lock(List<String> entities, Visitor visitor) throws SQLException {
+  public void visit(List<String> entities, boolean locking, Visitor visitor) throws SQLException {
     Set<String> unseen = new HashSet<>(entities);
-    table.lock(
+    table.visit(
         table.key().keysOf(entities),
+        locking,
         row -> {
           String entity = table.key().prefix() + row.key();
           if (unseen.remove(entity)) {

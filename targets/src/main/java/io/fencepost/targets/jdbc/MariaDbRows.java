@@ -93,12 +93,25 @@ final class MariaDbRows implements TableSql {
         allSelected(), layout.table(), keys, ration, row -> kept.apply(rowOf(row, ration)));
   }
 
+  @Override
+  public void visit(List<String> keys, boolean locking, RowVisitor visitor) throws SQLException {
+    ReadBudget ration = ReadBudget.inPassing();
+    select(
+        allSelected(),
+        layout.table(),
+        locking ? lock(keys) : keys,
+        ration,
+        row -> {
+          visitor.visit(rowOf(row, ration));
+          return true;
+        });
+  }
+
   /**
    * Each key is locked by a query of its own, and all go as one. For a list of keys the planner may
    * scan the table, and so wait for rows that are none of this batch's.
    */
-  @Override
-  public void lock(List<String> keys, RowVisitor visitor) throws SQLException {
+  private List<String> lock(List<String> keys) throws SQLException {
     String one =
         "(SELECT %s FROM %s WHERE %s = %s FOR UPDATE)"
             .formatted(keyColumn.selected(), layout.table(), layout.key(), keyToFind());
@@ -107,16 +120,7 @@ final class MariaDbRows implements TableSql {
       String sql = String.join(" UNION ALL ", Collections.nCopies(piece.size(), one));
       locked.addAll(Sql.query(connection, sql, Lists.transform(piece, this::bound), this::keyIn));
     }
-    ReadBudget ration = ReadBudget.inPassing();
-    select(
-        allSelected(),
-        layout.table(),
-        List.copyOf(locked),
-        ration,
-        row -> {
-          visitor.visit(rowOf(row, ration));
-          return true;
-        });
+    return List.copyOf(locked);
   }
 
   @Override

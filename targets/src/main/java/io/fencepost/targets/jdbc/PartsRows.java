@@ -61,7 +61,7 @@ record PartsRows(Connection connection, FenceTable fence) implements LockedRows 
   }
 
   @Override
-  public void lock(List<String> entities, Visitor visitor) throws SQLException {
+  public void visit(List<String> entities, boolean locking, Visitor visitor) throws SQLException {
     Map<String, Entry> held = fence.entries(connection, entities, Detail.HASH_OF_VALUE, false);
     for (String entity : entities) {
       visitor.visit(entity, new FoundRow(entity, held.get(entity)));

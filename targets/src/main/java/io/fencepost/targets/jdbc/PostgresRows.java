@@ -89,9 +89,9 @@ final class PostgresRows implements TableSql {
     return ration.query(connection, readSql(), array(keys), row -> kept.apply(rowOf(row, ration)));
   }
 
-  /** The lock tells the rows' sizes, so that small ones are read in one round trip. */
+  /** The first query tells the rows' sizes, so that small ones are read in one round trip. */
   @Override
-  public void lock(List<String> keys, RowVisitor visitor) throws SQLException {
+  public void visit(List<String> keys, boolean locking, RowVisitor visitor) throws SQLException {
     String size =
         columns.stream()
             .map(it -> "coalesce(octet_length(%s::text), 0)::bigint".formatted(it.name()))
@@ -100,7 +100,7 @@ final class PostgresRows implements TableSql {
     List<Map.Entry<String, Long>> sizes =
         Sql.query(
             connection,
-            sql + (canLock() ? " ORDER BY 1 FOR NO KEY UPDATE" : ""),
+            sql + (locking && canLock() ? " ORDER BY 1 FOR NO KEY UPDATE" : ""),
             array(keys),
             row -> Map.entry(keyIn(row), row.getLong(2)));
     List<String> some = new ArrayList<>();

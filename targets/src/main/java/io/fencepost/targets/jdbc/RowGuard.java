@@ -53,7 +53,10 @@ final class RowGuard implements RowChanges {
   private final LockedTokens tokens;
   private final Map<String, Look> looks = new HashMap<>();
 
-  /** Locks the rows that the writes may change. Their tokens are locked already. */
+  /**
+   * Locks the rows that the writes may change. Their tokens are locked already. An update may have
+   * been given up for the very reason that its row stays locked, so that row is at most read.
+   */
   RowGuard(LockedRows rows, LockedTokens tokens, List<Write> writes) throws SQLException {
     this.rows = rows;
     this.tokens = tokens;
@@ -61,11 +64,28 @@ final class RowGuard implements RowChanges {
         writes.stream()
             .filter(it -> it.getToken() > tokens.of(it.getEntity()) || isRestore(it))
             .collect(groupingBy(Write::getEntity));
-    if (!chains.isEmpty()) {
-      rows.lock(
-          List.copyOf(chains.keySet()),
-          (entity, row) ->
-              looks.put(entity, look(entity, row, requireNonNull(chains.get(entity)))));
+    List<String> toWrite = new ArrayList<>();
+    List<String> toRead = new ArrayList<>();
+    chains.forEach(
+        (entity, chain) -> {
+          Applied applied = tokens.applied(entity);
+          if (chain.stream().anyMatch(it -> it.getKind() != Write.Kind.TOKEN_ONLY)) {
+            toWrite.add(entity);
+          } else if (applied == null) {
+            toRead.add(entity);
+          } else {
+            Look unseen = new Look(RowDigest.NO_ROW);
+            unseen.expected = applied.row();
+            looks.put(entity, unseen);
+          }
+        });
+    LockedRows.Visitor visitor =
+        (entity, row) -> looks.put(entity, look(entity, row, requireNonNull(chains.get(entity))));
+    if (!toWrite.isEmpty()) {
+      rows.visit(toWrite, /* locking= */ true, visitor);
+    }
+    if (!toRead.isEmpty()) {
+      rows.visit(toRead, /* locking= */ false, visitor);
     }
   }
 

@@ -33,8 +33,8 @@ interface TableSql {
   /** Of each row, only what the function makes of it stays in memory. */
   <T> List<T> read(List<String> keys, ReadBudget ration, Function<Row, T> kept) throws SQLException;
 
-  /** Keeps others from changing the rows until the transaction ends. Few are in memory at once. */
-  void lock(List<String> keys, RowVisitor visitor) throws SQLException;
+  /** Few rows are in memory at once. Locking keeps others from them until the transaction ends. */
+  void visit(List<String> keys, boolean locking, RowVisitor visitor) throws SQLException;
 
   /** False if the key column has got another order, and its copy has not followed yet. */
   boolean sortsLikeDeleted() throws SQLException;

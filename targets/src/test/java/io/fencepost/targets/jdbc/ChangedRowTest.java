@@ -109,11 +109,12 @@ class ChangedRowTest extends OnEachServer {
 
   @Test
   void aChangeThatIsCommittedWhileTheUpdateWaitsIsSeen() throws SQLException {
-    offer(target, visit(1, 1));
+    IntStream.rangeClosed(1, 4).forEach(id -> offer(target, visit(id, 1)));
     try (Connection other = server.process().connect()) {
       other.setAutoCommit(false);
-      Sql.run(other, "UPDATE t SET phone = 'corrected' WHERE id = 1");
-      CompletableFuture<List<Answer>> call = target.apply(List.of(visit(1, 2)));
+      Sql.run(other, "UPDATE t SET phone = 'corrected' WHERE id = 2");
+      CompletableFuture<List<Answer>> call =
+          target.apply(IntStream.rangeClosed(1, 4).mapToObj(id -> visit(id, 2)).toList());
       while (!call.isDone() && !someoneWaits()) {
         Thread.onSpinWait();
       }
@@ -121,8 +122,29 @@ class ChangedRowTest extends OnEachServer {
       call.join();
     }
 
-    assertThat(verdicts(target, visit(1, 2))).containsExactly(ROW_CHANGED);
-    assertThat(rows()).containsExactly("1 corrected 1");
+    assertThat(verdicts(target, visit(2, 2))).containsExactly(ROW_CHANGED);
+    assertThat(rows()).contains("2 corrected 1");
+  }
+
+  @Test
+  void aRowThatStaysLockedHoldsUpNeitherItsNeighboursNorAnUpdateThatIsGivenUp()
+      throws SQLException {
+    offer(target, visit(1, 1), visit(2, 1), visit(3, 1));
+    server.execute("INSERT INTO t (id, phone, visits) VALUES (4, '555', 0)");
+    try (Connection other = server.process().connect()) {
+      other.setAutoCommit(false);
+      Sql.run(other, "UPDATE t SET note = 'held' WHERE id = 1");
+      Sql.run(other, "UPDATE t SET note = 'held' WHERE id = 4");
+
+      assertThat(
+              verdicts(
+                  target,
+                  of(TOKEN_ONLY, visit(1, 2)),
+                  visit(2, 2),
+                  visit(3, 2),
+                  of(TOKEN_ONLY, replacing(visit(4, 1)))))
+          .containsOnly(APPLIED);
+    }
   }
 
   @Test
