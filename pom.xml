@@ -84,6 +84,12 @@
         <version>42.7.13</version>
       </dependency>
       <dependency>
+        <!-- From 2.13 on, it logs in anew whenever a connection is discarded. -->
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-pool2</artifactId>
+        <version>2.12.1</version>
+      </dependency>
+      <dependency>
         <groupId>org.mariadb.jdbc</groupId>
         <artifactId>mariadb-java-client</artifactId>
         <version>3.5.11</version>

@@ -56,7 +56,8 @@ One place is kept for asking. With the standby down for 260 s, three nodes had 2
 Now a lock's time-out is an outage while some commit has waited 5 s for a standby.
 
 **HikariCP had to go.** It retries a failed login by itself from 10 ms on, aborts connections through the driver when it closes, and counts open sockets. We would have had to wrap the connections below it,
-and keep a second count above it. A general pool of objects would have given us only the list of idle connections. The mutant `pool-waits-for-one-host` went with it, since there is no second time-out to get wrong.
+and keep a second count above it. The mutant `pool-waits-for-one-host` went with it, since there is no second time-out to get wrong.
+A pool written wholly by hand came first (`2926f55c`). It worked, but keeping, checking and retiring connections is a library's job. So Commons Pool does that now, and only the count of places is ours.
 
 ## Passwords
 
