@@ -20,6 +20,8 @@ final class Verification {
   private static final int DIFFERS = 3;
   private static final int HELD_BACK = 4;
   private static final int LOST = 5;
+  private static final Set<String> REFUSALS =
+      Set.of("REJECTED", "FAILING", "CONFLICT", "ROW_CHANGED");
   private static final Duration RETRY_PATIENCE = Duration.ofSeconds(10);
   private static final long PAUSE_MILLIS = 100;
   private static final QueueControl RETRY_PARKED =
@@ -135,7 +137,6 @@ final class Verification {
   }
 
   private static boolean hasRefused(ClusterStatus.Database queue) {
-    return queue.parkedChains().stream()
-        .anyMatch(chain -> Set.of("REJECTED", "FAILING").contains(chain.reason()));
+    return queue.parkedChains().stream().anyMatch(chain -> REFUSALS.contains(chain.reason()));
   }
 }

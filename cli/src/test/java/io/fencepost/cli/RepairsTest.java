@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** No repair drops an update without listing it, on real processes. */
 class RepairsTest {
   private static final int UNSETTLED = 3;
+  private static final int HELD_BACK = 4;
   private static final int LOST = 5;
 
   @RegisterExtension
@@ -160,6 +161,35 @@ class RepairsTest {
         .as("Charges after a decision was finished")
         .containsExactly("1", "2");
     assertThat(lost("fees")).isEmpty();
+  }
+
+  @Test
+  void keepingThePartsSettlesChangedRowsAndConflictsWhichAResyncOnlyReports() throws Exception {
+    postgres.execute("CREATE TABLE cots (id text PRIMARY KEY, n int UNIQUE)");
+    add(
+        "nursery",
+        "\"columns\": {\"table\": \"cots\", \"key_column\": \"id\", \"fields\": {\"n\": \"n\"}}");
+    put("nursery", "holder", 1);
+    put("nursery", "edited", 10);
+    awaitDelivery("nursery");
+    postgres.execute("UPDATE cots SET n = 11 WHERE id = 'edited'");
+    put("nursery", "edited", 12);
+    put("nursery", "edited", 13);
+    put("nursery", "rival", 1);
+    put("nursery", "rival", 2);
+    eventually().until(() -> cluster.completeStatusOf("nursery").parked() == 2);
+
+    assertThat(run("resync", "nursery").exitCode()).isEqualTo(HELD_BACK);
+    eventually().until(() -> cluster.completeStatusOf("nursery").parked() == 2);
+    assertThat(run("reconcile", "nursery", "--all", "--keep=part", "--yes").assertSucceeded().err())
+        .contains("1 conflict, 1 row-changed");
+
+    awaitDelivery("nursery");
+    assertThat(query("SELECT id || n FROM cots ORDER BY n"))
+        .containsExactly("holder1", "rival2", "edited13");
+    assertThat(lost("nursery"))
+        .extracting(it -> it.get("entity").asText())
+        .containsExactly("rival");
   }
 
   private static void addCharges(String name) throws IOException {

@@ -57,9 +57,10 @@ final class Restores {
     if (!isRestore(write)) {
       return true;
     }
+    boolean isNeeded = before == null || differs || write.getQueued();
     return write.getValue().isEmpty()
-        ? heldToken > 0 || write.getMayBeHeld() || strategy.deletesStrangers()
-        : before == null || differs || write.getQueued();
+        ? strategy.deletesStrangers() || (isNeeded && (heldToken > 0 || write.getMayBeHeld()))
+        : isNeeded;
   }
 
   /** Otherwise every resync would fire the triggers of a row whose column rounds its value. */

@@ -94,6 +94,19 @@ class OnceTest extends OnEachServer {
   }
 
   @Test
+  void aResyncDeletesNoEntityThatReadShowsToBeGone() {
+    String reads =
+        "read: 'SELECT mg FROM doses WHERE id = :entity', keys: 'SELECT id FROM doses WHERE id > :after ORDER BY id LIMIT :limit', write:";
+    Target target = connect(OWN.replace("write:", reads));
+    offer(target, write("a", 1, 0), write("b", 1, 0));
+    server.execute("INSERT INTO doses VALUES ('b', 1)");
+
+    assertThat(verdicts(target, restore("a", 5, ""), restore("b", 5, ""))).containsOnly(APPLIED);
+
+    assertThat(effects()).containsExactly("write a", "write b", "delete b");
+  }
+
+  @Test
   void aResyncDeletesNoEntityThatTheDatabaseNeverHad() {
     Target target = connect(OWN);
 
