@@ -6,7 +6,7 @@
 
 **Cause.** A statement's fence has only tokens, and does not say whether the last one was a deletion's. `--deletions` applies only to entities without a token.
 
-**Still open.** No fix was built. Letting `--deletions skip` apply to these would skip real deletions too, and with no alarm. Nothing is lost, and the failure is reported.
+**Still open,** except for a database with a `read` statement, where resync gives an absent entity only its token (`OnceTest`). Letting `--deletions skip` apply to these would skip real deletions too, and with no alarm. Nothing is lost, and the failure is reported.
 Give the database a `delete` that stands an absent entity, with `database set`, and resync again.
 
 **Test.** The case N886, which is expected to fail.
