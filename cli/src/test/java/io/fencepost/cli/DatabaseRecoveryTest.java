@@ -82,7 +82,7 @@ class DatabaseRecoveryTest {
         .as("the answer to the removal")
         .contains("only copy", "listed as before");
 
-    run("database", "resync", "pharmacy");
+    assertThat(database("resync", "pharmacy").exitCode()).as("A resync after a loss").isEqualTo(5);
     database("remove", "pharmacy", "--yes", "--wait-seconds=120").assertSucceeded();
   }
 
