@@ -66,6 +66,25 @@ final class CommitOrderTest {
   }
 
   @Test
+  void aShardThatIsSilentOnlyBecauseTheDatabaseIsDownIsNotLeftBehind() {
+    forEachSeed(
+        seed -> {
+          Wards wards = new Wards(seed, 3, 0);
+          wards.run("before", 20);
+          wards.awaitAllDelivered(10_000);
+          wards.table.down = true;
+          wards.world.loansAreHeld = true;
+          wards.run("w", 200);
+          wards.world.pass(6_000 + wards.world.random.nextInt(6_000));
+          wards.table.down = false;
+          wards.world.pass(wards.world.random.nextInt(3_000));
+          wards.world.loansAreHeld = false;
+          wards.awaitAllDelivered(20_000);
+          assertThat(wards.table.conflicts).isZero();
+        });
+  }
+
+  @Test
   void aBacklogThatIsLongerThanTheAgendaKeepsItsOrder() {
     Wards wards = new Wards(1, 2, 0);
     wards.table.down = true;

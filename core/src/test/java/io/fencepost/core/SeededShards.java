@@ -67,6 +67,9 @@ final class SeededShards {
   /** Of a hundred calls between couriers, how many are lost on either way. */
   int lossPercent;
 
+  /** As when the lenders cannot write their marks, because the database is down for them. */
+  boolean loansAreHeld;
+
   int mergeCalls;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
@@ -195,7 +198,8 @@ final class SeededShards {
       Consumer<MergeReply> once =
           reply -> {
             if (isOpen.getAndSet(false)) {
-              replied.accept(reply);
+              boolean isHeld = loansAreHeld && reply.getWritesCount() > 0;
+              replied.accept(isHeld ? MergeReply.getDefaultInstance() : reply);
             }
           };
       long deadlineNanos = nowNanos + CALL_MILLIS * MILLISECOND;

@@ -1,7 +1,6 @@
 package io.fencepost.core.courier;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.Answer;
@@ -10,11 +9,12 @@ import io.fencepost.protocol.LoanOutcome;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,40 +26,22 @@ import org.jspecify.annotations.Nullable;
  * two at once, or a round without some shard, can cost only the order. See journal/commit-order.md.
  */
 final class Merger {
-  /** It outlasts an election, and the lapse of what a dead merger had borrowed. */
-  private static final long PATIENCE_NANOS = 5_000_000_000L;
-
-  /** For a shard that answers, but is reading a long backlog through. */
-  private static final long PATIENCE_WHILE_PREPARING_NANOS = 60_000_000_000L;
-
   private static final long EXTEND_NANOS = Lender.LAPSE_NANOS / 4;
-  private static final long ASK_AGAIN_NANOS = 20_000_000;
   private static final long PROBE_NANOS = 250_000_000;
   private static final long SLACK_NANOS = 200_000_000;
   private static final int PROBE_ENTRIES = 64;
 
-  private static final class Peer {
-    final long firstHash;
+  /** After so long without a round, a shard that was given up is waited for again. */
+  private static final long MEMORY_NANOS = 60_000_000_000L;
 
-    /** It is asked only once it has had its last answers. */
-    int openCalls;
-
-    boolean awaited;
-    long awaitedSinceNanos;
-    long askedNanos;
-    MergeReply.State state = MergeReply.State.LENT;
-
-    Peer(long firstHash) {
-      this.firstHash = firstHash;
-    }
-
-    boolean isGivenUp(long nowNanos) {
-      boolean isPreparing = state == MergeReply.State.PREPARING;
-      return awaited
-          && nowNanos - awaitedSinceNanos
-              >= (isPreparing ? PATIENCE_WHILE_PREPARING_NANOS : PATIENCE_NANOS);
-    }
-  }
+  /** It takes the way of any write, but none that follows its own token can be applied. */
+  private static final Write PROBE =
+      Write.newBuilder()
+          .setEntity("probe")
+          .setToken(1)
+          .setPrevious(1)
+          .setValue(ByteString.copyFromUtf8("{}"))
+          .build();
 
   private static final class Round {
     final Map<Long, MergeReply> loans = new TreeMap<>();
@@ -67,11 +49,13 @@ final class Merger {
     final long beganNanos;
     boolean offered;
     long extendNanos;
+    long probeNanos;
 
     Round(long horizonMicros, long nowNanos) {
       this.horizonMicros = horizonMicros;
       beganNanos = nowNanos;
       extendNanos = nowNanos + EXTEND_NANOS;
+      probeNanos = nowNanos + PROBE_NANOS;
     }
   }
 
@@ -80,12 +64,14 @@ final class Merger {
   private final ApplyQueue queue;
   private final Ports ports;
   private final long periodNanos;
-  private final Map<Long, Peer> peers = new TreeMap<>();
+  private final Map<Long, MergePeer> peers = new TreeMap<>();
   private @Nullable Round round;
   private long nextRoundNanos;
   private long endedNanos;
   private boolean goesOn;
   private boolean hasFailed;
+  private boolean probing;
+  private boolean lastProbeWasSlow;
 
   /** So that a clock which is ahead of this one holds its updates back for one round at most. */
   private long latestLentMicros;
@@ -99,13 +85,14 @@ final class Merger {
   }
 
   boolean isOffering() {
-    return own.isLending() || round != null && round.offered;
+    return own.isLending() || probing || round != null && round.offered;
   }
 
   void handle(MergeCall call, Consumer<MergeReply> reply) {
-    peer(call.getMerger());
+    MergePeer caller = peer(call.getMerger());
     if (round == null) {
-      beginWaitsAnew();
+      caller.forgive();
+      stopWaiting();
     }
     own.handle(call, reply);
   }
@@ -127,8 +114,10 @@ final class Merger {
     if (queue.isPaused() || own.isServedByAnother(nowNanos)) {
       goesOn = false;
     } else if (nowNanos >= nextRoundNanos && (goesOn || own.hasWork())) {
-      if (nowNanos - endedNanos > PATIENCE_NANOS) {
-        beginWaitsAnew();
+      if (nowNanos - endedNanos > MEMORY_NANOS) {
+        forgiveAll();
+      } else if (nowNanos - endedNanos > Lender.LAPSE_NANOS) {
+        stopWaiting();
       }
       peer(own.range().getFrom());
       ports.otherShards().firstHashes().forEach(this::peer);
@@ -143,29 +132,66 @@ final class Merger {
       return;
     }
     if (queue.isPaused()) {
-      beginWaitsAnew();
+      stopWaiting();
       abandon(current);
       return;
     }
     long nowNanos = ports.nanoClock().getAsLong();
-    for (Peer peer : List.copyOf(peers.values())) {
-      if (isGathering(current) && !current.loans.containsKey(peer.firstHash)) {
-        ask(peer, current, nowNanos);
+    for (MergePeer peer : List.copyOf(peers.values())) {
+      if (isGathering(current)
+          && !current.loans.containsKey(peer.firstHash)
+          && peer.await(current.beganNanos, nowNanos)) {
+        int share = Math.max(PROBE_ENTRIES, 2 * Batch.MAX_ENTRIES / peers.size());
+        send(
+            peer,
+            call().setBorrow(hasFailed ? PROBE_ENTRIES : share),
+            reply -> replied(peer, current, reply));
       }
     }
-    if (isGathering(current)
-        && peers.values().stream().noneMatch(it -> isWaitedFor(it, current, nowNanos))) {
+    if (!isGathering(current)) {
+      return;
+    }
+    if (peers.values().stream()
+        .noneMatch(
+            it ->
+                !current.loans.containsKey(it.firstHash)
+                    && it.holdsUp(current.beganNanos, nowNanos))) {
       offer(current);
+    } else if (!probing && nowNanos >= current.probeNanos) {
+      probe(current, nowNanos);
     }
   }
 
-  /** One that was given up may be back, and gets a moment to say so. */
-  private static boolean isWaitedFor(Peer peer, Round current, long nowNanos) {
-    return !current.loans.containsKey(peer.firstHash)
-        && (!peer.isGivenUp(nowNanos)
-            || peer.openCalls > 0
-                && peer.askedNanos >= current.beganNanos
-                && nowNanos - current.beganNanos < SLACK_NANOS);
+  /**
+   * A shard lends only what its mark in the database covers, so in an outage all seem silent. Their
+   * silence counts only while the database takes writes.
+   */
+  private void probe(Round current, long sentNanos) {
+    probing = true;
+    current.probeNanos = sentNanos + EXTEND_NANOS;
+    ports
+        .databases()
+        .offer(
+            queue.database(),
+            List.of(PROBE),
+            answers -> {
+              probing = false;
+              long nowNanos = ports.nanoClock().getAsLong();
+              boolean wasSlow = nowNanos - sentNanos > Lender.LAPSE_NANOS;
+              if (wasSlow && !lastProbeWasSlow) {
+                stopWaiting();
+              }
+              lastProbeWasSlow = wasSlow;
+              if (isGathering(current)) {
+                peers.values().forEach(peer -> peer.giveUpIfOverdue(nowNanos));
+              }
+            },
+            why -> {
+              probing = false;
+              if (isGathering(current)) {
+                failed(current, loan -> 0, why);
+              }
+            });
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -173,60 +199,40 @@ final class Merger {
     return some == round && !some.offered;
   }
 
-  private void ask(Peer peer, Round current, long nowNanos) {
-    if (!peer.awaited) {
-      peer.awaited = true;
-      peer.awaitedSinceNanos = nowNanos;
-    }
-    if (peer.openCalls == 0
-        && (peer.askedNanos < current.beganNanos
-            || peer.state == MergeReply.State.LENT
-            || nowNanos - peer.askedNanos >= ASK_AGAIN_NANOS)) {
-      peer.askedNanos = nowNanos;
-      int most =
-          hasFailed ? PROBE_ENTRIES : Math.max(PROBE_ENTRIES, 2 * Batch.MAX_ENTRIES / peers.size());
-      send(peer, call().setBorrow(most), reply -> replied(peer, current, reply));
-    }
-  }
-
-  private void replied(Peer peer, Round askedIn, MergeReply reply) {
+  private void replied(MergePeer peer, Round askedIn, MergeReply reply) {
     if (reply.getUntil() > peer.firstHash && reply.getUntil() < KeyHash.SPACE) {
       peer(reply.getUntil());
     }
-    long nowNanos = ports.nanoClock().getAsLong();
-    if (peer.isGivenUp(nowNanos)
-        && peer.state == MergeReply.State.UNAVAILABLE
-        && reply.getState() != MergeReply.State.UNAVAILABLE) {
-      peer.awaited = false; // It is back, and is worth waiting for again.
-    }
-    peer.state = reply.getState();
+    peer.replied(reply.getState());
     if (reply.getState() == MergeReply.State.LENT) {
-      peer.awaited = false;
       if (isGathering(askedIn)) {
         askedIn.loans.put(peer.firstHash, reply);
       } else {
         giveBack(peer.firstHash, reply, LoanOutcome.newBuilder());
       }
     } else if (reply.getState() == MergeReply.State.PAUSED && isGathering(askedIn)) {
-      beginWaitsAnew();
+      stopWaiting();
       abandon(askedIn);
     } else if (reply.getState() == MergeReply.State.TAKEN
         && reply.getTakenBy() < own.range().getFrom()
         && isGathering(askedIn)
-        && !peer.isGivenUp(nowNanos)) {
+        && !peer.isOverdue(ports.nanoClock().getAsLong())) {
       abandon(askedIn);
     }
     advance();
   }
 
-  /** Time in which this merger asked nobody is no shard's silence. */
-  private void beginWaitsAnew() {
-    peers.values().forEach(peer -> peer.awaited &= peer.isGivenUp(endedNanos));
+  private void stopWaiting() {
+    peers.values().forEach(MergePeer::stopWaiting);
+  }
+
+  private void forgiveAll() {
+    peers.values().forEach(MergePeer::forgive);
   }
 
   private void abandon(Round current) {
     end(/* goOn= */ false, ports.nanoClock().getAsLong() + SLACK_NANOS);
-    current.loans.forEach((hash, lent) -> giveBack(hash, lent, LoanOutcome.newBuilder()));
+    giveAllBack(current, loan -> LoanOutcome.newBuilder());
   }
 
   private void offer(Round current) {
@@ -250,47 +256,50 @@ final class Merger {
             queue.database(),
             batch.writes,
             answers -> answered(current, batch, answers),
-            why -> failed(current, batch, why));
+            why -> failed(current, batch::offeredOf, why));
   }
 
   private void answered(Round current, MergedBatch batch, List<Answer> answers) {
     if (answers.size() != batch.writes.size()) {
       String why = "The database answered " + answers.size() + " of " + batch.writes.size();
-      failed(current, batch, why);
+      failed(current, batch::offeredOf, why);
       return;
     }
     hasFailed &= answers.isEmpty();
     boolean hasAllVerdicts =
         answers.stream().noneMatch(it -> it.getVerdict() == Answer.Verdict.VERDICT_UNSPECIFIED);
     boolean isBehind = !answers.isEmpty() && batch.reachedMicros() < current.horizonMicros;
-    boolean anyWaited =
-        current.loans.values().stream()
-            .anyMatch(it -> it.getWritesCount() > 0 || it.hasMoreFromUs());
+    boolean anyWaited = current.loans.values().stream().anyMatch(Merger::hasAny);
     boolean untied = !answers.isEmpty() && answers.get(0).getUntied();
     LoanOutcome.Builder outcome =
         end(anyWaited && !untied, isBehind ? 0 : current.beganNanos + periodNanos);
     outcome.setReachedUs(hasAllVerdicts ? batch.reachedMicros() : 0).setUntied(untied);
-    List<Long> lenders = new ArrayList<>(current.loans.keySet());
-    for (int i = 0; i < lenders.size(); i++) {
-      giveBack(
-          lenders.get(i),
-          requireNonNull(current.loans.get(lenders.get(i))),
-          outcome
-              .clone()
-              .setOffered(batch.offeredOf(i))
-              .addAllAnswers(batch.answersOf(i, answers)));
-    }
+    giveAllBack(
+        current,
+        loan ->
+            outcome
+                .clone()
+                .setOffered(batch.offeredOf(loan))
+                .addAllAnswers(batch.answersOf(loan, answers)));
   }
 
-  private void failed(Round current, MergedBatch batch, String why) {
+  private void failed(Round current, IntUnaryOperator offeredOf, String why) {
     hasFailed = true;
-    LoanOutcome.Builder outcome = end(/* goOn= */ true, current.beganNanos + PROBE_NANOS);
-    List<Long> lenders = new ArrayList<>(current.loans.keySet());
-    for (int i = 0; i < lenders.size(); i++) {
-      giveBack(
-          lenders.get(i),
-          requireNonNull(current.loans.get(lenders.get(i))),
-          outcome.clone().setOffered(batch.offeredOf(i)).setFailure(why));
+    forgiveAll();
+    boolean anyWaits = current.loans.values().stream().anyMatch(Merger::hasAny);
+    LoanOutcome.Builder outcome = end(anyWaits, current.beganNanos + PROBE_NANOS);
+    giveAllBack(
+        current, loan -> outcome.clone().setOffered(offeredOf.applyAsInt(loan)).setFailure(why));
+  }
+
+  private static boolean hasAny(MergeReply lent) {
+    return lent.getWritesCount() > 0 || lent.hasMoreFromUs();
+  }
+
+  private void giveAllBack(Round current, IntFunction<LoanOutcome.Builder> outcomeOf) {
+    int loan = 0;
+    for (Map.Entry<Long, MergeReply> lent : current.loans.entrySet()) {
+      giveBack(lent.getKey(), lent.getValue(), outcomeOf.apply(loan++));
     }
   }
 
@@ -308,7 +317,7 @@ final class Merger {
     send(peer(lender), call().setGiveBack(outcome.setLoan(lent.getLoan())), none -> {});
   }
 
-  private void send(Peer peer, MergeCall.Builder call, Consumer<MergeReply> replied) {
+  private void send(MergePeer peer, MergeCall.Builder call, Consumer<MergeReply> replied) {
     peer.openCalls++;
     Consumer<MergeReply> done =
         reply -> {
@@ -335,7 +344,7 @@ final class Merger {
     return stream == MergeCall.Stream.IN_ORDER;
   }
 
-  private Peer peer(long firstHash) {
-    return peers.computeIfAbsent(firstHash, Peer::new);
+  private MergePeer peer(long firstHash) {
+    return peers.computeIfAbsent(firstHash, MergePeer::new);
   }
 }

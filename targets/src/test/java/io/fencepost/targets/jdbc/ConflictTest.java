@@ -71,6 +71,15 @@ class ConflictTest extends OnEachServer {
   }
 
   @Test
+  void aMergersProbeIsAnsweredAndLeavesNothingWhateverTheKeysLookLike() {
+    server.execute("CREATE TABLE numbered (id int PRIMARY KEY, bed int UNIQUE)");
+    Write probe = move("probe", null).toBuilder().setPrevious(1).clearCommittedUs().build();
+    assertThat(verdicts(connect(MAPPED.replace("stays", "numbered")), probe))
+        .containsExactly(Answer.Verdict.GAP);
+    assertThat(server.query("SELECT entity FROM fencepost_fence")).isEmpty();
+  }
+
+  @Test
   void onlyAKeysRefusalIsAConflictAndItHoldsUpOnlyItsOwnChain() {
     Target target = connect(MAPPED);
     offer(target, move("x", "1"));
