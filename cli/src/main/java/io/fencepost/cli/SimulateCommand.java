@@ -44,7 +44,7 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--subject",
       paramLabel = "WHAT",
       description =
-          "core, on a model of the replicated log (the default), or raft, the log itself.")
+          "core, on a model of the replicated log (the default); raft, the log itself; or both.")
   Simulation.Subject subject = Simulation.Subject.CORE;
 
   // Each of these switches tries other code, and has no measured gain. They are off so that a seed

@@ -144,7 +144,7 @@ final class Guard {
    */
   Finding tick(long nowNanos, boolean hasLeader) {
     if (isSound() && hasLeader) {
-      inquiry.stop();
+      inquiry.finish();
       return Finding.NOTHING;
     }
     RaftSettings settings = store.settings;
@@ -261,6 +261,7 @@ final class Guard {
         round,
         store.term(),
         store.last(),
+        store.log.at(store.commitIndex()).max(settled.position()),
         settled,
         store.log.configurations().stream().filter(c -> c.index() > settled.index()).toList(),
         floor,

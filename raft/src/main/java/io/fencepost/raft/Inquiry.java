@@ -42,9 +42,14 @@ final class Inquiry {
   }
 
   void stop() {
+    endRound();
+    timer.stop();
+  }
+
+  /** It has a leader, who knows the members. */
+  void finish() {
     if (open || !timer.isStopped()) {
-      endRound();
-      timer.stop();
+      stop();
       hints.clear();
     }
   }

@@ -236,7 +236,7 @@ final class Leader {
       return false;
     }
     Progress progress = followers.get(successor);
-    if (progress == null || handOverLimit.isDue(nowNanos)) {
+    if (progress == null || !isAlive(successor) || handOverLimit.isDue(nowNanos)) {
       successor = null;
       handOverLimit.stop();
       return closing;

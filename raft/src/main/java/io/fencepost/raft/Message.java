@@ -87,6 +87,7 @@ public sealed interface Message {
    * All of it is synced.
    *
    * @param last of its log
+   * @param committed the latest entry that it knows to be committed
    * @param settled the latest configuration that it knows to be committed
    * @param later the configurations after that in its log
    * @param floor what its log must still reach, {@link Position#NONE} if nothing, or null if it has
@@ -97,6 +98,7 @@ public sealed interface Message {
       long round,
       long term,
       Position last,
+      Position committed,
       Configuration settled,
       List<Configuration> later,
       @Nullable Position floor,

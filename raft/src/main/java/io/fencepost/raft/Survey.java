@@ -32,6 +32,7 @@ final class Survey {
   private final Set<NodeId> suspended = new TreeSet<>();
   private final List<Set<NodeId>> voterSets = new ArrayList<>();
   private Configuration settled = Configuration.NONE;
+  private Position committed = Position.NONE;
   private Position best = Position.NONE;
   private long term;
 
@@ -43,8 +44,7 @@ final class Survey {
     answers.forEach(
         (node, answer) -> {
           term = Math.max(term, answer.term());
-          // Rule tombstone_has_a_mark: what is settled is committed, whoever holds it.
-          best = best.max(answer.settled().position());
+          committed = committed.max(answer.committed());
           // Rules review_skips_idle_logs and idle_before_the_round: nobody could elect such a log.
           if (!answer.idle() || !idleBefore.contains(node)) {
             best = best.max(answer.last());
@@ -54,13 +54,16 @@ final class Survey {
             settled = answer.settled();
           }
         });
+    // Rule tombstone_has_a_mark: what is committed is in the floor, whoever holds it.
+    best = best.max(committed);
     if (settled.index() > 0) {
       add(settled.members());
     }
-    // Rules answers_name_members and name_uncommitted_members.
+    // Rules answers_name_members and name_uncommitted_members. One that is neither settled nor
+    // ahead of a committed entry has been replaced for good.
     for (Answer answer : answers.values()) {
       for (Configuration later : answer.later()) {
-        if (later.index() > settled.index() && settled.position().isBehind(later.position())) {
+        if (later.index() > settled.index() && committed.isBehind(later.position())) {
           add(later.members());
         }
       }

@@ -215,6 +215,20 @@ class MembersTest extends Scene {
   }
 
   @Test
+  void aLearnerThatOnlyAReplacedEntryNamedDeletesItsData() {
+    stage.lose(of(Append.class).and(to(b, c)));
+    stage.seek(a, Goal.of(ids(a, b, d)));
+    assertThat(d.status().latest().members().learners()).containsExactly(d.id);
+    stage.cut(a, d);
+    stage.lose(from(a));
+    stage.elect(b);
+
+    stage.heal();
+
+    assertThat(d.role()).isEqualTo(Role.REMOVED);
+  }
+
+  @Test
   void aRemovedReplicaThatIsWantedAgainWaitsForSlowAnswersAndJoins() {
     stage.seek(a, Goal.of(ids(a, b, d)));
     c.replica.peerLeads(a.id, 0);

@@ -53,6 +53,6 @@ class SurveyTest {
 
   private static Answer answer(
       Position last, @Nullable Position floor, ReplicaState.@Nullable Loss loss, boolean idle) {
-    return new Answer(0, 2, last, MEMBERS, List.of(), floor, loss, idle);
+    return new Answer(0, 2, last, SETTLED, MEMBERS, List.of(), floor, loss, idle);
   }
 }

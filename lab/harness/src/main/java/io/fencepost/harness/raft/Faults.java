@@ -136,7 +136,7 @@ final class Faults {
 
   private Runnable unlessAnyIsLost(Runnable fault) {
     return () -> {
-      if (reckless || site.shards.stream().noneMatch(site::hasLostVoter)) {
+      if (reckless || site.shards.stream().noneMatch(history -> site.hasLostVoter(history.shard))) {
         fault.run();
       }
     };

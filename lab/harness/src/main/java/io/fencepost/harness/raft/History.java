@@ -36,6 +36,7 @@ public final class History {
   /** The machines whose old disks have yet to catch up. They cannot tell. */
   final Set<NodeId> stale = new TreeSet<>();
 
+  final Pledges pledges;
   Goal goal;
 
   /** Whether a voter's disk was lost while a majority had yet to catch up after a start. */
@@ -52,6 +53,7 @@ public final class History {
     this.site = site;
     this.shard = shard;
     this.first = first;
+    pledges = new Pledges(site);
     id = site.timeline.anyLong();
     goal = Goal.of(first.configuration().members().voters());
   }

@@ -66,9 +66,10 @@ public final class Host implements RaftHost {
     tickIn(1);
   }
 
-  /** The referee checks that no later leader had been elected by now. */
+  /** Also checks the confirmation. */
   public void confirm(long term, Runnable confirmed) {
     long latest = history.latestLeadersTerm();
+    long askedMicros = timeline.nowMicros();
     replica.confirm(
         term,
         () -> {
@@ -78,6 +79,7 @@ public final class Host implements RaftHost {
               this,
               term,
               latest);
+          history.pledges.confirmed(this, term, askedMicros);
           timeline.saw(RaftSighting.CONFIRMATION);
           confirmed.run();
         });
@@ -129,6 +131,7 @@ public final class Host implements RaftHost {
 
   void close() {
     closed = true;
+    stateMachine.closed();
   }
 
   boolean hasTimer() {
@@ -148,6 +151,7 @@ public final class Host implements RaftHost {
     if (envelope.message() instanceof Message.TakeOver) {
       timeline.saw(RaftSighting.HAND_OVER);
     }
+    history.pledges.sent(this, envelope);
     site.wires.send(history.shard, envelope);
   }
 

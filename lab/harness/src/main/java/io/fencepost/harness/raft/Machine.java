@@ -210,7 +210,9 @@ public final class Machine {
 
   void receive(int shard, Envelope envelope) {
     History history = site.historyOf(shard);
-    if (history.id == envelope.history() && envelope.message().callsForReplica()) {
+    if (history.id == envelope.history()
+        && envelope.to().equals(id)
+        && envelope.message().callsForReplica()) {
       openIfAbsent(history);
     }
     Host host = hosts.get(shard);

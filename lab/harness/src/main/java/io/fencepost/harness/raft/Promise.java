@@ -11,6 +11,8 @@ enum Promise {
   LEADER_IS_COMPLETE,
   /** No leader is confirmed in a round that began after a later one was elected. */
   CONFIRMED_IS_LATEST,
+  /** No node votes twice in a term, or helps a leader after it has helped a later one. */
+  PROMISES_ARE_KEPT,
   /** A log gives back what was synced, or says that it is damaged. */
   LOG_KEEPS_RECORDS,
   /** Once the faults end, every shard serves, and needs an operator only for lost disks. */

@@ -164,7 +164,8 @@ public final class Site {
     }
   }
 
-  boolean hasLostVoter(History history) {
+  public boolean hasLostVoter(int shard) {
+    History history = historyOf(shard);
     for (NodeId voter : history.configuration().members().voters()) {
       Host host = machine(voter).host(history.shard);
       if (host == null ? machine(voter).hasLostData : host.isLost()) {

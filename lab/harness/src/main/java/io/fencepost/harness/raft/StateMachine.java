@@ -19,4 +19,7 @@ public interface StateMachine {
   default void beganLeading(long term) {}
 
   default void stoppedLeading() {}
+
+  /** Its process has ended. */
+  default void closed() {}
 }

@@ -108,7 +108,9 @@ public final class Wires {
       deliver(timeline.delay(site.conditions.wireMicros()), to, shard, envelope);
     }
     if (timeline.chance(wire(from, to).cuts == 0 ? mishaps : 2 * mishaps)) {
-      deliver(timeline.anyMagnitude(100, 2 * Timeline.SECOND), to, shard, envelope);
+      // An address may lead to another machine.
+      Machine reached = timeline.chance(0.1) ? timeline.pick(site.machines) : to;
+      deliver(timeline.anyMagnitude(100, 2 * Timeline.SECOND), reached, shard, envelope);
     }
   }
 

@@ -10,6 +10,10 @@ import java.util.function.Consumer;
 final class Cluster {
   final World world;
   final Settings settings;
+
+  /** Whether the production Raft runs, and not a model. Shards cannot split then. */
+  final boolean onRaft;
+
   final List<DatabaseModel> databases = new ArrayList<>();
 
   /**
@@ -20,6 +24,16 @@ final class Cluster {
   Consumer<Group> whenFounded = child -> {};
 
   Cluster(World world, Settings settings, List<String> databaseNames, double... clockSpeeds) {
+    this(world, false, settings, databaseNames, clockSpeeds);
+  }
+
+  Cluster(
+      World world,
+      boolean onRaft,
+      Settings settings,
+      List<String> databaseNames,
+      double... clockSpeeds) {
+    this.onRaft = onRaft;
     this.world = world;
     this.settings = settings;
     for (String name : databaseNames) {

@@ -27,7 +27,7 @@ final class Group {
   final Settings settings;
   final int id;
   final HashRange firstRange;
-  final LogModel log;
+  final GroupLog log;
   final List<Node> nodes = new ArrayList<>();
   final Truth truth;
   final AnswerCheck answers;
@@ -46,7 +46,10 @@ final class Group {
     settings = cluster.settings;
     id = cluster.groups.size();
     firstRange = truth.range();
-    log = new LogModel(world, inherited, truth::proposed, this::committed);
+    log =
+        cluster.onRaft
+            ? new RealLog(world, truth::proposed, this::committed)
+            : new LogModel(world, inherited, truth::proposed, this::committed);
     answers = new AnswerCheck(world, settings, truth);
     replicas = new ReplicaCheck(this);
   }
@@ -55,7 +58,7 @@ final class Group {
     for (double speed : clockSpeeds) {
       addNode(speed);
     }
-    log.elect(nodes.get(0));
+    log.start(this);
   }
 
   Node addNode(double clockSpeed) {
@@ -117,6 +120,6 @@ final class Group {
       cluster.groups.add(child);
     }
     truth.committed(entry, log.size());
-    nodes.forEach(Node::logGrew);
+    log.grew(nodes);
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * All that a replicated log may do to the core, without the protocol that would bring it about.
  * There is one true leader at a time; others may go on believing that they lead.
  */
-final class LogModel {
+final class LogModel implements GroupLog {
   private record Proposal(long serial, LogEntry entry) {}
 
   private final World world;
@@ -40,15 +40,23 @@ final class LogModel {
     this.onCommit = onCommit;
   }
 
-  int size() {
-    return committed.size();
+  @Override
+  public void start(Group group) {
+    elect(group.nodes.get(0));
   }
 
-  LogEntry get(int index) {
-    return committed.get(index);
+  @Override
+  public LogFaults faults(Storm storm, Group group) {
+    return new ModelFaults(storm, group, this);
   }
 
-  List<LogEntry> entries() {
+  @Override
+  public void grew(List<Node> nodes) {
+    nodes.forEach(Node::logGrew);
+  }
+
+  @Override
+  public List<LogEntry> entries() {
     return committed;
   }
 
@@ -56,11 +64,13 @@ final class LogModel {
     return term;
   }
 
-  @Nullable Node leader() {
+  @Override
+  public @Nullable Node leader() {
     return leader;
   }
 
-  boolean hasMajority(Node node) {
+  @Override
+  public boolean hasMajority(Node node) {
     return node == leader && !cutOff;
   }
 
@@ -68,8 +78,8 @@ final class LogModel {
     roundMicros = micros;
   }
 
-  /** The log as that node's shard sees it. */
-  Log portOf(Node node) {
+  @Override
+  public Log portOf(Node node) {
     return new Log() {
       @Override
       public void propose(long inTerm, LogEntry entry) {
@@ -87,7 +97,8 @@ final class LogModel {
   }
 
   /** Some of the last leader's entries had reached the new one, and are committed after all. */
-  void elect(Node next) {
+  @Override
+  public void elect(Node next) {
     for (long kept = world.between(0, uncommitted.size()); kept > 0; kept--) {
       world.saw(Sighting.ENTRY_COMMITTED_BY_SUCCESSOR);
       commitThrough(uncommitted.element().serial());
@@ -106,7 +117,8 @@ final class LogModel {
   }
 
   /** The leader is not told. Nothing is committed or confirmed until it is back or replaced. */
-  void cutOffLeader() {
+  @Override
+  public void cutOffLeader() {
     if (leader != null && !cutOff) {
       world.tell(() -> leader + " is cut off from the majority");
       leader.supportedNow();
@@ -126,7 +138,8 @@ final class LogModel {
     }
   }
 
-  void crashed(Node node) {
+  @Override
+  public void crashed(Node node) {
     if (node == leader) {
       leader = null;
     }
@@ -141,7 +154,8 @@ final class LogModel {
   }
 
   /** As slow syncs do: proposals wait, while rounds that confirm the leader go on. */
-  void stallCommits(long micros) {
+  @Override
+  public void stallCommits(long micros) {
     world.tell(() -> "commits stall for " + micros / World.MILLISECOND + " ms");
     stalledUntilMicros = Math.max(stalledUntilMicros, world.nowMicros() + micros);
   }

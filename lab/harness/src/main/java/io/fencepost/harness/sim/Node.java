@@ -128,6 +128,12 @@ final class Node {
         });
   }
 
+  /** The log tells the shard something, on the shard's thread. What that makes due runs next. */
+  void hear(Consumer<Shard> news) {
+    news.accept(shard);
+    later(0, () -> {});
+  }
+
   void tellLeads(long term, long afterMicros) {
     int earlierEntries = group.log.size();
     notice(
@@ -205,6 +211,12 @@ final class Node {
 
   void restart(boolean diskLost) {
     world.tell(() -> this + " starts again" + (diskLost ? " on an empty disk" : ""));
+    boot(diskLost);
+    hearAgain();
+  }
+
+  /** A new process, whose shard has nothing but the node's own snapshot, unless that is dropped. */
+  void boot(boolean dropsSnapshot) {
     up = true;
     frozenUntilMicros = 0;
     tickDueMicros = NEVER;
@@ -212,9 +224,8 @@ final class Node {
     replayed = 0;
     storage.replaceWith(new MemoryStorage());
     shard = newShard();
-    snapshot = diskLost ? null : snapshot;
+    snapshot = dropsSnapshot ? null : snapshot;
     restoreOwn();
-    hearAgain();
   }
 
   @Override
@@ -325,7 +336,7 @@ final class Node {
     group.foundChild(new Snapshot(replayed, image, tables));
   }
 
-  private void restore(Snapshot from) {
+  void restore(Snapshot from) {
     world.tell(() -> this + " loads a snapshot of " + from.replayed() + " entries");
     if (!from.tables().rows(Storage.Table.BACKLOG).isEmpty()) {
       world.saw(Sighting.SNAPSHOT_WITH_BACKLOG_RESTORED);
@@ -348,7 +359,7 @@ final class Node {
         });
   }
 
-  private void replayUpTo(int size) {
+  void replayUpTo(int size) {
     while (replayed < size) {
       LogEntry entry = group.log.get(replayed++);
       shard.replay(entry);

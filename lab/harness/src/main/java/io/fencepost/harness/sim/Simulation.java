@@ -23,7 +23,10 @@ public final class Simulation {
     CORE(""),
 
     /** Consensus, the restart guard and the node's log, with commands that mean nothing. */
-    RAFT(" --subject raft");
+    RAFT(" --subject raft"),
+
+    /** The core on that consensus and log. */
+    BOTH(" --subject both");
 
     private final String option;
 
@@ -39,6 +42,7 @@ public final class Simulation {
    * @param ahead whether most callers offer to work ahead
    */
   public record Mode(Subject subject, boolean growing, boolean ahead) {
+    static final Mode BOTH = new Mode(Subject.BOTH, false, true);
     public static final Mode RAFT = new Mode(Subject.RAFT, false, true);
     static final Mode LOCK_FIRST = new Mode(false, false);
     static final Mode LOCK_FIRST_AND_GROWING = new Mode(true, false);
@@ -47,9 +51,16 @@ public final class Simulation {
       this(Subject.CORE, growing, ahead);
     }
 
-    /** All that such a run can reach. */
+    /** What such runs count. */
     public List<Enum<?>> sightings() {
-      return List.of(subject == Subject.RAFT ? RaftSighting.values() : Sighting.values());
+      List<Enum<?>> all = new ArrayList<>();
+      if (subject != Subject.RAFT) {
+        all.addAll(List.of(Sighting.values()));
+      }
+      if (subject != Subject.CORE) {
+        all.addAll(List.of(RaftSighting.values()));
+      }
+      return all;
     }
 
     String options() {
@@ -82,6 +93,7 @@ public final class Simulation {
     Cluster cluster =
         new Cluster(
             world,
+            mode.subject() == Subject.BOTH,
             scenario.settings(),
             scenario.databases(),
             clockSpeed(world),

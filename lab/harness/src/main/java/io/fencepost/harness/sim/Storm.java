@@ -10,7 +10,7 @@ final class Storm {
   private final Group group;
   private final Scenario scenario;
   private final World world;
-  private final LogModel log;
+  private final LogFaults logFaults;
   private final List<Runnable> faults = new ArrayList<>();
   private boolean over;
 
@@ -18,28 +18,20 @@ final class Storm {
     this.group = group;
     this.scenario = scenario;
     world = group.world;
-    log = group.log;
-    List<Runnable> all =
+    logFaults = group.log.faults(this, group);
+    List<Runnable> all = new ArrayList<>(logFaults.kinds());
+    all.addAll(
         List.of(
-            this::cutOffLeader,
-            this::elect,
-            this::crash,
-            this::freeze,
-            this::leapClock,
-            this::snapshot,
-            log::dropNextProposal,
-            () -> log.stallCommits(aWhile()),
-            () -> log.interruptLeader(1),
             this::sickenDatabase,
             this::sickenDatabase,
             this::makePicky,
             this::tamper,
-            this::meddle);
+            this::meddle));
     for (Runnable fault : all) {
       faults.addAll(Collections.nCopies(world.oneOf(0, 0, 1, 1, 3), fault));
     }
-    faults.add(this::snapshot);
-    log.setRoundMicros(world.oneOf(300, 1_000, 1_000, 10_000));
+    faults.add(logFaults::snapshot);
+    logFaults.begin(scenario.mishaps());
     world.setLateness(scenario.mishaps());
     strikeLater();
   }
@@ -48,6 +40,7 @@ final class Storm {
   void end() {
     over = true;
     world.setLateness(0);
+    logFaults.end();
   }
 
   private void strikeLater() {
@@ -62,67 +55,8 @@ final class Storm {
         });
   }
 
-  private void cutOffLeader() {
-    long term = log.term();
-    log.cutOffLeader();
-    world.after(
-        aWhile() / 2,
-        () -> {
-          if (log.term() == term && log.leader() != null && world.chance(0.3)) {
-            log.reconnectLeader();
-          } else if (log.term() == term) {
-            elect();
-          }
-        });
-  }
-
-  /** The old leader finds out late, and may or may not replay its successor's entries first. */
-  private void elect() {
-    List<Node> candidates = group.nodes.stream().filter(Node::isUp).toList();
-    if (candidates.isEmpty()) {
-      world.after(aWhile(), this::elect);
-      return;
-    }
-    Node old = log.leader();
-    if (old != null) {
-      old.stopHearing();
-      old.tellStopped(aWhile());
-      world.after(aWhile(), old::hearAgain);
-    }
-    log.elect(world.pick(candidates));
-  }
-
-  private void crash() {
-    Node node = anyNode();
-    if (!node.isUp()) {
-      return;
-    }
-    if (node == log.leader()) {
-      world.after(aWhile() / 4, this::elect);
-    }
-    node.crash();
-    world.after(aWhile(), () -> node.restart(world.chance(0.2)));
-  }
-
-  private void freeze() {
-    Node node = anyNode();
-    node.freeze(aWhile());
-    if (node == log.leader() && world.chance(0.5)) {
-      cutOffLeader();
-    }
-  }
-
-  private void leapClock() {
+  void leapClock() {
     anyNode().advanceClock(world.anyMagnitude(10 * World.MILLISECOND, 20 * World.SECOND));
-  }
-
-  private void snapshot() {
-    Node source = anyNode();
-    if (source.isUp()) {
-      Node.Snapshot snapshot = source.takeSnapshot();
-      Node other = world.pick(group.nodes);
-      other.later(1, () -> other.install(snapshot));
-    }
   }
 
   private void sickenDatabase() {
@@ -177,12 +111,12 @@ final class Storm {
   }
 
   /** Most often the leader. */
-  private Node anyNode() {
-    Node leader = log.leader();
+  Node anyNode() {
+    Node leader = group.log.leader();
     return leader != null && world.chance(0.6) ? leader : world.pick(group.nodes);
   }
 
-  private long aWhile() {
+  long aWhile() {
     return world.anyMagnitude(5 * World.MILLISECOND, 1_500 * World.MILLISECOND);
   }
 

@@ -17,7 +17,7 @@ class RaftSimulationTest {
     Campaign campaign = new Campaign(1, SEEDS, Simulation.Mode.RAFT);
 
     Optional<Campaign.Finding> finding =
-        campaign.run(Runtime.getRuntime().availableProcessors(), null, passed -> {});
+        campaign.run(Math.min(4, Runtime.getRuntime().availableProcessors()), null, passed -> {});
 
     assertThat(finding.map(Campaign.Finding::describe)).isEmpty();
     assertThat(RaftSighting.values())
