@@ -76,6 +76,7 @@ that it is arithmetic or somebody else's.
 | [The convoy](convoy.md) | 5,000 writers go eight times as fast as ten, but a hand-over beside the peak is still too slow |
 | [Updates that get stuck](stuck-updates.md) | The target names the one write that fails, and the courier retries it apart. A batch waits for one locked row, and finds the rest without waiting |
 | [The backlog](backlog.md) | By entity, not a single line: fresh updates arrive in a tenth of a second instead of seconds, at a price |
+| [The order of commits](commit-order.md) | No retry frees a patient whose bed a later one has taken. So any courier merges all shards' updates, for a table with such a key |
 | [Witnesses, and giving up](witness.md) | One remembered write misses a restore under traffic. The last of each quarter second, kept until it is read back, does not |
 | [Repairs that drop nothing](repairs.md) | A resync passed over seven times as many charges as the failover had lost. It now delivers all that is queued, and logs each loss before it writes |
 | [Rows that someone else changed](changed-rows.md) | A hash for each column in the fence, and the replaced part where there is none yet, for two to four more statements in a batch |

@@ -3,6 +3,7 @@
 Each file says how its bug showed, what caused it, how it was fixed and at what cost, and which test shows it.
 The bugs that are still open are [the README's known issues](../../README.md#known-issues).
 
+- [A1, E1. A valid history parked for good under a unique key](A1-valid-history-parks-for-good.md)
 - [C1. Two patches with one write id stopped a leader](C1-write-id-stops-every-node.md)
 - [C2. Small patches of large parts exhausted the leader's heap](C2-small-patches-exhaust-the-heap.md)
 - [C3. Costly patches hung every read and lock, long after their client had left](C3-patches-hang-reads-and-locks.md)
