@@ -92,11 +92,23 @@ final class Restorer {
   }
 
   /** Only an operator can tell whose a row is. What the database says may come from a backup. */
-  private static boolean isForResync(Pair pair, CompareRequest request) {
+  private boolean isForResync(Pair pair, CompareRequest request) {
     boolean isOwn = request.getOnlyFenceLost() && pair.expected.isOwnAndOutdated();
     return pair.is(Standing.BEHIND)
+        || hasLostAdoptedRow(pair)
         || (pair.is(Standing.DIFFERENT) && !pair.isSparedItsPart())
         || (pair.is(Standing.UNADOPTED) && (request.getReplaceUnadopted() || isOwn));
+  }
+
+  /**
+   * It seems only to lag, since it never had a token. But its update would find the row changed.
+   */
+  private boolean hasLostAdoptedRow(Pair pair) {
+    return pair.row.getToken() == 0
+        && pair.expected.awaitsChange()
+        && pair.row.getValue().isEmpty()
+        && pair.expected.adopted()
+        && !database.getJdbc().hasStatements();
   }
 
   /** Where no row shows whether the database has a deleted entity, the operator must say. */
