@@ -67,7 +67,7 @@ final class ReconcileTest {
       Fencepost client = cluster.connect();
       long version = parkACharge(server, client, WRITE);
 
-      CommandRun refused = decide(version, "--keep=part");
+      CommandRun refused = decide(version, "--value={\"n\":20}");
       assertThat(client.get("a").version()).as("The version after a refusal").isEqualTo(version);
       assertThat(refused.exitCode()).isNotZero();
       assertThat(refused.err()).contains("Nothing was changed", "`restore`");
