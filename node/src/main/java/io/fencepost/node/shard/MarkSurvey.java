@@ -7,14 +7,20 @@ import io.fencepost.protocol.ShardMark;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Reads the databases' marks for all the replicas of a node that ask. Any thread may call it. */
 final class MarkSurvey {
   private final MarkReadings readings = new MarkReadings();
   private final Function<Database, CompletableFuture<List<ShardMark>>> read;
+  private final Executor starter;
 
-  MarkSurvey(Function<Database, CompletableFuture<List<ShardMark>>> read) {
+  /**
+   * @param starter begins each read, since a process's first takes a second to load its code
+   */
+  MarkSurvey(Function<Database, CompletableFuture<List<ShardMark>>> read, Executor starter) {
+    this.starter = starter;
     this.read = read;
   }
 
@@ -33,7 +39,7 @@ final class MarkSurvey {
   @SuppressWarnings("FutureReturnValueIgnored") // A failure is noted as such.
   private void read(Database database) {
     CompletableFuture.completedFuture(database)
-        .thenCompose(read)
+        .thenComposeAsync(read, starter)
         .whenComplete((marks, failure) -> ended(database, Optional.ofNullable(marks)));
   }
 

@@ -71,7 +71,7 @@ final class Surroundings implements AutoCloseable {
   final ScheduledExecutorService scrubber =
       Executors.newSingleThreadScheduledExecutor(daemons("scrubber"));
 
-  final MarkSurvey marks = new MarkSurvey(database -> target(database).marks());
+  final MarkSurvey marks = new MarkSurvey(database -> target(database).marks(), disk);
 
   private final Connections connections;
   private final Multiset<Integer> openCalls = ConcurrentHashMultiset.create();
