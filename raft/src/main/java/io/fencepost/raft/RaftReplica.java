@@ -209,15 +209,22 @@ public final class RaftReplica {
     }
   }
 
-  /** For the digest that nodes exchange: the term in which it leads that peer, or else 0. */
-  public long termLeading(NodeId peer) {
-    return leader != null && leader.sendsTo(peer) ? store.term() : 0;
+  /** For this node's digest to that peer. */
+  public Lead leadOf(NodeId peer) {
+    return leader != null && leader.sendsTo(peer)
+        ? new Lead(store.term(), store.log.at(store.commitIndex()))
+        : Lead.NONE;
   }
 
-  /** Takes that peer's {@link #termLeading}, which makes up for any message that was lost. */
-  public void peerLeads(NodeId peer, long term) {
-    if (peer.equals(followed) && term != store.term()) {
+  /** Takes what that peer's digest says of this shard and history. */
+  public void peerLeads(NodeId peer, Lead lead) {
+    if (!peer.equals(followed)) {
+      return;
+    }
+    if (lead.term() != store.term()) {
       loseLeader();
+    } else if (store.log.holds(lead.committed())) {
+      store.commitTo(lead.committed().index());
     }
   }
 

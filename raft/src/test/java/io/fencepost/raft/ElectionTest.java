@@ -65,7 +65,7 @@ class ElectionTest extends Scene {
     stage.pass(1_000);
     assertThat(b.status().leader()).isEqualTo(a.id);
 
-    List.of(b, c).forEach(actor -> actor.replica.peerLeads(a.id, a.replica.termLeading(actor.id)));
+    List.of(b, c).forEach(actor -> actor.replica.peerLeads(a.id, a.replica.leadOf(actor.id)));
     stage.pass(500);
 
     assertThat(b.ledTerm + c.ledTerm).isPositive();

@@ -30,7 +30,7 @@ class MembersTest extends Scene {
     stage.seek(a, goal);
     assertThat(a.status().latest().members().learners()).containsExactly(d.id);
     stage.seek(b, goal);
-    a.replica.peerLeads(b.id, b.replica.termLeading(a.id));
+    a.replica.peerLeads(b.id, b.replica.leadOf(a.id));
     stage.pass(500);
 
     assertThat(b.status().settled().members()).isEqualTo(Members.of(ids(b, c, d)));
@@ -126,7 +126,7 @@ class MembersTest extends Scene {
     stage.lose(bringing(entry -> entry.members() != null && !entry.members().lists(c.id)));
     stage.seek(a, Goal.of(ids(a, b, d)));
     assertThat(a.status().latest().members().lists(c.id)).isFalse();
-    c.replica.peerLeads(a.id, 0);
+    c.replica.peerLeads(a.id, Lead.NONE);
     stage.pass(1_000);
     assertThat(c.role()).isEqualTo(Role.FOLLOWER);
 
@@ -154,7 +154,7 @@ class MembersTest extends Scene {
     stage.seek(a, Goal.of(ids(a, b, d)));
     stage.elect(d);
     stage.seek(d, Goal.of(ids(b, d, e)));
-    a.replica.peerLeads(d.id, 0);
+    a.replica.peerLeads(d.id, Lead.NONE);
     stage.pass(500);
     assertThat(a.role()).isEqualTo(Role.REMOVED);
     stage.commit(d, "x");
@@ -231,7 +231,7 @@ class MembersTest extends Scene {
   @Test
   void aRemovedReplicaThatIsWantedAgainWaitsForSlowAnswersAndJoins() {
     stage.seek(a, Goal.of(ids(a, b, d)));
-    c.replica.peerLeads(a.id, 0);
+    c.replica.peerLeads(a.id, Lead.NONE);
     stage.pass(500);
     stage.hold(of(Answer.class));
     stage.seek(a, Goal.of(ids(a, b, c)));

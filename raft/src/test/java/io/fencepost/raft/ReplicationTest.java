@@ -167,6 +167,24 @@ class ReplicationTest extends Scene {
   }
 
   @Test
+  void theDigestBringsTheLastCommitToAFollowerThatHeardOnlyALateMessageSinceItsStart() {
+    stage.commit(a, "x");
+    Envelope late = stage.sent(to(b).and(of(Append.class))).get(0);
+    stage.pass(100);
+    stage.lose(of(Append.class));
+    b.restart();
+    stage.settle();
+    stage.deliver(late);
+    stage.heal();
+    assertThat(b.replayed).isEmpty();
+
+    b.replica.peerLeads(a.id, a.replica.leadOf(b.id));
+    stage.settle();
+
+    assertThat(b.replayed).containsExactly("x");
+  }
+
+  @Test
   void aFollowerBehindTheLogFetchesASnapshotAndThenTheNextIfThatIsOutdated() {
     stage.isolate(c);
     stage.commit(a, "x");

@@ -138,7 +138,7 @@ final class Stage {
 
   /** It forgets its leader, and stands. */
   void stand(Actor actor) {
-    actors.keySet().forEach(peer -> actor.replica.peerLeads(peer, 0));
+    actors.keySet().forEach(peer -> actor.replica.peerLeads(peer, Lead.NONE));
     actor.replica.stand();
     settle();
   }

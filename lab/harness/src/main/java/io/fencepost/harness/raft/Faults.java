@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.fencepost.harness.timeline.Timeline;
+import io.fencepost.raft.Lead;
 import io.fencepost.raft.Message.Accepted;
 import io.fencepost.raft.Message.Answer;
 import io.fencepost.raft.Message.Append;
@@ -221,7 +222,7 @@ final class Faults {
         () ->
             machine.forEachHost(
                 host -> {
-                  site.machines.forEach(peer -> host.replica.peerLeads(peer.id, 0));
+                  site.machines.forEach(peer -> host.replica.peerLeads(peer.id, Lead.NONE));
                   host.replica.stand();
                 }));
   }

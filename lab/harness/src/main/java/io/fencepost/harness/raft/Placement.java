@@ -118,7 +118,7 @@ final class Placement {
 
   private void look() {
     site.openMissingReplicas();
-    for (History history : site.shards) {
+    for (History history : List.copyOf(site.shards)) {
       forLeaders(history, host -> host.replica.seek(history.goal));
       if (site.conditions.hasMarks() && timeline.chance(0.5)) {
         history.mark = history.lastCommitted();

@@ -2,6 +2,7 @@ package io.fencepost.harness.raft;
 
 import io.fencepost.harness.timeline.Timeline;
 import io.fencepost.raft.Envelope;
+import io.fencepost.raft.Lead;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -165,7 +166,7 @@ public final class Wires {
         to.peerChanged(from.id, true);
       }
       if (beats % BEATS_FOR_A_DIGEST == 0) {
-        to.forEachHost(host -> host.replica.peerLeads(from.id, termLeading(from, host)));
+        to.forEachHost(host -> host.replica.peerLeads(from.id, leadOf(from, host)));
       }
     } else if (to.hears(from.id)
         && timeline.nowMicros() - wire.heardMicros > site.conditions.silenceMicros()) {
@@ -173,11 +174,11 @@ public final class Wires {
     }
   }
 
-  private static long termLeading(Machine from, Host follower) {
+  private static Lead leadOf(Machine from, Host follower) {
     Host host = from.host(follower.history.shard);
     return host == null || host.history != follower.history
-        ? 0
-        : host.replica.termLeading(follower.machine.id);
+        ? Lead.NONE
+        : host.replica.leadOf(follower.machine.id);
   }
 
   private boolean carries(Machine from, Machine to) {
