@@ -36,13 +36,16 @@ The simulator checks in every run that each offered update is covered, and that 
 
 The last two were found by reading, and not by a run.
 
+An independent check then found a false loss, which is the case Z10. Two databases that share a fence by mistake read each other's marks. One took the other's newer mark of the same reign for that of a leader which had gone back, and the shard served nothing.
+A mark now names its database. Hiding the marks of a fence that is another's was not built: it would miss a take-over within the cluster, after which the fence is one's own.
+
 ## Options that were not built
 
 | option | why not |
 | --- | --- |
 | The mark inside each batch's transaction | Batches run side by side, and would queue for that one row. Merged batches carry other shards' updates too |
 | The mark beside the batch, without waiting for it | The window stays, though it is smaller |
-| A table of its own | It needs new rights, on which an earlier attempt at N442 failed. A mark takes nine slots of the stamp's table, of which two change within a reign |
+| A table of its own | It needs new rights, on which an earlier attempt at N442 failed. A mark takes ten slots of the stamp's table, of which two change within a reign |
 | Marks without a sync | The batch's own sync would cover them, unless the database crashes in between. Try it if the second sync shows in a measurement |
 | Asking after a voter's long silence | It would catch two machines that are reverted together with their memory. As it is, such a shard stops at its next mark, and answers reads until then |
 | A last mark at an orderly stop | It would cover only updates of the last half second that no database has got |

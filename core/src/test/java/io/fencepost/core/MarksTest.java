@@ -152,6 +152,22 @@ class MarksTest {
   }
 
   @Test
+  void theMarkThatThisReignMadeForAnotherDatabaseInTheSameFenceShowsNoLoss() {
+    node.pharmacy.down = true;
+    node.pass(5_000);
+    for (int i = 0; i < 3; i++) {
+      node.save("records");
+      node.pass(100);
+    }
+    node.pharmacy.marks.put(0, markOf(node.records));
+    node.pharmacy.down = false;
+
+    node.pass(2_000);
+
+    assertServes();
+  }
+
+  @Test
   void theMarkOfAChildThatTheLogNeverHadCountsAndThatOfANeighbourDoesNot() {
     ShardMark.Builder child = markOf(node.records).toBuilder().setShard(1);
     child.getReignBuilder().setNumber(9);

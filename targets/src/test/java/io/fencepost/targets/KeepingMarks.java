@@ -113,6 +113,7 @@ public interface KeepingMarks {
         .setReign(
             NamedReign.newBuilder().setNumber(3).setName(Long.MIN_VALUE + 1).setEntries(entries))
         .setTerm(4)
+        .setDatabase(5)
         .setIndex(entries + 100)
         .build();
   }

@@ -107,7 +107,8 @@ final class Marker {
     return (reign.ports().wallClock().getAsLong() + offsetMillis) / BEAT_MILLIS;
   }
 
-  private void send(ShardMark next) {
+  private void send(ShardMark present) {
+    ShardMark next = present.toBuilder().setDatabase(queue.database().getId()).build();
     MarkChange.Builder building = MarkChange.newBuilder().setNext(next);
     Optional.ofNullable(seen).ifPresent(building::setSeen);
     MarkChange change = building.build();
@@ -153,6 +154,7 @@ final class Marker {
   /** A machine that was reverted with its memory goes on in the same reign, and soon as far. */
   private boolean wasNeverSent(ShardMark mark, ShardMark next) {
     return mark.getShard() == next.getShard()
+        && mark.getDatabase() == next.getDatabase()
         && Lineage.isSame(mark.getReign(), next.getReign())
         && !mark.equals(next)
         && mark.getReign().getEntries() > entriesSentBefore;

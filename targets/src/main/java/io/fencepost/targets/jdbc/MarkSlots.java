@@ -132,7 +132,8 @@ final class MarkSlots {
         mark.getReign().getName(),
         mark.getReign().getEntries(),
         mark.getTerm(),
-        mark.getIndex());
+        mark.getIndex(),
+        (long) mark.getDatabase());
   }
 
   private static List<ShardMark> marksIn(Map<Integer, Long> slots) {
@@ -159,6 +160,7 @@ final class MarkSlots {
                 .setEntries(numbers[6]))
         .setTerm(numbers[7])
         .setIndex(numbers[8])
+        .setDatabase((int) numbers[9])
         .build();
   }
 }
