@@ -111,11 +111,11 @@ class Departments(Drill):
     # Restores
 
     def tables(self, name):
-        return ["fencepost_parts", "audit"] if name.endswith("parts") else ["fencepost_fence", "patients", "audit"]
+        return ["fencepost_parts", "fencepost_parts_applied", "audit"] if name.endswith("parts") else ["fencepost_fence", "patients", "audit"]
 
     def standings(self, name):
         done = self.rig.command("database", "verify", name, "--json", "--show", 100_000)
-        examples = json.loads(done.stdout)["examples"] if done.returncode in (0, 3, 4) else []
+        examples = json.loads(done.stdout)["examples"] if done.returncode in (0, 3, 4, 5) else []
         return done.returncode, {each["entity"]: each["standing"] for each in examples if each["standing"] not in ("in_step", "lagging", "parked")}
 
     def plan_resync(self):
@@ -162,9 +162,9 @@ class Departments(Drill):
             for command in commands:
                 command.kill()
             for command in [self.begin("database", "resync", name) for name in names * 2]:
-                self.verdict(command.wait(150) == 0, "a resync did not end in agreement", "P51", detail=command.stdout.read()[-500:])
+                self.verdict(command.wait(150) == 5, "a resync did not end in agreement, or hid the loss", "P51", "P87", detail=command.stdout.read()[-500:])
         for name in names:
-            self.verify(name)
+            self.accept_losses(name)
             self.verdict(wait_for(lambda: self.state(name).get("restore_alarms") == [], ALARM), "a resync did not clear the alarm", "P49", "P51", detail=self.state(name))
             self.withdraw("restored", name)
             self.withdraw("parking", name)

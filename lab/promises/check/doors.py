@@ -12,7 +12,8 @@ import time
 
 import model
 from drill import Drill, increment, path
-from rig import clock, need, shell
+from plans import DELIVER
+from rig import clock, need, shell, wait_for
 from ward import Ward
 
 MEGABYTE = 1 << 20
@@ -177,6 +178,14 @@ class Doors(Drill):
             self.verdict((done.returncode, "PROBLEM" in done.stdout + done.stderr) == (1 - sound, not sound) and self.sql(name, "select count(*) from patients") == "0",
                          "database check misjudged a table, or wrote to it", "P54", *["P72"] * ("typed" in name), detail=[name, done.stdout, done.stderr])
 
+    def loose_files(self) -> None:
+        *words, file = self.describe("pg_sound_columns")
+        with open(file) as sound:
+            text = sound.read()
+        for loose in '{"user": "fp"}, ' + text[1:], text[:-1] + ', "user": "fp"}', text.replace('"user"', "user"), text + " // a remark":
+            done = self.rig.command("database", "check", *words, self.secret(file, loose))
+            self.verdict(done.returncode and "line 1" in done.stderr, "an options file that is not strict JSON was not refused with the place", "P100", detail=[loose, done.stdout, done.stderr])
+
     def other_origins(self):
         key = "browsed"
         version = self.save(key, increment(model.BULK, pad=VALUE))
@@ -216,13 +225,20 @@ class Doors(Drill):
         for body in '{"parts":{"bulk":[{"op":"test","path":"/pad","value":"%s!"}]}}' % VALUE, '{"parts":{"bulk":[{"op":"increment","path":"/pad","value":1}]}}', '{"parts":' + VALUE:
             rig.ask("node-1", path("browsed"), "PATCH", body)
         with self.fault("a password is wrong", [rig.mariadb]):
+            refusals = lambda: int(rig.mariadb.sql("mysql", "show global status like 'Access_denied_errors'").split()[1])
+            before, since = refusals(), clock()
             rig.mariadb.sql("mysql", "alter user keeper@'%' identified by 'another'; kill user keeper")
             self.stop_leader(signal.SIGKILL)
+            tries, allowed = refusals() - before, 4 * (1 + (clock() - since) // 30)  # three nodes, of which one has started anew
+            self.verdict(0 < tries <= allowed, "a refused password was tried again within 30 s", "P99", detail=[tries, allowed])
             self.refused("the check of a database whose password is wrong", "P54", "database", "check", names[0], saying="PROBLEM")
             rig.mariadb.sql("mysql", f"alter user keeper@'%' identified by '{PASSWORD}'")
+            self.secret(f"{self.folder}/keeper", PASSWORD)
+            self.verdict(wait_for(lambda: self.state(names[0]).get("oldest_ms", 1e9) < 2000, DELIVER), "saving a password's file did not end the wait", "P99", detail=self.state(names[0]))
         for name in names:
             self.verdict((done := rig.command("database", "check", name)).returncode == 0, "database check found a problem in a sound database", "P54", detail=done.stdout)
         self.unsound_tables()
+        self.loose_files()
         self.thefts()
         for name in names:
             self.verdict([row["entity"] for row in self.parked(name)] == ["rejected"], "other chains were parked than the one that was rejected", "P47", detail=name)

@@ -111,8 +111,22 @@ class Drill(Plan):
     def stay_balanced(self):
         self.verdict(wait_for(self.balanced, 2 * REPLACE), "did not become balanced", "P57", detail=self.trouble())
 
-    def restart(self, node, number):
+    def losses(self, database: str, *flags: str) -> list[dict]:
+        tries = []
+        wait_for(lambda: tries.append(self.rig.command("database", "lost", database, "--json", *flags)) or tries[-1].returncode != 1, 45)
+        return [json.loads(line) for done in tries for line in done.stdout.splitlines()] if flags else list(map(json.loads, tries[-1].stdout.splitlines()))
+
+    def accept_losses(self, database: str) -> None:
+        """Until then no comparison may pass. The judge holds the list against what the database lacks."""
+        code = self.rig.command("database", "verify", database).returncode
+        self.verdict(code == 5, "verify did not say that updates were lost", "P87", detail=[database, code])
+        self.rig.note("lost", database=database, lines=(lines := self.losses(database)))
+        self.verdict(self.losses(database, "--accept", "--yes") == lines and not self.losses(database), "accepting did not print the list, or did not clear it", "P87", detail=database)
+        self.verify(database)
+
+    def restart(self, node, number, reboot=False):
         node.stop(number)
+        node.forget() if reboot else self.may_reboot(node)
         node.start()
         need(f"{node.name} listens", lambda: self.rig.ask(node.name, "/healthz")[0] == 200)
         time.sleep(1)

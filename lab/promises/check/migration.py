@@ -8,7 +8,7 @@ import time
 from drill import Drill
 from rig import HERE, Process, need, shell
 
-EXAMPLE = f"{HERE}/../../examples/src/main"
+EXAMPLE = f"{HERE}/../../../examples/src/main"
 SOURCES = [f"{HERE}/Cabinets.java", *(f"{EXAMPLE}/java/io/fencepost/examples/{name}.java" for name in ("Dispensary", "Order"))]
 PATIENTS, TABLETS = 1000, 300  # as in the example's table
 BY_HAND = {"pharmacy": "update prescriptions set prescriber = 'Dr Hand' where patient_id = 8", "billing": "insert into charges values (null, 8, 'by hand', 'ASPIRIN', 1)"}

@@ -55,6 +55,7 @@ class Overrides(Drill):
             floor = self.tokens(model.BULK, others)
             for node in others:
                 node.stop()
+                node.forget()
             for node in others:
                 node.start()
             self.override(others, floor, down)
@@ -171,7 +172,7 @@ class Overrides(Drill):
                 late.stop()
                 for node in early, forgetful:
                     node.set_clock(3600)
-                self.restart(forgetful, signal.SIGKILL)
+                self.restart(forgetful, signal.SIGKILL, reboot=True)
                 self.override([early, forgetful], floor, database="far")
                 floor = self.doom([early, forgetful])
                 for node in early, forgetful:

@@ -108,12 +108,19 @@ class Plan:
 
     # Nodes
 
+    def may_reboot(self, node: Node) -> None:
+        """Half of the stops take the machine's memory with them."""
+        if self.rig.coin.random() < 0.5:
+            self.rig.say(f"{node.name} reboots")
+            node.forget()
+
     def stop_leader(self, number):
         victim, others = self.leader()
         with self.fault("kill" if number == signal.SIGKILL else "planned stop", [victim], "P14"):
             self.aim(victim, others, self.race_keys(victim), 1)
             time.sleep(0.3)
             victim.stop(number)
+            self.may_reboot(victim)
             with self.expect("dead", "P42", node=victim.name):
                 self.serve(others, "P35", at_least=2)
             victim.start()
@@ -133,7 +140,7 @@ class Plan:
                 node.stop()
                 os.remove(f"{node.sick}.slow")
                 if power:
-                    node.disk.lose_power()
+                    node.lose_power()
             for node in self.everyone():
                 node.start()
             self.settle()
@@ -168,22 +175,24 @@ class Plan:
             self.settle()
 
     def copy_disk(self, node):
-        shutil.rmtree(f"{self.rig.work}/old", ignore_errors=True)
+        shutil.rmtree(f"{self.rig.work}/{node.name}.old", ignore_errors=True)
         node.send(signal.SIGSTOP)
         time.sleep(0.05)
-        shell("cp", "-a", node.data, f"{self.rig.work}/old")
+        shell("cp", "-a", node.data, f"{self.rig.work}/{node.name}.old")
         node.send(signal.SIGCONT)
 
-    def replace_disk(self, node, old):
+    def replace_disk(self, node, old, notes=False):
         shutil.rmtree(node.data, ignore_errors=True)
+        if not notes:
+            node.forget()
         if old:
-            shell("cp", "-a", f"{self.rig.work}/old", node.data)
+            shell("cp", "-a", f"{self.rig.work}/{node.name}.old", node.data)
             shell("sync", "-f", node.data)
 
-    def forgetful_majority(self, old):
+    def forgetful_majority(self, old, notes=False):
         """A misses writes that B and C save. Then B forgets them, and meets only A."""
         a, b, c = self.random.sample(self.everyone(), 3)
-        with self.fault(f"{'old' if old else 'empty'} disk beside a node that is behind", [b], "P14", "P15"):
+        with self.fault(f"{'old' if old else 'empty'} disk beside a node that is behind" + ", with notes" * notes, [b], "P14", "P15", *["P94"] * notes):
             if old:
                 self.copy_disk(b)
             self.rig.block(*between([a], [b, c]))
@@ -192,7 +201,7 @@ class Plan:
             b.stop()
             self.rig.block(*between([c], [a, b]))
             with self.expect("silent", "P15", nodes=names([a, b]), clients=[]), self.expect("silent", "P11", nodes=[c.name], clients=names(self.rig.java)):
-                self.replace_disk(b, old)
+                self.replace_disk(b, old, notes)
                 b.start()
                 wait_for(lambda: self.rig.ask(b.name, "/healthz")[0] == 200, 20)
                 for node in a, b:
@@ -211,7 +220,8 @@ class Plan:
             if how == "damaged":
                 self.damage(victim)
             else:
-                self.replace_disk(victim, how == "old")
+                self.replace_disk(victim, how == "old", notes=True)
+            self.may_reboot(victim)
             victim.start()
             self.aim(victim, others, self.rig.keys["race"], 5, after=1)
             self.serve(others, "P35")
@@ -591,7 +601,8 @@ class Plan:
                         open(flag := f"{node.sick}.{how[:4]}", "w").close(), time.sleep(dice.uniform(1, 5)), os.remove(flag)
                     else:
                         node.stop(signal.SIGTERM if how == "planned stop" else signal.SIGKILL)
-                        node.disk.lose_power() if how == "power loss" else how.endswith("disk") and self.replace_disk(node, how == "old disk")
+                        node.lose_power() if how == "power loss" else how.endswith("disk") and self.replace_disk(node, how == "old disk", notes=True)
+                        self.may_reboot(node)
                         time.sleep(dice.uniform(0, 1)), node.start(), time.sleep(4)
             return step
 

@@ -94,7 +94,7 @@ class Process:
             return
         if number in (signal.SIGKILL, signal.SIGSTOP):
             os.kill(pids[0], signal.SIGSTOP)
-        if self.name == "postgres":
+        if isinstance(self, Postgres):
             pids += [int(path.split("/")[2]) for path in glob.glob("/proc/[0-9]*/stat") if parent(path) == pids[0]]
         for pid in pids:
             try:
@@ -124,17 +124,27 @@ def parent(stat):
 
 
 class Node(Process):
-    def __init__(self, rig, number):
+    def __init__(self, rig, number, founders=(1, 2, 3)):
         name, self.port, self.gid = f"node-{number}", 7398 + 2 * number, 6000 + number
         self.disk, self.sick = Disk(f"{rig.work}/{name}"), f"{rig.work}/{name}.sick"
-        self.data = f"{self.disk.path}/data"
+        self.data, self.notes = f"{self.disk.path}/data", f"{rig.work}/{name}.notes"
+        os.mkdir(self.notes)
         with open(f"{rig.work}/{name}.json", "w") as config:
             json.dump({"name": name, "data": self.data, "address": f"127.0.0.1:{self.port}", "replication_address": f"127.0.0.1:{self.port + 1}",
-                       "peers": [f"127.0.0.1:{port}" for port in (7400, 7402, 7404) if port != self.port], "cluster_id": "promises", **rig.config}, config)
+                       "peers": [f"127.0.0.1:{7398 + 2 * each}" for each in founders if each != number], "cluster_id": "promises", **rig.config}, config)
         with open(f"{self.sick}.clock", "wb") as file:
             file.write(bytes(8))
         super().__init__(rig, name, [*rig.setup["node"], "node", "--config", config.name], group=self.gid,
-                         env={**os.environ, "LD_PRELOAD": rig.setup["shim"], "SICK": self.sick})
+                         env={**os.environ, "LD_PRELOAD": rig.setup["shim"], "SICK": self.sick, "FENCEPOST_NOTES": self.notes})
+
+    def forget(self) -> None:
+        """What a reboot does to a node that has stopped."""
+        shutil.rmtree(self.notes)
+        os.mkdir(self.notes)
+
+    def lose_power(self) -> None:
+        self.disk.lose_power()
+        self.forget()
 
     def set_clock(self, seconds_ahead):
         with open(f"{self.sick}.clock", "r+b") as file:
@@ -154,6 +164,9 @@ class Store(Process):
 class Server(Process):
     """One database for each way to write. Every change lands in `audit`, whose own trigger rejects the entities in `refuse`."""
     COLUMNS = {"table": "patients", "key_column": "entity", "fields": {"wid": "id", "n": "n", "pad": "pad", "doc": "doc"}}
+    # A database of procedures keeps each entity's state in `latest`. Only `write` adds to the audit.
+    CALLS = {"write": "CALL put(:entity, :token, :previous, :value)", "restore": "CALL keep(:entity, :value)"}
+    READS = {"read": "SELECT value FROM latest WHERE entity = :entity", "keys": "SELECT entity FROM latest WHERE entity > :after ORDER BY entity LIMIT :limit"}
 
     def start(self):
         super().start()
@@ -164,6 +177,8 @@ class Server(Process):
 
     def spec(self, database):
         way = {"columns": self.COLUMNS, "statements": {"write": self.INSERT}}
+        if database.endswith("procedures"):
+            return {"user": "fp", "connections": 4, "statements": self.CALLS}
         return {"user": "fp", "connections": 4, **{name: way[name] for name in way if database.endswith(name)}}
 
     def history(self, database):
@@ -173,7 +188,8 @@ class Server(Process):
 
     def table(self, database):
         value = f"{self.OBJECT}('id', wid, 'n', n, 'pad', pad)" if database.endswith("columns") else "value"
-        rows = self.sql(database, f"select {self.ARRAY}({self.KEY}, {self.TEXT % value}) from {'fencepost_parts' if value == 'value' else 'patients'} where entity not like 'poison%'")
+        table = {"parts": "fencepost_parts", "columns": "patients", "procedures": "latest"}[database.rsplit("_", 1)[1]]
+        rows = self.sql(database, f"select {self.ARRAY}({self.KEY}, {self.TEXT % value}) from {table} where entity not like 'poison%'")
         return {e: model.digest(json.loads(value)) for e, value in map(json.loads, filter(None, rows.split("\n"))) if value}
 
     def hold_rows(self, database, keys):
@@ -188,20 +204,24 @@ class Server(Process):
 
 
 class Postgres(Server):
-    databases, home, url = model.POSTGRES, "postgres", "jdbc:postgresql://127.0.0.1:7600/"
+    home = "postgres"
     ARRAY, OBJECT, KEY, TEXT = "json_build_array", "json_build_object", "entity", "%s::text"
     INSERT = "INSERT INTO audit(entity, token, previous, value) VALUES (:entity, :token, :previous, :value)"
 
-    def __init__(self, rig):
-        self.tools, self.disk = sorted(glob.glob("/usr/lib/postgresql/*/bin"))[-1], Disk(f"{rig.work}/postgres")
+    def __init__(self, rig, name="postgres", port=7600, databases=model.POSTGRES):
+        self.tools, self.disk = sorted(glob.glob("/usr/lib/postgresql/*/bin"))[-1], Disk(f"{rig.work}/{name}")
+        self.port, self.databases, self.url = port, databases, f"jdbc:postgresql://127.0.0.1:{port}/"
         shutil.chown(self.disk.path, "postgres")
         data = f"{self.disk.path}/data"
-        shell(f"{self.tools}/initdb", "-D", data, "-A", "trust", "-U", "fp", "-E", "UTF8", "--locale=C", user="postgres", cwd="/")
-        super().__init__(rig, "postgres", [f"{self.tools}/postgres", "-D", data, "-p", 7600, "-k", "", "-c", "dynamic_shared_memory_type=mmap",
+        self.fill(data)
+        super().__init__(rig, name, [f"{self.tools}/postgres", "-D", data, "-p", port, "-k", "", "-c", "dynamic_shared_memory_type=mmap",
                                            "-c", "log_min_error_statement=panic", "-c", "max_connections=200"], user="postgres", cwd="/")
         self.start()
         for database in self.databases:
             self.create(database)
+
+    def fill(self, data: str) -> None:
+        shell(f"{self.tools}/initdb", "-D", data, "-A", "trust", "-U", "fp", "-E", "UTF8", "--locale=C", user="postgres", cwd="/")
 
     def create(self, database):
         self.sql("postgres", f"create database {database}")
@@ -219,9 +239,18 @@ class Postgres(Server):
               else insert into audit(entity, value, born) values (new.entity, json_build_object('id', new.wid, 'n', new.n, 'pad', new.pad), new.born); end if;
               return null; end $$;
             create trigger audit after insert or update or delete on patients for each row execute function audit_row();""")
+        if database.endswith("procedures"):
+            self.sql(database, """
+                create table latest(entity text primary key, value text, bed text, mother text);
+                create procedure keep(e text, v text) language plpgsql as $$ begin
+                  if v is null then delete from latest where entity = e; return; end if;
+                  update latest set value = v, bed = v::json->>'bed', mother = v::json->>'mother' where entity = e;
+                  if not found then insert into latest values (e, v, v::json->>'bed', v::json->>'mother'); end if; end $$;
+                create procedure put(e text, t bigint, p bigint, v text) language plpgsql as $$ begin
+                  call keep(e, v); insert into audit(entity, token, previous, value) values (e, t, p, v); end $$;""")
 
     def client(self, database):
-        return [f"{self.tools}/psql", "-XAtq", "-v", "ON_ERROR_STOP=1", "-d", f"host=127.0.0.1 port=7600 user=fp dbname={database} client_encoding=UTF8"]
+        return [f"{self.tools}/psql", "-XAtq", "-v", "ON_ERROR_STOP=1", "-d", f"host=127.0.0.1 port={self.port} user=fp dbname={database} client_encoding=UTF8"]
 
     def audit_parts(self, database):
         self.sql(database, """
@@ -231,17 +260,17 @@ class Postgres(Server):
 
 
 class MariaDb(Server):
-    databases, home, url = model.MARIADB, "mysql", "jdbc:mariadb://127.0.0.1:7601/"
+    home = "mysql"
     ARRAY, OBJECT, KEY, TEXT = "json_array", "json_object", "convert(entity using utf8mb4)", "concat(%s, '')"
     INSERT = Postgres.INSERT
 
-    def __init__(self, rig):
-        self.disk = Disk(f"{rig.work}/mariadb")
+    def __init__(self, rig, name="mariadb", port=7601, databases=model.MARIADB):
+        self.disk, self.databases, self.url = Disk(f"{rig.work}/{name}"), databases, f"jdbc:mariadb://127.0.0.1:{port}/"
         shutil.chown(self.disk.path, "mysql")
-        self.socket = f"{rig.work}/mariadb.socket"
+        self.socket = f"{rig.work}/{name}.socket"
         options = ["--no-defaults", "--user=mysql", f"--datadir={self.disk.path}/data", f"--tmpdir={rig.work}", "--innodb-log-file-size=48M"]
         shell("mariadb-install-db", *options, "--skip-test-db")
-        super().__init__(rig, "mariadb", [shutil.which("mariadbd") or "/usr/sbin/mariadbd", *options, "--port=7601", "--bind-address=127.0.0.1", f"--socket={self.socket}",
+        super().__init__(rig, name, [shutil.which("mariadbd") or "/usr/sbin/mariadbd", *options, f"--port={port}", "--bind-address=127.0.0.1", f"--socket={self.socket}",
                                           "--skip-name-resolve", "--character-set-server=utf8mb4", "--collation-server=utf8mb4_nopad_bin"])
         self.start()
         self.sql("mysql", "create user fp@'%'; grant all on *.* to fp@'%'")
@@ -263,6 +292,16 @@ class MariaDb(Server):
               if exists(select 1 from refuse where entity = new.entity) then signal sqlstate '23000' set message_text = 'not today'; end if;
               if rand() < 0.0005 then do sleep(0.02); end if;
               set new.at = unix_timestamp(sysdate(6)); end//""")
+        if database.endswith("procedures"):
+            self.sql(database, """
+                create table latest(entity varchar(200) primary key, value longtext, bed varchar(200), mother varchar(200));
+                delimiter //
+                create procedure keep(e varchar(200), v longtext) sql security invoker begin
+                  if v is null then delete from latest where entity = e;
+                  elseif exists(select 1 from latest where entity = e) then update latest set value = v, bed = json_value(v, '$.bed'), mother = json_value(v, '$.mother') where entity = e;
+                  else insert into latest values (e, v, json_value(v, '$.bed'), json_value(v, '$.mother')); end if; end//
+                create procedure put(e varchar(200), t bigint, p bigint, v longtext) sql security invoker begin
+                  call keep(e, v); insert into audit(entity, token, previous, value) values (e, t, p, v); end//""")
 
     def client(self, database):
         return ["mariadb", "--no-defaults", "-S", self.socket, "--default-character-set=utf8mb4", "-NBrn", database]
@@ -276,6 +315,7 @@ class MariaDb(Server):
 class Rig:
     def __init__(self, setup, record, work, seed):
         self.setup, self.record, self.work, self.random = setup, record, work, random.Random(seed)
+        self.coin = random.Random(f"reboots {seed}")  # apart from the other draws, which a seed thus keeps
         self.began, self.wall, self.running = clock(), time.time() - clock(), True
         os.makedirs(f"{record}/logs")
         self.events, self.guard, self.keys = open(f"{record}/events.jsonl", "w"), threading.Lock(), model.keys()

@@ -1,9 +1,11 @@
 """Corrupts a real record in one way at a time. The judge must name the promise that each way breaks."""
 import collections
 import pickle
+from typing import Callable
 
 import judge
 import model
+import ward
 
 
 def corruptions(entities, events):
@@ -152,7 +154,34 @@ def of_giving_up(_, events):
     }
 
 
-WAYS = {"basic": corruptions, "import": of_an_import, "resync": of_a_resync, "parking": of_giving_up}
+def of_repairs(_: dict, events: list[dict]) -> dict[str, tuple[str, Callable]]:
+    of = lambda kind: next(each for each in events if each["k"] == kind and each["database"] == "pg_ward_procedures")
+    history, lines, restored = of("ward database")["history"], of("lost")["lines"], of("restored")
+    line_of = {line["entity"]: line for line in lines}
+    queued = next(each for each in events if each["k"] == "ward call" and each["t0"] > restored["t"] and each["out"] == "saved"
+                  and each["e"] in line_of and restored["database"] in each.get("patch", ()))
+    patched = {(each["e"], each["version"]) for each in events if each["k"] == "ward call" and each["out"] == "saved" and "patch" in each}
+    row = next(row for row in history if (row["e"], row["token"]) == (queued["e"], queued["version"]))
+    return {
+        "a resync passes over a queued update": ("P86", lambda: history.remove(row)),
+        "it lists that update as lost": ("P87", lambda: history.remove(row) or line_of[row["e"]].update(through=row["token"])),
+        "a loss is not listed": ("P87", lambda: lines.remove(next(line for line in lines if (line["entity"], line["through"]) in patched))),
+        "the list names what the database has": ("P87", lambda: [line.update(after=0) for line in lines]),
+    }
+
+
+def of_strangers(_: dict, events: list[dict]) -> dict[str, tuple[str, Callable]]:
+    history = of_the_ward(events)[0]["history"]
+    theirs = next(row for row in history if row["part"] and row["part"][0] == ward.STRANGER)
+    later = [row for row in history[history.index(theirs) + 1:] if row["e"] == theirs["e"]]
+    return {
+        "a changed row is overwritten before the decision": ("P90", lambda: later[0].update(at=theirs["at"] + 0.1)),
+        "a decision for the part drops a parked update": ("P90", lambda: [history.remove(row) for row in later if row["part"] == later[0]["part"]]),
+        "a decision is written again and again": ("P90", lambda: history.extend(later[-1:] * 2)),
+    }
+
+
+WAYS = {"basic": corruptions, "import": of_an_import, "resync": of_a_resync, "parking": of_giving_up, "repairs": of_repairs, "strangers": of_strangers}
 
 
 def run(folder, corruptions):

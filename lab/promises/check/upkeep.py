@@ -10,16 +10,19 @@ from drill import Drill, increment, path
 from plans import REPLACE, SERVE, SICK, names
 from rig import Node, clock, need, together, wait_for
 
-EARLIER = "cffc0f2"  # the last release
+EARLIER = {"upgrade": "37e73a2e", "long_upgrade": "cffc0f2"}  # the last release, and the one before it
 RECEIPT = 30  # seconds, instead of ten minutes
 
 
 class Upkeep(Drill):
     # Upgrades
 
-    def before_upgrade(self):
+    def before_upgrade(self, plan="upgrade"):
         setup = self.rig.setup
-        setup.update({"new node": setup["node"], "new cli": setup["cli"], "node": setup["earlier node"], "cli": setup["earlier cli"]})
+        setup.update({"new node": setup["node"], "new cli": setup["cli"], "earlier node": setup[f"{plan} node"], "node": setup[f"{plan} node"], "cli": setup[f"{plan} cli"]})
+
+    def before_long_upgrade(self) -> None:
+        self.before_upgrade("long_upgrade")
 
     def roll(self, node, version):
         others = [each for each in self.everyone() if each is not node]
@@ -30,15 +33,24 @@ class Upkeep(Drill):
             self.settle("P61", "P81")
             time.sleep(2)
 
-    def plan_upgrade(self):
+    def plan_upgrade(self) -> None:
         """The last release is upgraded node by node. One node goes back, and leaders are killed while versions are mixed."""
+        self.upgrade("resync", "stock")
+        for name in "pg_parts", "pg_columns", "my_parts", "my_columns":
+            self.verify(name)
+
+    def plan_long_upgrade(self) -> None:
+        """Not in the default run. The same from the release before that."""
+        self.upgrade("give-up", "stock", "x", "--token", 1, "--reason", "check", "--yes")
+
+    def upgrade(self, *too_new: object) -> None:
         self.rig.setup["cli"] = self.rig.setup["new cli"]
         first, second, last = self.random.sample(self.everyone(), 3)
         self.roll(first, "new")
         self.roll(second, "new")
         with self.fault("versions are mixed", [], "P81"):
             self.shuffled(self.split, lambda: self.stop_leader(signal.SIGKILL), lambda: self.kill_all(power=True))
-            self.refused("giving up while versions are mixed", "P81", "database", "give-up", "stock", "x", "--token", 1, "--reason", "check", "--yes", saying=last.name)
+            self.refused(f"{too_new[0]} while versions are mixed", "P81", "database", *too_new, saying=last.name)
         self.roll(first, "earlier")
         self.roll(last, "new")
         self.roll(first, "new")

@@ -8,13 +8,15 @@ import json
 import random
 import threading
 import time
+from typing import Callable
 
 import model
 from drill import increment, path
-from rig import clock, together
+from rig import clock, need, together
 
 CALLERS = 12
 SETTLING = {"FENCED", "LOCK_TIMEOUT", "PRECONDITION_FAILED", "BACKLOG_FULL", "UNKNOWN_PART"}
+STRANGER = "stranger"  # the id in a row that was written around Fencepost
 BUSY_WITHIN = 3  # seconds: the 2 that are promised, and one for this caller's own delays
 
 
@@ -74,8 +76,20 @@ class Ward:
             self.settle(e, "POST", "/commit", ('{"token":%d,"parts":{%s}}' % (grant["token"], parts)).encode(), {}, id=write,
                         put={name: n and model.part(write, n) for name, n in put.items()}, blind=sorted(set(put) & set(grant.get("unknown_parts", []))))
 
-    def patch(self, e, targets, write):
-        return self.settle(e, "PATCH", "?allow_unknown_parts=true", increment(*targets, id=write), {"Idempotency-Key": write}, id=write, patch=targets)
+    def patch(self, e, targets, write, **fields):
+        return self.settle(e, "PATCH", "?allow_unknown_parts=true", increment(*targets, id=write, **fields), {"Idempotency-Key": write}, id=write, patch=targets)
+
+    def visit(self, numbers: range, step: Callable[[str], object]) -> None:
+        """Takes a step for each of these entities, which no caller may have just then."""
+        together(*(lambda index=index: [step(key(number)) for number in numbers[index::CALLERS]] for index in range(CALLERS)))
+
+    def write(self, e: str) -> int:
+        return need("a write", lambda: self.patch(e, self.databases, f"ward-{random.getrandbits(48)}"))
+
+    def delete(self, e: str) -> int | None:
+        if grant := self.look(e, lock=True):
+            put = dict.fromkeys(self.databases)
+            return self.settle(e, "POST", "/commit", json.dumps({"token": grant["token"], "parts": put}), {}, put=put)
 
     def ask(self, *request, **more):
         return self.rig.ask(random.choice(self.plan.running() or self.plan.everyone()).name, *request, timeout=7, **more)
@@ -142,6 +156,7 @@ def judge(court):
 
 def replay(court, promises, calls, state, due):
     """What one entity's caller was told. Returns whether all its writes were settled."""
+    version = 0
     for call in calls:
         if call["out"] == "unsettled":
             return False
@@ -153,7 +168,9 @@ def replay(court, promises, calls, state, due):
         if call["out"] == "saved":
             if call.get("blind"):
                 wrong("a part that was unknown was written", "P68")
-            written = dict(call.get("put", {}))
+            if call["version"] <= version:
+                wrong("a token of the ward did not rise", *promises, "P7")
+            written, version = dict(call.get("put", {})), call["version"]
             for name in call.get("patch", ()):
                 _, n, pad = state.get(name) or (None, 0, 0)
                 written[name] = [call["id"], n + 1, pad]
@@ -177,26 +194,61 @@ def replay(court, promises, calls, state, due):
     return True
 
 
+def own_rows(court, name: str, e: str, due: list[dict], rows: list[dict]) -> list[dict]:
+    """Leaves out what strangers wrote, which only an operator may overwrite. Each of an operator's decisions may write the part once more, under a token of its own."""
+    decisions = [each["t"] for each in court.events["decided"] if each["database"] == name and e in each["entities"]]
+    own, spare, tokens, changed = [], list(decisions), {write["token"] for write in due}, None
+    for row in rows:
+        if row["part"] and row["part"][0] == STRANGER:
+            court.count(["P90"])
+            changed = row
+            continue
+        if changed and not any(changed["at"] < t < row["at"] for t in decisions):
+            court.breach("a row that someone else had changed was overwritten", ["P90"], row["at"], database=name, theirs=changed, row=row)
+        if own and row["part"] == own[-1]["part"] and row["token"] not in tokens and spare and spare[0] < row["at"]:
+            spare.pop(0)
+        else:
+            own.append(row)
+        changed = None
+    return own
+
+
 def arrivals(court, promises, name, e, present, due, rows, table):
-    """One entity's history in one database. It is every write, less those given up. If a restore lost one, it may skip those from the backup until the resync ended."""
+    """One entity's history in one database. It is every write, less those given up, and those that a restore has lost and that are listed as lost."""
     given_up = {each["token"] for each in court.events["given up"] if (each["database"], each["e"]) == (name, e)}
-    losses = [each for each in court.events["restored"] if each["database"] == name and any(each["since"] < write["t"] < each["t"] for write in due)]
-    hurt = lambda write: any(each["since"] < write["t"] < court.withdrawn("restored", each) for each in losses)
-    expected = []
+    restores = [each for each in court.events["restored"] if each["database"] == name]
+    lines = [line for each in court.events["lost"] if each["database"] == name for line in each["lines"] if line["entity"] == e]
+    at_risk = lambda write: any(each["since"] < write["t"] < each["t"] for each in restores)
+    covered = lambda line: [write for write in due if line["after"] < write["token"] <= line["through"]]
+    listed = {write["token"] for line in lines for write in covered(line)}
+    rows, expected, needed, after_a_loss = own_rows(court, name, e, due, rows), [], [], False
     for write in due:
         if write["token"] not in given_up:
-            if write["part"] or present or hurt(write) or not name.endswith("columns"):  # deleting a row that is not there fires no trigger
+            lost = write["token"] in listed and at_risk(write)
+            fires = write["part"] or not name.endswith("columns")  # deleting a row that is not there fires no trigger
+            if fires or present or lost:
                 expected.append(write)
-            present = write["part"]
+                if not lost and (fires or not after_a_loss):
+                    needed.append(write)
+            present, after_a_loss = write["part"], lost
     fits = lambda write, row: write["part"] == row["part"] and row["token"] in (None, write["token"])
     writes_left, rows_left = iter(expected), iter(rows)
     in_order = all(any(fits(write, row) for write in writes_left) for row in rows)
-    whole = all(any(fits(write, row) for row in rows_left) for write in expected if not hurt(write))
+    missing = next((write for write in needed if not any(fits(write, row) for row in rows_left)), None)
     court.count(promises, len(rows))
+    court.count(["P87"], len(listed))
+    court.count(["P86"], sum(any(each["t"] < write["t"] < court.withdrawn("restored", each) for each in restores) for write in needed) * bool(lines))
     evidence = {"database": name, "entity": e, "due": [(write["token"], write["part"]) for write in expected][-12:], "got": [(row["token"], row["part"]) for row in rows][-12:]}
+    arrived = lambda write: write["part"] and any(fits(write, row) for row in rows)
+    if any(not (writes := covered(line)) or not all(map(at_risk, writes)) or any(map(arrived, writes[:-1])) for line in lines):  # the last one's state comes back
+        court.breach("an update is listed as lost that was queued, or that the database has", ["P87"], lines=lines, **evidence)
     if not in_order:
         court.breach("a database of the ward got a write twice, out of order, or that it must not get", [*promises, "P3"], **evidence)
-    elif not whole:
-        court.breach("a database of the ward lacks a write", [*promises, "P2"], **evidence)
+    elif missing:
+        lacking = [write for write in needed if write["part"] and not arrived(write)] or [missing]
+        if any(map(at_risk, lacking)):
+            court.breach("a database lost a write that is not listed", [*promises, "P87"], lines=lines, **evidence)
+        if not all(map(at_risk, lacking)):
+            court.breach("a database of the ward lacks a write", [*promises, "P2", *["P86"] * bool(restores)], **evidence)
     elif table is not None and table.get(e) != present:
         court.breach("a table of the ward does not hold the latest part", promises, holds=table.get(e), latest=present, **evidence)
