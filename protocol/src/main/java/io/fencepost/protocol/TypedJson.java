@@ -67,7 +67,7 @@ public final class TypedJson {
       return said + ". Give each name once.";
     } else if (said.contains("(non-standard) comment")) {
       return "JSON has no comments. Take it out.";
-    } else if (isPastTheValue(parser)) {
+    } else if (isPastTheValue(parser) || isStrayClose(said, parser)) {
       return "Something follows the end of the value. Look for a closing brace too many.";
     } else if (said.startsWith("Invalid UTF-8")) {
       return "A character is out of place, or is not UTF-8. Use straight quotes, and save it as UTF-8.";
@@ -79,6 +79,10 @@ public final class TypedJson {
       return "A backslash in a string must be doubled.";
     }
     return "Look there for a comma too many or too few, or for text without straight double quotes.";
+  }
+
+  private static boolean isStrayClose(String said, JsonParser parser) {
+    return said.startsWith("Unexpected close marker") && parser.getParsingContext().inRoot();
   }
 
   private static boolean isPastTheValue(JsonParser parser) {
