@@ -124,6 +124,7 @@ final class ColumnAdoption {
     try {
       columns
           .partWithRow(found)
+          .map(RecordJson::withHalfPairsEscaped)
           .ifPresentOrElse(
               part -> commits.put(entity, grant.commitAsync(Change.put(database, part))),
               grant::close);

@@ -57,6 +57,15 @@ final class DatabaseAddCommand implements Callable<Integer> {
   @Option(names = "--force", description = "Adds it even if the check finds a problem.")
   private boolean force;
 
+  // It lets --force list a new database that is not up yet. It is off because only an operator can
+  // know what a silent database holds. Give it if you do. No gain was measured. See
+  // journal/bugs/N960-hidden-rows-pass-for-absent.md.
+  @Option(
+      names = "--empty",
+      description =
+          "With --force, vouches that it holds nothing. If it does, its parts pass for absent.")
+  private boolean empty;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Database database =
@@ -66,12 +75,16 @@ final class DatabaseAddCommand implements Callable<Integer> {
     try (DatabaseList list = new DatabaseList(endpoints)) {
       Charter charter = list.charter();
       boolean isNew = !DatabaseList.foresee(charter, wish).equals(charter);
-      if (isNew && !checks.pass(charter, database, !importing) && !force) {
+      boolean hasProblem = isNew && !checks.pass(charter, database, !importing);
+      if (hasProblem && !force) {
         throw new IllegalStateException(
             "Nothing was changed. Put the problems right, or give --force.");
       }
       if (isNew) {
         checks.requireOwnTable(charter, database);
+      }
+      if (hasProblem && !importing && !empty) {
+        requireEmpty(database, charter);
       }
       list.change(wish);
       System.err.println(name + (isNew ? " has been added." : " is already listed just so."));
@@ -80,5 +93,17 @@ final class DatabaseAddCommand implements Callable<Integer> {
       System.err.println("Adopt its rows with `fencepost import`.");
     }
     return ExitCode.OK;
+  }
+
+  private static void requireEmpty(Database database, Charter charter) throws InterruptedException {
+    Contents found = Contents.of(database, charter);
+    if (!found.passesForEmpty(database)) {
+      throw new IllegalStateException(
+          "Nothing was changed. %s, whose parts would pass for absent. Give --import as well, or --empty if you know that it holds nothing."
+              .formatted(
+                  found == Contents.UNKNOWN
+                      ? "It could not be looked at, and may hold rows"
+                      : "It holds rows or tokens"));
+    }
   }
 }

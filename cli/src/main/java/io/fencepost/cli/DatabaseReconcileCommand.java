@@ -190,12 +190,20 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
 
   private int reconcileAll(ComparisonCalls calls, Reconciliation work, Set<Reason> reasons)
       throws InterruptedException, ExecutionException, IOException {
-    Tally tally = new Tally(0, it -> reasons.contains(it.getReason()));
+    Tally tally = new Tally(0, it -> reasons.contains(it.getReason()) || work.awaitsVerdict(it));
     try (Sweep sweep = new Sweep(calls, name, 0)) {
       sweep.records(CompareRequest.newBuilder().setAsOnlooker(decision == null).build(), tally);
     }
-    List<String> entities = Lists.transform(tally.chosen(), ComparedEntity::getEntity);
-    System.err.printf("Entities to reconcile: %d%s.%n", entities.size(), byReason(tally.chosen()));
+    List<ComparedEntity> judged = work.onceJudged(tally.chosen());
+    List<ComparedEntity> chosen =
+        judged.stream().filter(it -> reasons.contains(it.getReason())).toList();
+    List<String> entities = Lists.transform(chosen, ComparedEntity::getEntity);
+    System.err.printf("Entities to reconcile: %d%s.%n", entities.size(), byReason(chosen));
+    if (judged.size() > chosen.size()) {
+      System.err.printf(
+          "Entities whose updates are still on the way, and which may yet be parked: %d. Run this again once those have arrived.%n",
+          judged.size() - chosen.size());
+    }
     if (decision != null && !entities.isEmpty()) {
       if (keepsRow() && tally.isOfTokensOnly()) {
         throw new IllegalArgumentException(
@@ -254,7 +262,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
       return "Their rows get the parked updates, on top of what they hold.";
     }
     return keepsRow()
-        ? "THEIR PARTS ARE REPLACED by their rows, and their queued updates never reach the database. Only the output keeps the parts."
+        ? "THEIR PARTS ARE REPLACED by their rows, and so lose every field that no column holds. Their queued updates never reach the database. Only the output keeps the parts."
         : "THEIR ROWS ARE OVERWRITTEN, and queued updates that the database cannot take are passed over. Only the output keeps the rows.";
   }
 

@@ -42,6 +42,8 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
       "%1$s has tokens that were never committed, so it may not hold what the records do. %2$s Look at what `fencepost database verify %1$s` lists as ahead, and give --discard-backlog to lose the records' side.";
   private static final String GIVEN_UP =
       "%1$s lacks parts whose latest updates were given up, and nothing tells whether it still has what came before them. %2$s Commit a part that it accepts for each entity that `fencepost database verify %1$s` lists as given_up, or stop the writers and give --discard-backlog to lose the records' side.";
+  private static final String LOST =
+      "%1$s has lost updates for good, and their list would go with it. %2$s Save and accept that with `fencepost database lost %1$s --json --accept`, or give --discard-backlog.";
   private static final String KEPT = "It was not removed, and is listed as before.";
 
   @Mixin private Endpoints endpoints;
@@ -115,9 +117,11 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
   /** An empty queue and no alarm do not tell: it may have been restored while nobody looked. */
   private void requireEveryPart() throws InterruptedException {
     Tally tally = new Tally(0);
+    Losses.Summary lost;
     try (ComparisonCalls calls = new ComparisonCalls(endpoints);
         Sweep sweep = new Sweep(calls, name, 0)) {
       sweep.records(CompareRequest.getDefaultInstance(), tally);
+      lost = new Losses(calls, name).summary(0);
     } catch (ExecutionException failed) {
       throw new IllegalStateException(
           "%s could not be compared with the records, so it may lack updates. %s Mend it, or give --discard-backlog to lose whatever it lacks. %s"
@@ -132,6 +136,9 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
     }
     if (tally.count(Standing.GIVEN_UP, Standing.UNCHECKED) > 0) {
       throw new IllegalStateException(GIVEN_UP.formatted(name, KEPT));
+    }
+    if (lost.entities() > 0) {
+      throw new IllegalStateException(LOST.formatted(name, KEPT));
     }
   }
 

@@ -102,6 +102,11 @@ final class DatabaseSetCommand implements Callable<Integer> {
                   .setClosed(before.getClosed() && !reopen)
                   .clearAdoptingColumns()
                   .addAllAdoptingColumns(adoptColumns));
+      if (DatabaseSpec.mapsOtherRows(before, after)) {
+        // Without that option, the check passes only a table that is empty.
+        boolean isEmpty = after.getJdbc().hasColumns() && !overwriteColumns;
+        after = after.toBuilder().setMovedToEmptyTable(isEmpty).build();
+      }
       AdoptedColumns adopted = new AdoptedColumns(after.getJdbc().getColumns(), adoptColumns);
       PlacementChange.Builder wish = PlacementChange.newBuilder().setReplaceDatabase(after);
       DatabaseList.foresee(charter, wish);

@@ -2,7 +2,6 @@ package io.fencepost.cli;
 
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
-import io.fencepost.protocol.Member;
 import io.fencepost.targets.DatabaseSpec;
 import picocli.CommandLine.Option;
 
@@ -32,26 +31,12 @@ final class FenceMove {
     if (DatabaseSpec.fences(after).equals(DatabaseSpec.fences(before))) {
       return;
     }
-    Contents left = contentsOf(before, charter);
+    Contents left = Contents.of(before, charter);
     boolean mayHide =
         left == Contents.ANOTHERS || (before.getImporting() && left != Contents.NOTHING);
-    if (mayHide && contentsOf(after.toBuilder().clearId().build(), charter) != Contents.SOME) {
+    if (mayHide && Contents.of(after.toBuilder().clearId().build(), charter) != Contents.SOME) {
       throw new IllegalStateException(
           "Nothing was changed. Only its present fence tells which entities it holds, so with an empty one their parts would pass for absent. See \"A fence is another's\" in docs/recovery.md. If no cluster has ever written its tables, give --empty.");
-    }
-  }
-
-  private static Contents contentsOf(Database database, Charter charter)
-      throws InterruptedException {
-    try (NodeLinks links = new NodeLinks()) {
-      links.expect(charter);
-      for (Member member : charter.getMembersList()) {
-        Contents found = Contents.of(database, links, member.getAddress());
-        if (found != Contents.UNKNOWN) {
-          return found;
-        }
-      }
-      return Contents.UNKNOWN;
     }
   }
 }

@@ -46,9 +46,7 @@ record FirstLook(NodeLinks links, String node, List<String> vouchedEmpty) {
       }
       return database;
     }
-    // A stand-in store is for trials, which often start it later.
-    if (found == Contents.NOTHING
-        || (found == Contents.UNKNOWN && !DatabaseSpec.isJdbc(database.getAddress()))) {
+    if (found.passesForEmpty(database)) {
       return database;
     }
     System.err.printf(

@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.fencepost.client.Change;
 import io.fencepost.client.EntityRecord;
@@ -40,7 +41,9 @@ import java.util.concurrent.CompletionException;
  */
 final class Reconciliation {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration ARRIVAL_PATIENCE = Duration.ofSeconds(5);
   private static final long PAUSE_MILLIS = 200;
+  private static final String ON_THE_WAY = "Its updates are still on the way. Run this again.";
 
   /** It is not renewed, so that a database which hangs holds no update up for longer. */
   private static final Duration LEASE = Duration.ofSeconds(5);
@@ -73,6 +76,9 @@ final class Reconciliation {
   /** The tokens of the decisions that this has committed. */
   private final Map<String, Long> decided = new HashMap<>();
 
+  /** The database's token of each entity, when that was first seen to lag. */
+  private final Map<String, Long> laggedAt = new HashMap<>();
+
   private final PageSize batchSize = new PageSize(Comparer.MAX_RECONCILED);
 
   /**
@@ -94,6 +100,39 @@ final class Reconciliation {
   /** Both sides of each, in any order. It changes nothing. */
   List<ComparedEntity> look(List<String> entities) throws InterruptedException {
     return ask(Step.LOOK, entities);
+  }
+
+  /**
+   * A changed row or a conflict shows only once an update that is on the way has been parked for
+   * it. So those that lag are looked at again, for a few seconds.
+   *
+   * @return the entities that have one of the reasons, and those that still {@link #awaitsVerdict}
+   */
+  List<ComparedEntity> onceJudged(List<ComparedEntity> found) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + ARRIVAL_PATIENCE.toNanos();
+    List<ComparedEntity> judged = new ArrayList<>();
+    for (List<ComparedEntity> open = found; !open.isEmpty(); ) {
+      open.stream().filter(this::isOpen).forEach(judged::add);
+      List<ComparedEntity> waiting = open.stream().filter(this::awaitsVerdict).toList();
+      open = new ArrayList<>();
+      Thread.sleep(waiting.isEmpty() ? 0 : PAUSE_MILLIS);
+      for (List<ComparedEntity> some : Lists.partition(waiting, Comparer.MAX_RECONCILED)) {
+        if (System.nanoTime() - deadlineNanos < 0) {
+          open.addAll(look(Lists.transform(some, ComparedEntity::getEntity)));
+        } else {
+          judged.addAll(some);
+        }
+      }
+    }
+    return judged;
+  }
+
+  /** A busy entity may always lag, but one that has had an update since is not held back. */
+  boolean awaitsVerdict(ComparedEntity found) {
+    return found.getStanding() == Standing.LAGGING
+        && (reasons.contains(Reason.ROW_CHANGED) || reasons.contains(Reason.CONFLICT))
+        && laggedAt.computeIfAbsent(found.getEntity(), it -> found.getDatabaseToken())
+            == found.getDatabaseToken();
   }
 
   /**
@@ -167,6 +206,8 @@ final class Reconciliation {
         refused.add(found.getEntity());
       } else if (isOpen(found)) {
         leave(found, "", /* mayPass= */ true);
+      } else if (awaitsVerdict(found)) {
+        leave(found, ON_THE_WAY, /* mayPass= */ true);
       }
     }
     for (ComparedEntity found : ask(Step.PASS_OVER, refused)) {
@@ -213,13 +254,13 @@ final class Reconciliation {
           unsettled.put(
               found.getEntity(), new Obstacle(String.valueOf(refused.getMessage()), false));
         }
-      } else if (found.getStanding() == Standing.REJECTED) {
-        leave(found, "Nothing was changed.", /* mayPass= */ false);
       } else if (isOpen(found)) {
         String why =
             "Nothing was changed: the database's token %d is above this shard's, and it takes no lower one. See docs/recovery.md.";
         long held = found.getDatabaseToken();
         leave(found, why.formatted(held), held < Limits.ROW_TOKEN_LIMIT);
+      } else if (awaitsVerdict(found)) {
+        leave(found, ON_THE_WAY, /* mayPass= */ true);
       }
     }
     commits.forEach(this::await);

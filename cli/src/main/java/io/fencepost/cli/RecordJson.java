@@ -66,10 +66,14 @@ final class RecordJson {
     return change;
   }
 
-  /** JSON may have half a surrogate pair as an escape, which Jackson would not write again. */
   static String textOf(JsonNode json) {
+    return withHalfPairsEscaped(json.toString());
+  }
+
+  /** JSON may have half a surrogate pair as an escape, which Jackson would not write again. */
+  static String withHalfPairsEscaped(String json) {
     StringBuilder text = new StringBuilder();
-    for (int point : json.toString().codePoints().toArray()) {
+    for (int point : json.codePoints().toArray()) {
       if (Character.getType(point) == Character.SURROGATE) {
         text.append("\\u%04x".formatted(point));
       } else {

@@ -57,7 +57,8 @@ class DatabasePasswordTest {
       assertThat(database("add", "lab", url + "&password=" + SECRET, "--force").err())
           .contains("holds a password");
       assertThat(database("add", "lab", url, flag).out()).containsPattern("PROBLEM .*password");
-      database("add", "lab", url, flag, "--force").assertSucceeded();
+      assertThat(database("add", "lab", url, flag, "--force").err()).contains("may hold rows");
+      database("add", "lab", url, flag, "--force", "--empty").assertSucceeded();
       http.commit("sample", http.lock("sample"), "{\"lab\": {\"sodium\": 140}}").ok();
       eventually().until(() -> cluster.statusOf("lab").state().equals("down"));
       assertThat(database("describe", "lab").out()).contains(password.toString(), "Error");
@@ -106,7 +107,8 @@ class DatabasePasswordTest {
       }
       assertThat(database("check", "thief", url, "--password-env=HOME").out())
           .containsPattern("PROBLEM .*password_variables");
-      database("add", "thief", url, "--password-file=" + other, "--force").assertSucceeded();
+      database("add", "thief", url, "--password-file=" + other, "--force", "--empty")
+          .assertSucceeded();
       HttpNode http = new HttpNode(nodes.nodes().get(0));
       http.commit("sample", http.lock("sample"), "{\"thief\": 1}").ok();
       eventually().until(() -> cluster.statusOf("thief").state().equals("down"));

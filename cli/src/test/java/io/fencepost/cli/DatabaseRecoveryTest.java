@@ -83,6 +83,7 @@ class DatabaseRecoveryTest {
         .contains("only copy", "listed as before");
 
     assertThat(database("resync", "pharmacy").exitCode()).as("A resync after a loss").isEqualTo(5);
+    database("lost", "pharmacy", "--accept", "--yes").assertSucceeded();
     database("remove", "pharmacy", "--yes", "--wait-seconds=120").assertSucceeded();
   }
 
@@ -148,7 +149,9 @@ class DatabaseRecoveryTest {
 
       assertThat(database("add", "lab", store.address(), "--import").out())
           .contains("belongs to another");
-      database("add", "lab", store.address(), "--force").assertSucceeded();
+      assertThat(database("add", "lab", store.address(), "--force").err())
+          .contains("would pass for absent");
+      database("add", "lab", store.address(), "--force", "--empty").assertSucceeded();
       commit("b", "{\"lab\": 1}").ok();
       awaitAlarm("The fence of lab belongs to another");
       assertThat(database("take-over", "lab", "--yes").out()).contains("another's tokens");

@@ -270,14 +270,20 @@ final class GuideExamplesTest {
     assertThat(refused.out()).contains(clinic + " is mapped to this very table");
     assertThat(refused.exitCode()).isOne();
 
-    // Without --import its rows are a problem too, which --force does pass.
+    // Without --import its rows are a problem too, but this one is named first.
     assertThat(database("add", "beds", sameServer, options(mapping), "--force").err())
         .contains("--force does not pass");
     String silent = server.url().replaceFirst(":\\d+/", ":1/");
     assertThat(database("add", "beds", silent, options(mapping), "--force").err())
         .contains("to tell them apart");
 
-    database("add", "beds", silent, options(mapping.replace("patients", "beds")), "--force")
+    database(
+            "add",
+            "beds",
+            silent,
+            options(mapping.replace("patients", "beds")),
+            "--force",
+            "--empty")
         .assertSucceeded();
     assertThat(database("set", "beds", options(mapping), "--overwrite-columns", "--force").err())
         .contains("to tell them apart");

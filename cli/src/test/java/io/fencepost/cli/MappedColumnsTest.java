@@ -3,6 +3,7 @@ package io.fencepost.cli;
 import static io.fencepost.cli.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.client.Change;
 import io.fencepost.client.Patch;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
@@ -75,6 +76,11 @@ final class MappedColumnsTest {
         .until(() -> cluster.status().alarms().toString().contains("someone else has changed"));
     assertThat(run("database", "parked", "clinic").out())
         .containsPattern("patient/41 +ROW_CHANGED");
+    String cutShort = "\"half an emoji: \\ud83d\"";
+    cluster
+        .connect()
+        .update("patient/5", record -> Change.put("clinic", "{\"memo\":" + cutShort + "}"));
+    eventually().until(() -> text(server, "SELECT count(*) FROM patients").equals("3"));
     server.execute("ALTER TABLE patients ADD allergy text DEFAULT 'nuts'");
     Path wider =
         Files.writeString(
@@ -88,6 +94,8 @@ final class MappedColumnsTest {
     String row = "SELECT concat_ws(' ', hex(photo), allergy, visits) FROM patients WHERE id = 41";
     eventually().until(() -> text(server, row).equals("FFD8FFE1 nuts 3"));
     assertThat(cluster.connect().get("patient/0").part("clinic").orElseThrow()).contains("nuts");
+    assertThat(cluster.connect().get("patient/5").part("clinic").orElseThrow())
+        .contains("nuts", cutShort);
     run("database", "verify", "clinic").assertSucceeded();
   }
 

@@ -82,6 +82,7 @@ class RepairsTest {
         .as("Charges after a resync")
         .containsExactly("1", "4", "5");
 
+    assertThat(run("remove", "billing", "--yes").err()).contains("database lost billing");
     assertThat(run("lost", "billing", "--accept", "--yes").out()).contains("went_back");
     assertThat(run("resync", "billing").assertSucceeded().out()).contains("agrees");
   }
@@ -190,6 +191,44 @@ class RepairsTest {
     assertThat(lost("nursery"))
         .extracting(it -> it.get("entity").asText())
         .containsExactly("rival");
+  }
+
+  @Test
+  void aChangedRowWhoseUpdateIsOnTheWayIsNotPassedOverInSilence() throws Exception {
+    postgres.execute("CREATE TABLE files (id text PRIMARY KEY, n int)");
+    add(
+        "archive",
+        "\"columns\": {\"table\": \"files\", \"key_column\": \"id\", \"fields\": {\"n\": \"n\"}}");
+    put("archive", "c", 1);
+    awaitDelivery("archive");
+    run("pause", "archive").assertSucceeded();
+    postgres.execute("UPDATE files SET n = 7");
+    put("archive", "c", 2);
+
+    assertThat(run("reconcile", "archive", "--all", "--keep=part", "--yes").err())
+        .contains("still on the way, and which may yet be parked: 1.");
+  }
+
+  @Test
+  void aDecisionThatItsCourierDeliversIsNotBookedAsACharge() throws Exception {
+    addCharges("tolls");
+    postgres.execute(
+        "CREATE UNIQUE INDEX ON tolls (n)",
+        "ALTER TABLE tolls_total ADD CONSTRAINT closed CHECK (n < 0)");
+    put("tolls", "first", 1);
+    awaitDelivery("tolls");
+    long version = put("tolls", "second", 1);
+    eventually().until(() -> cluster.completeStatusOf("tolls").parked() == 1);
+
+    CommandRun decided =
+        run("reconcile", "tolls", "second", "--if-version=" + version, "--value={\"n\":9}");
+    assertThat(decided.err()).contains("The decision is saved");
+    postgres.execute("ALTER TABLE tolls_total DROP CONSTRAINT closed", "DELETE FROM tolls");
+    run("retry", "tolls").assertSucceeded();
+
+    awaitDelivery("tolls");
+    assertThat(query("SELECT n FROM tolls ORDER BY id")).as("Charges").containsExactly("1");
+    assertThat(query("SELECT n FROM tolls_total")).containsExactly("9");
   }
 
   private static void addCharges(String name) throws IOException {

@@ -201,7 +201,7 @@ public final class DatabaseSpec {
     }
     ColumnMapping old = before.getJdbc().getColumns();
     ColumnMapping wanted = after.getJdbc().getColumns();
-    if (!old.toBuilder().clearFields().build().equals(wanted.toBuilder().clearFields().build())) {
+    if (mapsOtherRows(before, after)) {
       return List.of(wanted.getKeyColumn());
     }
     return wanted.getFieldsMap().entrySet().stream()
@@ -209,6 +209,12 @@ public final class DatabaseSpec {
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  /** Whether the mapping gets another table, key column or prefix. */
+  public static boolean mapsOtherRows(Database before, Database after) {
+    ColumnMapping old = before.getJdbc().getColumns().toBuilder().clearFields().build();
+    return !old.equals(after.getJdbc().getColumns().toBuilder().clearFields().build());
   }
 
   /** Whether it is written by its own statements, and has none that read. */

@@ -1,6 +1,6 @@
 package io.fencepost.core.courier;
 
-import io.fencepost.core.state.GivenUp;
+import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
@@ -39,8 +39,8 @@ final class Batch {
     return items.size() >= MAX_ENTRIES || bytes >= FULL_BYTES;
   }
 
-  List<Write> writes(GivenUp givenUp) {
-    return items.stream().map(Item::entry).map(givenUp::toWrite).toList();
+  List<Write> writes(ApplyQueue queue) {
+    return items.stream().map(Item::entry).map(queue::toWrite).toList();
   }
 
   /** Whether the item is the last of its chain. */

@@ -303,7 +303,7 @@ public final class Courier {
   private void offer(Batch batch) {
     long sentNanos = ports.nanoClock().getAsLong();
     inFlight.add(batch.kind);
-    List<Write> writes = new ArrayList<>(batch.writes(queue.givenUp()));
+    List<Write> writes = new ArrayList<>(batch.writes(queue));
     if (batch.kind != Batch.Kind.RETRY && log.mayLog(Formats.CONFLICTS)) {
       writes.set(0, writes.get(0).toBuilder().setCouldBeOrdered(true).build());
     }

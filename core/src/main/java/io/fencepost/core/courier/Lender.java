@@ -137,8 +137,7 @@ final class Lender {
     lapsesNanos = lentNanos + LAPSE_NANOS;
     for (Batch.Item item : gathered.items) {
       answer.addWrites(
-          queue.givenUp().toWrite(item.entry()).toBuilder()
-              .setCommittedUs(times.micros(item.entry())));
+          queue.toWrite(item.entry()).toBuilder().setCommittedUs(times.micros(item.entry())));
     }
     gathered.moreFromMicros.ifPresent(answer::setMoreFromUs);
     return answer.setState(MergeReply.State.LENT).setLoan(id).build();

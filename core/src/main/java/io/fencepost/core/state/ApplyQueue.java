@@ -14,6 +14,7 @@ import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.StepPart;
+import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -130,6 +131,14 @@ public final class ApplyQueue {
 
   public GivenUp givenUp() {
     return givenUp;
+  }
+
+  /** What a courier offers for that entry. Only own statements treat a decision otherwise. */
+  public Write toWrite(QueueEntry entry) {
+    Write write = givenUp.toWrite(entry);
+    return database.getJdbc().hasStatements() && repairNotes.isDecision(entry)
+        ? write.toBuilder().setDecision(true).build()
+        : write;
   }
 
   public RepairNotes repairNotes() {

@@ -26,10 +26,14 @@ import java.util.List;
 public final class RepairNotes {
   private static final byte LOSSES = 1;
   private static final byte DECISIONS = 2;
+  private static final long NOT_LOOKED_FOR = -1;
   private static final byte[] END_OF_ENTITY = {(byte) 0xFF};
 
   private final Storage storage;
   private final int database;
+
+  /** No decision has a higher token. Only the shard's thread uses it, and finds it when needed. */
+  private long latestDecision = NOT_LOOKED_FOR;
 
   RepairNotes(Storage storage, int database) {
     this.storage = storage;
@@ -57,6 +61,23 @@ public final class RepairNotes {
     return tokens;
   }
 
+  /** It reads nothing for an update that is later than all decisions. */
+  boolean isDecision(QueueEntry entry) {
+    if (latestDecision == NOT_LOOKED_FOR) {
+      latestDecision = 0;
+      storage.scan(
+          Table.PARKED,
+          prefix(DECISIONS, 0),
+          prefix(DECISIONS, KeyHash.SPACE),
+          (key, value) -> {
+            noteLatest(Stored.parse(Decision.parser(), value));
+            return true;
+          });
+    }
+    return entry.token() <= latestDecision
+        && storage.get(Table.PARKED, key(DECISIONS, entry.entity(), entry.token())) != null;
+  }
+
   void replay(QueueControl control) {
     for (Loss loss : control.getLossesList()) {
       storage.put(Table.PARKED, key(loss), loss.toByteArray());
@@ -67,6 +88,7 @@ public final class RepairNotes {
     for (Decision decision : control.getDecisionsList()) {
       byte[] key = key(DECISIONS, decision.getEntity(), decision.getToken());
       storage.put(Table.PARKED, key, decision.toByteArray());
+      noteLatest(decision);
     }
   }
 
@@ -77,6 +99,12 @@ public final class RepairNotes {
 
   void clear() {
     drop(0, KeyHash.SPACE);
+  }
+
+  private void noteLatest(Decision decision) {
+    if (latestDecision != NOT_LOOKED_FOR) {
+      latestDecision = Math.max(latestDecision, decision.getToken());
+    }
   }
 
   private void drop(long fromHash, long untilHash) {

@@ -126,11 +126,7 @@ final class Reconciler {
     List<CompletableFuture<?>> steps = new ArrayList<>();
     for (Pair pair : wanted) {
       Decision decision = decisions.get(pair.expected.entity());
-      if (database.getJdbc().hasStatements() && pair.reason() == Reason.ROW_CHANGED) {
-        // Nothing holds this entity's updates back, so the courier might be first.
-        pair.reject(
-            "A decision could run the department's `write`. Keep the part, or update the entity.");
-      } else if (decision != null && decision.getToken() > held(pair)) {
+      if (decision != null && decision.getToken() > held(pair)) {
         notes.addDecisions(decision);
         pair.notePrepared();
       } else {

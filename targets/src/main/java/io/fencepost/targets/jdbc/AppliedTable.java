@@ -60,6 +60,7 @@ record AppliedTable(FenceTable table, boolean isFence) {
       Connection connection,
       List<HeldRow> rows,
       Map<String, RowDigest> digests,
+      boolean beganEmpty,
       IntFunction<String> nameOfColumn)
       throws SQLException {
     Map<String, Entry> entries =
@@ -73,7 +74,7 @@ record AppliedTable(FenceTable table, boolean isFence) {
       RowDigest found = digests.get(row.getEntity());
       HeldRow.Builder result = row.toBuilder().setSince(HeldRow.Since.UNRECORDED);
       if (applied != null && found != null) {
-        Baseline baseline = Baseline.of(found, applied.row(), null);
+        Baseline baseline = Baseline.of(found, applied.row(), null, beganEmpty);
         baseline.changedColumns().stream()
             .filter(place -> applied.row() != null && applied.row().covers(found, place))
             .forEach(place -> result.addChangedColumns(nameOfColumn.apply(place)));

@@ -23,15 +23,22 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
    */
   record LastPart(RowDigest row, boolean isWhole) {}
 
-  /** A column that agrees with either of the two witnesses has lost nothing. */
-  static Baseline of(RowDigest found, @Nullable RowDigest applied, @Nullable LastPart part) {
+  /**
+   * A column that agrees with either of the two witnesses has lost nothing.
+   *
+   * @param beganEmpty whether the mapping has moved to a table that was empty. That lacks each row
+   *     until it is written there
+   */
+  static Baseline of(
+      RowDigest found, @Nullable RowDigest applied, @Nullable LastPart part, boolean beganEmpty) {
     RowDigest witness = applied != null ? applied : part == null ? null : part.row();
-    if (witness == null || !found.hasRow() && witness.hasRow() && isElsewhere(witness, found)) {
+    boolean awaitsRow = beganEmpty && (applied == null || applied.table() != found.table());
+    if (witness == null || !found.hasRow() && witness.hasRow() && awaitsRow) {
       return new Baseline(found, found, /* isCertain= */ false);
     }
     if (witness.hasRow() != found.hasRow()) {
       boolean partAgrees = part != null && part.row().hasRow() == found.hasRow();
-      return partAgrees ? of(found, null, part) : new Baseline(found, witness, true);
+      return partAgrees ? of(found, null, part, beganEmpty) : new Baseline(found, witness, true);
     }
     List<Cell> expected = new ArrayList<>();
     boolean isCertain = true;
@@ -67,11 +74,6 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
       return HeldRow.Since.CHANGED;
     }
     return isCertain ? HeldRow.Since.UNCHANGED : HeldRow.Since.UNRECORDED;
-  }
-
-  /** The mapping has moved to another table, which need not have the row yet. */
-  private static boolean isElsewhere(RowDigest witness, RowDigest found) {
-    return witness.table() != found.table();
   }
 
   /** Null if the column has another type now, which may spell the same value otherwise. */

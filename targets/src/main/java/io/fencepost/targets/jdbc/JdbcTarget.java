@@ -212,6 +212,7 @@ public final class JdbcTarget implements StampedTarget {
     return calls.submit(
         connection -> {
           reading.begin(connection);
+          strategy.fence().requireAllRowsShown(connection);
           return strategy.hasUnfencedRows(connection, /* hasFence= */ false)
               || (tables.hasFence(connection)
                   && !strategy.fence().page(connection, "", 1, false).isEmpty());
@@ -372,8 +373,7 @@ public final class JdbcTarget implements StampedTarget {
     JdbcOptions options = database.getJdbc();
     String fence = DatabaseSpec.fenceTable(options);
     return switch (options.getWayCase()) {
-      case COLUMNS ->
-          new MappedTable(dialect, fence, options.getColumns(), database.getAdoptingColumnsList());
+      case COLUMNS -> new MappedTable(dialect, fence, database);
       case STATEMENTS -> new Statements(dialect, fence, options.getStatements());
       case WAY_NOT_SET -> new PartsTable(dialect, fence);
     };

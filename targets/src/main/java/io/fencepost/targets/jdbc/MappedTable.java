@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.ColumnMapping;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
@@ -46,12 +47,14 @@ final class MappedTable implements WriteStrategy {
   private final List<JsonPointer> fields;
   private final List<String> names;
   private final Set<String> adopting;
+  private final boolean beganEmpty;
   private final AppliedTable applied;
 
   /** The columns' forms at the latest reading of values, which {@link #matches} is about. */
   private volatile List<ValueForm> forms;
 
-  MappedTable(Dialect dialect, String fenceName, ColumnMapping mapping, List<String> adopting) {
+  MappedTable(Dialect dialect, String fenceName, Database database) {
+    ColumnMapping mapping = database.getJdbc().getColumns();
     Map<String, String> columns = new TreeMap<>(mapping.getFieldsMap());
     checkArgument(
         !columns.isEmpty() && !columns.containsKey(mapping.getKeyColumn()),
@@ -60,7 +63,11 @@ final class MappedTable implements WriteStrategy {
     fence = dialect.fenceTable(fenceName, false);
     applied = new AppliedTable(fence, /* isFence= */ true);
     names = List.copyOf(columns.keySet());
-    this.adopting = Set.copyOf(Lists.transform(adopting, name -> Names.column(dialect, name)));
+    adopting =
+        Set.copyOf(
+            Lists.transform(
+                database.getAdoptingColumnsList(), name -> Names.column(dialect, name)));
+    beganEmpty = database.getMovedToEmptyTable();
     prefix = mapping.getKeyPrefix();
     fields = columns.values().stream().map(Fields::pointer).toList();
     forms = Collections.nCopies(fields.size(), ValueForm.Scalar.JSON);
@@ -93,7 +100,8 @@ final class MappedTable implements WriteStrategy {
   @Override
   public RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
       throws SQLException {
-    return new RowGuard(new MappedRows(open(connection), layout, fields, adopting), tokens, writes);
+    return new RowGuard(
+        new MappedRows(open(connection), layout, fields, adopting), beganEmpty, tokens, writes);
   }
 
   @Override
@@ -175,7 +183,7 @@ final class MappedTable implements WriteStrategy {
                 row ->
                     row.toBuilder().mergeFrom(values.getOrDefault(row.getEntity(), none)).build())
             .toList();
-    return applied.judge(connection, held, digests, names::get);
+    return applied.judge(connection, held, digests, beganEmpty, names::get);
   }
 
   @Override
@@ -304,9 +312,11 @@ final class MappedTable implements WriteStrategy {
 
   @Override
   public boolean hasUnfencedRows(Connection connection, boolean hasFence) throws SQLException {
-    return hasFence
-        ? WriteStrategy.super.hasUnfencedRows(connection, true)
-        : !Sql.text(connection, "SELECT 1 FROM " + layout.table() + " LIMIT 1").isEmpty();
+    if (hasFence) {
+      return WriteStrategy.super.hasUnfencedRows(connection, true);
+    }
+    open(connection); // It fails if a policy may hide the rows.
+    return !Sql.text(connection, "SELECT 1 FROM " + layout.table() + " LIMIT 1").isEmpty();
   }
 
   /** Deleted keys with neither row nor token, as when only the fence table was dropped. */

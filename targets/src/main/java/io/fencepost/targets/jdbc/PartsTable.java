@@ -56,7 +56,7 @@ final class PartsTable implements WriteStrategy {
   @Override
   public RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
       throws SQLException {
-    return new RowGuard(new PartsRows(connection, fence), tokens, writes);
+    return new RowGuard(new PartsRows(connection, fence), /* beganEmpty= */ false, tokens, writes);
   }
 
   @Override
@@ -70,7 +70,8 @@ final class PartsTable implements WriteStrategy {
     Map<String, RowDigest> digests = new HashMap<>();
     rows.forEach(
         it -> digests.put(it.getEntity(), PartsRows.digestOfValue(it.getEntity(), it.getValue())));
-    return applied.judge(connection, rows, digests, place -> PartsRows.COLUMN);
+    return applied.judge(
+        connection, rows, digests, /* beganEmpty= */ false, place -> PartsRows.COLUMN);
   }
 
   private List<HeldRow> readWithTokens(

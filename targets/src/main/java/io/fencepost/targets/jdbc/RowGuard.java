@@ -50,6 +50,7 @@ final class RowGuard implements RowChanges {
   }
 
   private final LockedRows rows;
+  private final boolean beganEmpty;
   private final LockedTokens tokens;
   private final Map<String, Look> looks = new HashMap<>();
 
@@ -57,8 +58,10 @@ final class RowGuard implements RowChanges {
    * Locks the rows that the writes may change. Their tokens are locked already. An update may have
    * been given up for the very reason that its row stays locked, so that row is at most read.
    */
-  RowGuard(LockedRows rows, LockedTokens tokens, List<Write> writes) throws SQLException {
+  RowGuard(LockedRows rows, boolean beganEmpty, LockedTokens tokens, List<Write> writes)
+      throws SQLException {
     this.rows = rows;
+    this.beganEmpty = beganEmpty;
     this.tokens = tokens;
     Map<String, List<Write>> chains =
         writes.stream()
@@ -175,7 +178,7 @@ final class RowGuard implements RowChanges {
     Baseline.LastPart part =
         applied != null && applied.isGivenUp() ? null : lastPart(following.get(0), row);
     if (noted != null || part != null) {
-      Baseline baseline = Baseline.of(look.found, noted, part);
+      Baseline baseline = Baseline.of(look.found, noted, part, beganEmpty);
       look.expected = baseline.expected();
       judge(look, baseline, row, following.stream().filter(RowGuard::isUpdate).toList());
     }

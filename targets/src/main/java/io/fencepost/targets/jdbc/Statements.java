@@ -237,7 +237,8 @@ final class Statements implements WriteStrategy {
   }
 
   private NamedStatement statementFor(Write each) throws RejectedValue {
-    NamedStatement usual = each.getKind() == Write.Kind.RESTORE ? restore : write;
+    boolean setsState = each.getKind() == Write.Kind.RESTORE || each.getDecision();
+    NamedStatement usual = setsState ? restore : write;
     if (usual == null) {
       throw new RejectedValue("This database has no restore statement. Add one to its options.");
     }

@@ -225,8 +225,29 @@ class ChangedRowTest extends OnEachServer {
 
     Target renamed = connect(MAPPING.formatted("tel: phone, visits: visits"));
     assertThat(verdicts(renamed, write("1", 2, 1, json("{'phone':'1'}")))).containsExactly(APPLIED);
-    Target moved = connect(PLAIN.replace("table: t", "table: u"));
-    assertThat(verdicts(moved, replacing(visit(2, 2)))).containsExactly(APPLIED);
+    Target moved =
+        closeLater(
+            Targets.connect(
+                Server.database(server.process().url(), PLAIN.replace("table: t", "table: u"))
+                    .toBuilder()
+                    .setMovedToEmptyTable(true)
+                    .build()));
+    Write imported = replacing(visit(3, 1));
+    assertThat(verdicts(moved, replacing(visit(2, 2)), imported)).containsOnly(APPLIED);
+
+    server.execute("DELETE FROM u");
+    assertThat(verdicts(moved, visit(2, 3), visit(3, 2))).containsOnly(ROW_CHANGED);
+  }
+
+  @Test
+  void aRowThatIsDeletedFromARenamedTableStaysDeleted() {
+    offer(target, visit(1, 1), visit(2, 1));
+    server.execute("ALTER TABLE t RENAME TO u", "DELETE FROM u WHERE id = 1");
+
+    Target renamed = connect(PLAIN.replace("table: t", "table: u"));
+
+    assertThat(verdicts(renamed, replacing(visit(1, 2)), replacing(visit(2, 2))))
+        .containsExactly(ROW_CHANGED, APPLIED);
   }
 
   @Test

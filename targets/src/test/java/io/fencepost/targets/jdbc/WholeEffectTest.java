@@ -202,6 +202,23 @@ class WholeEffectTest extends OnEachServer {
   }
 
   @Test
+  void aTableWhoseRowsAPolicyHidesNeverPassesForEmpty() {
+    if (server == Server.POSTGRES) {
+      offer(connect("{fence_table: parts}"), write("1", 1, 0));
+      server.execute(
+          "CREATE TABLE t (id int PRIMARY KEY, v int)",
+          "INSERT INTO t VALUES (1, 5)",
+          "ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+          "ALTER TABLE parts ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
+
+      for (String options : List.of(MAPPING, "{fence_table: parts}")) {
+        assertThatThrownBy(() -> connect(options).holdsAnything().join(), options)
+            .hasMessageContaining("may hide rows");
+      }
+    }
+  }
+
+  @Test
   void whatADeferredTriggerUndoesIsRejected() {
     if (server == Server.POSTGRES) {
       server.execute(
