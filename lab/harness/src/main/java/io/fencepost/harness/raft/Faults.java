@@ -19,6 +19,7 @@ import io.fencepost.raft.Message.Voted;
 import io.fencepost.raft.Role;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -196,8 +197,31 @@ final class Faults {
                 machine.cutPower();
                 goBack(machine, copy);
                 site.startLater(machine, timeline.anyMagnitude(100, 5_000));
+                if (timeline.chance(0.6)) {
+                  turnTables();
+                }
               }
             }));
+  }
+
+  /** Whoever has the latest term is muted, and those who were muted are heard again. */
+  private void turnTables() {
+    site.wires.liftFilters();
+    site.hostsOf(site.historyOf(0)).stream()
+        .filter(Faults::leadsOrStands)
+        .max(Comparator.comparingLong(host -> host.replica.status().term()))
+        .ifPresent(host -> mute(host.machine));
+    if (timeline.chance(0.5)) {
+      unlessOverAfter(timeline.anyMagnitude(5_000, 200_000), this::forceElection);
+    }
+  }
+
+  private void mute(Machine machine) {
+    site.wires.filter(machine, Set.copyOf(RAFT_MESSAGES), timeline.chance(0.5), aWhile());
+  }
+
+  private static boolean leadsOrStands(Host host) {
+    return host.replica.role() == Role.LEADER || host.replica.role() == Role.CANDIDATE;
   }
 
   private void filter() {
@@ -229,7 +253,7 @@ final class Faults {
 
   /** A leader or candidate hears nothing of the election that follows, but answers the guard. */
   private void depose() {
-    site.wires.filter(victim(), Set.copyOf(RAFT_MESSAGES), timeline.chance(0.5), aWhile());
+    mute(victim());
     forceElection();
     if (timeline.chance(0.5)) {
       forgetSoon(timeline.pick(placement.inService()));
@@ -361,10 +385,7 @@ final class Faults {
   /** Often a leader, or one that stands. */
   private Machine victim() {
     List<Host> leading =
-        site.hostsOf(timeline.pick(site.shards)).stream()
-            .filter(
-                host -> host.replica.role() == Role.LEADER || host.replica.role() == Role.CANDIDATE)
-            .toList();
+        site.hostsOf(timeline.pick(site.shards)).stream().filter(Faults::leadsOrStands).toList();
     return !leading.isEmpty() && timeline.chance(0.4)
         ? timeline.pick(leading).machine
         : timeline.pick(placement.inService());

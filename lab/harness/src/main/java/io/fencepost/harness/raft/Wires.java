@@ -79,6 +79,10 @@ public final class Wires {
     timeline.after(micros, () -> filters.remove(filter));
   }
 
+  void liftFilters() {
+    filters.clear();
+  }
+
   long sent() {
     return sent;
   }
