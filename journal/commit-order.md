@@ -37,8 +37,10 @@ Only the last was built. The others were ruled out by reasoning, and their figur
 - **An outage reordered its own batch.** The entities of a failed transaction become suspects, and went last, in groups. In an ordered batch the groups now only end transactions.
   To blame one update, another must be seen to pass, and would overtake it. So that one is rehearsed, and rolled back.
 - **A pause that one shard had missed.** That shard waited five seconds for the paused ones, and then delivered alone. A seed found it. A paused shard is now waited for without limit.
-- **In an outage all shards seemed silent,** because each lends only what its mark in the database covers. The merger gave them up, and went ahead alone when the database returned.
-  Silence now counts only while a write that can never apply gets an answer.
+- **Going on without a silent shard,** after five seconds (commit `9fc3270d`). The aim was that no shard should hold up the others, and it failed three times.
+  In an outage all shards seem silent, because each lends only what its mark in the database covers. After that was mended, an independent check cut the power during a catch-up. The shards got leaders 15 s apart, and up to 94 of 96 patients were parked for good.
+  Nobody can know what a silent shard holds, and any later update may depend on it. So the merger now waits without limit, and status says so. That costs time, where going on cost an operator and acknowledged updates. It also removed a class.
+- **A merger that could not reach the database kept its role,** and so stopped every shard. One that fails, or lacks a loan after 2.5 s, now makes way.
 - **A wrong guess:** that any unique key of a table that a statement writes should count. Then nearly every such database would be ordered, for its own primary key.
   The SQL is now read roughly, for the columns that get the entity's key.
 
@@ -56,5 +58,5 @@ All on one crowded machine, with three nodes and real servers, so only the count
 
 ## What remains
 
-The order is lost, and an update may then need `reconcile`, when clocks are further apart than two dependent steps, when a row is locked for over a second, when a shard is silent for five,
-or when the database takes over two seconds for each mark. The merger could measure the clocks' offsets by its own calls, but a backlog's times are those of earlier leaders.
+The order is lost, and an update may then need `reconcile`, when clocks are further apart than two dependent steps, or when a row is locked for over a second.
+Delivery stops while one leader cannot write its mark, or the database takes over two seconds for each. The merger could carry the marks. The merger could measure the clocks' offsets by its own calls, but a backlog's times are those of earlier leaders.

@@ -6,6 +6,6 @@
 
 **Cause.** Updates of different entities were delivered in no common order, so a bed's later patient could land before an earlier one's whole stay.
 
-**Fix.** Such a database gets [all shards' updates in the order of commits](../commit-order.md), and what a key refuses is tried again by itself. Its new updates wait for its backlog.
+**Fix.** Such a database gets [all shards' updates in the order of commits](../commit-order.md), and what a key refuses is tried again by itself. Its new updates wait for its backlog, and for any shard that is away.
 
-**Test.** `CommitOrderTest`, `ConflictTest` and `TiesTest`, the cases A1, A6, A7 and E1, and six mutants, such as `each-shard-keeps-only-its-own-order`.
+**Test.** `CommitOrderTest`, `ConflictTest` and `TiesTest`, the cases A1, A6, A7 and E1, and several mutants, such as `each-shard-keeps-only-its-own-order`.

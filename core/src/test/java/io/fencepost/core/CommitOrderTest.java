@@ -137,26 +137,47 @@ final class CommitOrderTest {
   }
 
   @Test
-  void aSilentShardHoldsTheOthersUpOnceAndTheyKeepTheirOrder() {
+  void aShardThatIsAwayForAMinuteIsWaitedForAndStatusSaysSo() {
     forEachSeed(
         seed -> {
           Wards wards = new Wards(seed, 4, 0);
-          wards.run("before", 20);
-          wards.awaitAllDelivered(10_000);
-          Shard silent = wards.world.leaders().get(seed % 3);
-          wards.world.cutOff.add(silent.range().getFrom());
-          List<String> patients =
-              IntStream.range(0, 2_000)
-                  .mapToObj(i -> "p" + i)
-                  .filter(it -> !wards.world.leaderOf(it).equals(silent))
-                  .limit(400)
-                  .toList();
-          for (String patient : patients) {
-            wards.move(patient, BED + "shared");
-            wards.move(patient, NOWHERE);
-          }
-          wards.awaitAllDelivered(7_000);
+          wards.table.down = seed % 2 == 0;
+          wards.run("before", 200);
+          wards.awaitClerks();
+          wards.world.cutOff.add(wards.world.leaderOf("w/0").range().getFrom());
+          wards.table.down = false;
+          wards.run("w", 200);
+          wards.world.pass(60_000);
+          wards.world.cutOff.clear();
+          wards.awaitAllDelivered(15_000);
           assertThat(wards.table.conflicts).isZero();
+          assertThat(wards.lastErrors()).containsOnly("");
+        });
+  }
+
+  @Test
+  void theWaitForAShardEndsWhenTheKeysAreDropped() {
+    Wards wards = new Wards(1, 3, 0);
+    wards.run("before", 20);
+    wards.awaitAllDelivered(10_000);
+    wards.world.cutOff.add(0L);
+    wards.run("w", 100);
+    wards.world.pass(10_000);
+    wards.table.tied = false;
+    wards.awaitAllDelivered(15_000);
+  }
+
+  @Test
+  void aMergerThatCannotReachTheDatabaseMakesWayForAnother() {
+    forEachSeed(
+        seed -> {
+          Wards wards = new Wards(seed, 3, 0);
+          wards.run("w", 3_000);
+          wards.world.pass(2_000);
+          wards.world.barred = wards.world.leaders().get(seed % 3);
+          wards.world.pass(10_000);
+          assertThat(wards.table.places.values().stream().mapToInt(List::size).sum())
+              .isGreaterThan(1_000);
         });
   }
 

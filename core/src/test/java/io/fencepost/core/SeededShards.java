@@ -12,8 +12,10 @@ import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Workers;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.request.Caller;
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.MergeCall;
@@ -22,6 +24,7 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.Split;
+import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -32,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Shards of two replicas each, with seeded delays. A deposed leader hears of it late. */
 final class SeededShards {
@@ -69,6 +73,9 @@ final class SeededShards {
 
   /** As when the lenders cannot write their marks, because the database is down for them. */
   boolean loansAreHeld;
+
+  /** A replica whose offers all fail. */
+  @Nullable Shard barred;
 
   int mergeCalls;
   private final PriorityQueue<Event> events =
@@ -251,7 +258,7 @@ final class SeededShards {
               () -> 0,
               this,
               tables,
-              reach,
+              new Reach(replicas.size()),
               this,
               this,
               (split, image) -> foundChild(image, tables),
@@ -260,6 +267,37 @@ final class SeededShards {
           new Shard(range, List.copyOf(databases), Settings.DEFAULTS, ports.beside(new Couriers()));
       replicas.add(replica);
       return replica;
+    }
+
+    private final class Reach implements Databases {
+      private final int replica;
+
+      Reach(int replica) {
+        this.replica = replica;
+      }
+
+      @Override
+      public void offer(
+          Database database,
+          List<Write> writes,
+          Consumer<List<Answer>> answered,
+          Consumer<String> failed) {
+        if (replicas.get(replica).equals(barred)) {
+          within(5, () -> failed.accept("It is out of reach"));
+        } else {
+          reach.offer(database, writes, answered, failed);
+        }
+      }
+
+      @Override
+      public void read(
+          Database database,
+          List<String> entities,
+          boolean withValues,
+          Consumer<List<HeldRow>> answered,
+          Consumer<String> failed) {
+        reach.read(database, entities, withValues, answered, failed);
+      }
     }
 
     void serve() {

@@ -85,6 +85,13 @@ final class Wards {
         .toList();
   }
 
+  List<String> lastErrors() {
+    return world.leaders().stream()
+        .flatMap(it -> it.report().stream())
+        .map(it -> it.getQueues(0).getLastError())
+        .toList();
+  }
+
   /** The shards hear of it one by one. */
   void control(QueueControl.Builder control) {
     for (Shard leader : world.leaders()) {

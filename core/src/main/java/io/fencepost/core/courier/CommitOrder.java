@@ -139,7 +139,7 @@ final class CommitOrder implements Lender.Source {
     Batch batch = loan.asBatch(outcome.getOffered());
     if (outcome.hasFailure() && !loan.items.isEmpty()) {
       owner.failed(batch, outcome.getFailure(), lentNanos);
-    } else if (outcome.getOffered() > 0) {
+    } else if (outcome.getAnswersList().stream().anyMatch(Merger::hasVerdict)) {
       owner.answered(batch, loan.asInBatch(outcome.getAnswersList()), lentNanos);
     }
     for (Batch.Item item : batch.items) {

@@ -9,9 +9,12 @@ import io.fencepost.protocol.LoanOutcome;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
@@ -21,18 +24,25 @@ import org.jspecify.annotations.Nullable;
  * Delivers for all shards. In each round it borrows their oldest updates, offers those as one
  * {@link MergedBatch}, and gives each shard its answers.
  *
+ * <p>It offers nothing in order without a loan from every shard, however long that takes. A silent
+ * one may hold an update that could never be applied once a later one had overtaken it.
+ *
  * <p>Nobody is elected to this. Whichever courier has work, and is not being asked by another,
- * begins; of two that meet, the one with the lower hashes goes on. It keeps nothing that matters:
- * two at once, or a round without some shard, can cost only the order. See journal/commit-order.md.
+ * begins; of two that meet, the one with the lower hashes goes on, and one that gets nowhere makes
+ * way. Two at once do no harm. See journal/commit-order.md.
  */
 final class Merger {
-  private static final long EXTEND_NANOS = Lender.LAPSE_NANOS / 4;
-  private static final long PROBE_NANOS = 250_000_000;
-  private static final long SLACK_NANOS = 200_000_000;
-  private static final int PROBE_ENTRIES = 64;
+  /** A round that still lacks a loan by then ends. It outlasts a dead merger's loans. */
+  private static final long GATHER_NANOS = Lender.LAPSE_NANOS + 500_000_000;
 
-  /** After so long without a round, a shard that was given up is waited for again. */
-  private static final long MEMORY_NANOS = 60_000_000_000L;
+  private static final long EXTEND_NANOS = Lender.LAPSE_NANOS / 4;
+  private static final long ASK_AGAIN_NANOS = 50_000_000;
+  private static final long SLACK_NANOS = 200_000_000;
+
+  /** For each shard, so that all of them together try a database that is down at this pace. */
+  private static final long REST_NANOS = 250_000_000;
+
+  private static final int ENTRIES_AFTER_FAILURE = 64;
 
   /** It takes the way of any write, but none that follows its own token can be applied. */
   private static final Write PROBE =
@@ -40,22 +50,34 @@ final class Merger {
           .setEntity("probe")
           .setToken(1)
           .setPrevious(1)
+          .setCommittedUs(1)
           .setValue(ByteString.copyFromUtf8("{}"))
           .build();
 
+  /** Shards are named by their first hashes. */
   private static final class Round {
+    final Set<Long> shards = new TreeSet<>();
+    final Map<Long, Long> askedNanos = new HashMap<>();
     final Map<Long, MergeReply> loans = new TreeMap<>();
     final long horizonMicros;
     final long beganNanos;
     boolean offered;
     long extendNanos;
-    long probeNanos;
 
     Round(long horizonMicros, long nowNanos) {
       this.horizonMicros = horizonMicros;
       beganNanos = nowNanos;
       extendNanos = nowNanos + EXTEND_NANOS;
-      probeNanos = nowNanos + PROBE_NANOS;
+    }
+
+    /** By the lenders' own word, since a node's list of shards may be out of date. */
+    boolean hasAllKeys() {
+      long covered = 0;
+      for (Map.Entry<Long, MergeReply> loan : loans.entrySet()) {
+        covered =
+            loan.getKey() <= covered ? Math.max(covered, loan.getValue().getUntil()) : covered;
+      }
+      return covered == KeyHash.SPACE;
     }
   }
 
@@ -64,14 +86,14 @@ final class Merger {
   private final ApplyQueue queue;
   private final Ports ports;
   private final long periodNanos;
-  private final Map<Long, MergePeer> peers = new TreeMap<>();
+
+  /** A shard is asked only once it has had its last answers. */
+  private final Map<Long, Integer> openCalls = new HashMap<>();
+
   private @Nullable Round round;
   private long nextRoundNanos;
-  private long endedNanos;
   private boolean goesOn;
   private boolean hasFailed;
-  private boolean probing;
-  private boolean lastProbeWasSlow;
 
   /** So that a clock which is ahead of this one holds its updates back for one round at most. */
   private long latestLentMicros;
@@ -85,15 +107,10 @@ final class Merger {
   }
 
   boolean isOffering() {
-    return own.isLending() || probing || round != null && round.offered;
+    return own.isLending() || round != null && round.offered;
   }
 
   void handle(MergeCall call, Consumer<MergeReply> reply) {
-    MergePeer caller = peer(call.getMerger());
-    if (round == null) {
-      caller.forgive();
-      stopWaiting();
-    }
     own.handle(call, reply);
   }
 
@@ -104,7 +121,7 @@ final class Merger {
     } else if (nowNanos >= current.extendNanos) {
       current.extendNanos = nowNanos + EXTEND_NANOS;
       current.loans.forEach(
-          (hash, lent) -> send(peer(hash), call().setExtend(lent.getLoan()), none -> {}));
+          (shard, lent) -> send(shard, call().setExtend(lent.getLoan()), none -> {}));
     }
     own.tick(nowNanos);
     advance();
@@ -114,14 +131,9 @@ final class Merger {
     if (queue.isPaused() || own.isServedByAnother(nowNanos)) {
       goesOn = false;
     } else if (nowNanos >= nextRoundNanos && (goesOn || own.hasWork())) {
-      if (nowNanos - endedNanos > MEMORY_NANOS) {
-        forgiveAll();
-      } else if (nowNanos - endedNanos > Lender.LAPSE_NANOS) {
-        stopWaiting();
-      }
-      peer(own.range().getFrom());
-      ports.otherShards().firstHashes().forEach(this::peer);
       round = new Round(Math.max(ports.otherShards().wallMicros(), latestLentMicros), nowNanos);
+      round.shards.addAll(List.of(0L, own.range().getFrom()));
+      round.shards.addAll(ports.otherShards().firstHashes());
     }
   }
 
@@ -131,67 +143,33 @@ final class Merger {
     if (current == null || current.offered) {
       return;
     }
-    if (queue.isPaused()) {
-      stopWaiting();
-      abandon(current);
-      return;
-    }
     long nowNanos = ports.nanoClock().getAsLong();
-    for (MergePeer peer : List.copyOf(peers.values())) {
-      if (isGathering(current)
-          && !current.loans.containsKey(peer.firstHash)
-          && peer.await(current.beganNanos, nowNanos)) {
-        int share = Math.max(PROBE_ENTRIES, 2 * Batch.MAX_ENTRIES / peers.size());
-        send(
-            peer,
-            call().setBorrow(hasFailed ? PROBE_ENTRIES : share),
-            reply -> replied(peer, current, reply));
-      }
-    }
-    if (!isGathering(current)) {
-      return;
-    }
-    if (peers.values().stream()
-        .noneMatch(
-            it ->
-                !current.loans.containsKey(it.firstHash)
-                    && it.holdsUp(current.beganNanos, nowNanos))) {
+    if (queue.isPaused()) {
+      abandon(current);
+    } else if (current.hasAllKeys()) {
       offer(current);
-    } else if (!probing && nowNanos >= current.probeNanos) {
-      probe(current, nowNanos);
+    } else if (nowNanos - current.beganNanos < GATHER_NANOS) {
+      List.copyOf(current.shards).forEach(shard -> askIfDue(shard, current, nowNanos));
+    } else if (isInOrder()) {
+      probe(current);
+    } else {
+      offer(current);
     }
   }
 
-  /**
-   * A shard lends only what its mark in the database covers, so in an outage all seem silent. Their
-   * silence counts only while the database takes writes.
-   */
-  private void probe(Round current, long sentNanos) {
-    probing = true;
-    current.probeNanos = sentNanos + EXTEND_NANOS;
-    ports
-        .databases()
-        .offer(
-            queue.database(),
-            List.of(PROBE),
-            answers -> {
-              probing = false;
-              long nowNanos = ports.nanoClock().getAsLong();
-              boolean wasSlow = nowNanos - sentNanos > Lender.LAPSE_NANOS;
-              if (wasSlow && !lastProbeWasSlow) {
-                stopWaiting();
-              }
-              lastProbeWasSlow = wasSlow;
-              if (isGathering(current)) {
-                peers.values().forEach(peer -> peer.giveUpIfOverdue(nowNanos));
-              }
-            },
-            why -> {
-              probing = false;
-              if (isGathering(current)) {
-                failed(current, loan -> 0, why);
-              }
-            });
+  private void askIfDue(long shard, Round current, long nowNanos) {
+    Long askedNanos = current.askedNanos.get(shard);
+    if (isGathering(current)
+        && !current.loans.containsKey(shard)
+        && !openCalls.containsKey(shard)
+        && (askedNanos == null || nowNanos - askedNanos >= ASK_AGAIN_NANOS)) {
+      current.askedNanos.put(shard, nowNanos);
+      int share = hasFailed ? 0 : 2 * Batch.MAX_ENTRIES / current.shards.size();
+      send(
+          shard,
+          call().setBorrow(Math.max(ENTRIES_AFTER_FAILURE, share)),
+          reply -> replied(shard, current, reply));
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -199,40 +177,49 @@ final class Merger {
     return some == round && !some.offered;
   }
 
-  private void replied(MergePeer peer, Round askedIn, MergeReply reply) {
-    if (reply.getUntil() > peer.firstHash && reply.getUntil() < KeyHash.SPACE) {
-      peer(reply.getUntil());
+  private void replied(long shard, Round askedIn, MergeReply reply) {
+    if (reply.getUntil() > shard && reply.getUntil() < KeyHash.SPACE) {
+      askedIn.shards.add(reply.getUntil());
     }
-    peer.replied(reply.getState());
-    if (reply.getState() == MergeReply.State.LENT) {
-      if (isGathering(askedIn)) {
-        askedIn.loans.put(peer.firstHash, reply);
-      } else {
-        giveBack(peer.firstHash, reply, LoanOutcome.newBuilder());
+    boolean mustYield =
+        reply.getState() == MergeReply.State.PAUSED
+            || reply.getState() == MergeReply.State.TAKEN
+                && reply.getTakenBy() < own.range().getFrom();
+    if (reply.getState() != MergeReply.State.LENT) {
+      if (mustYield && isGathering(askedIn)) {
+        abandon(askedIn);
       }
-    } else if (reply.getState() == MergeReply.State.PAUSED && isGathering(askedIn)) {
-      stopWaiting();
-      abandon(askedIn);
-    } else if (reply.getState() == MergeReply.State.TAKEN
-        && reply.getTakenBy() < own.range().getFrom()
-        && isGathering(askedIn)
-        && !peer.isOverdue(ports.nanoClock().getAsLong())) {
-      abandon(askedIn);
+    } else if (isGathering(askedIn)) {
+      askedIn.loans.put(shard, reply);
+    } else {
+      giveBack(shard, reply, LoanOutcome.newBuilder());
     }
     advance();
-  }
-
-  private void stopWaiting() {
-    peers.values().forEach(MergePeer::stopWaiting);
-  }
-
-  private void forgiveAll() {
-    peers.values().forEach(MergePeer::forgive);
   }
 
   private void abandon(Round current) {
     end(/* goOn= */ false, ports.nanoClock().getAsLong() + SLACK_NANOS);
     giveAllBack(current, loan -> LoanOutcome.newBuilder());
+  }
+
+  /**
+   * A shard lends only what its mark in the database covers, so it may be the database that is
+   * away. Or that no longer needs the order.
+   */
+  private void probe(Round current) {
+    current.offered = true;
+    ports
+        .databases()
+        .offer(
+            queue.database(),
+            List.of(PROBE),
+            answers -> {
+              boolean untied = answers.stream().anyMatch(Answer::getUntied);
+              LoanOutcome.Builder outcome =
+                  makeWay(current).setUntied(untied).setLacksAShard(!untied);
+              giveAllBack(current, loan -> outcome);
+            },
+            why -> failed(current, loan -> 0, why));
   }
 
   private void offer(Round current) {
@@ -265,15 +252,20 @@ final class Merger {
       failed(current, batch::offeredOf, why);
       return;
     }
+    if (!answers.isEmpty() && answers.stream().noneMatch(Merger::hasVerdict)) {
+      failed(current, batch::offeredOf, answers.get(0).getMessage());
+      return;
+    }
     hasFailed &= answers.isEmpty();
-    boolean hasAllVerdicts =
-        answers.stream().noneMatch(it -> it.getVerdict() == Answer.Verdict.VERDICT_UNSPECIFIED);
     boolean isBehind = !answers.isEmpty() && batch.reachedMicros() < current.horizonMicros;
-    boolean anyWaited = current.loans.values().stream().anyMatch(Merger::hasAny);
+    boolean anyWaited =
+        current.loans.values().stream()
+            .anyMatch(it -> it.getWritesCount() > 0 || it.hasMoreFromUs());
     boolean untied = !answers.isEmpty() && answers.get(0).getUntied();
     LoanOutcome.Builder outcome =
-        end(anyWaited && !untied, isBehind ? 0 : current.beganNanos + periodNanos);
-    outcome.setReachedUs(hasAllVerdicts ? batch.reachedMicros() : 0).setUntied(untied);
+        end(anyWaited && !untied, isBehind ? 0 : current.beganNanos + periodNanos)
+            .setReachedUs(answers.stream().allMatch(Merger::hasVerdict) ? batch.reachedMicros() : 0)
+            .setUntied(untied);
     giveAllBack(
         current,
         loan ->
@@ -283,17 +275,29 @@ final class Merger {
                 .addAllAnswers(batch.answersOf(loan, answers)));
   }
 
-  private void failed(Round current, IntUnaryOperator offeredOf, String why) {
-    hasFailed = true;
-    forgiveAll();
-    boolean anyWaits = current.loans.values().stream().anyMatch(Merger::hasAny);
-    LoanOutcome.Builder outcome = end(anyWaits, current.beganNanos + PROBE_NANOS);
-    giveAllBack(
-        current, loan -> outcome.clone().setOffered(offeredOf.applyAsInt(loan)).setFailure(why));
+  static boolean hasVerdict(Answer answer) {
+    return answer.getVerdict() != Answer.Verdict.VERDICT_UNSPECIFIED;
   }
 
-  private static boolean hasAny(MergeReply lent) {
-    return lent.getWritesCount() > 0 || lent.hasMoreFromUs();
+  private void failed(Round current, IntUnaryOperator offeredOf, String why) {
+    hasFailed = true;
+    LoanOutcome.Builder outcome = makeWay(current).setFailure(why);
+    giveAllBack(current, loan -> outcome.clone().setOffered(offeredOf.applyAsInt(loan)));
+  }
+
+  /** Another node may reach the database, or the shard, that this one cannot. */
+  private LoanOutcome.Builder makeWay(Round current) {
+    long restNanos = REST_NANOS * Math.min(current.shards.size(), GATHER_NANOS / REST_NANOS);
+    return end(/* goOn= */ false, ports.nanoClock().getAsLong() + restNanos);
+  }
+
+  /** Conflicts keep a pace of their own. */
+  private LoanOutcome.Builder end(boolean goOn, long nextNanos) {
+    round = null;
+    goesOn = goOn && isInOrder();
+    nextRoundNanos = nextNanos;
+    long returnsInNanos = Math.max(0, nextNanos - ports.nanoClock().getAsLong()) + SLACK_NANOS;
+    return LoanOutcome.newBuilder().setReturnsInMs(goesOn ? (int) (returnsInNanos / 1_000_000) : 0);
   }
 
   private void giveAllBack(Round current, IntFunction<LoanOutcome.Builder> outcomeOf) {
@@ -303,32 +307,21 @@ final class Merger {
     }
   }
 
-  /** Conflicts keep a pace of their own. */
-  private LoanOutcome.Builder end(boolean goOn, long nextNanos) {
-    round = null;
-    endedNanos = ports.nanoClock().getAsLong();
-    goesOn = goOn && isInOrder();
-    nextRoundNanos = nextNanos;
-    long returnsInNanos = goesOn ? Math.max(0, nextNanos - endedNanos) + SLACK_NANOS : 0;
-    return LoanOutcome.newBuilder().setReturnsInMs((int) (returnsInNanos / 1_000_000));
+  private void giveBack(long shard, MergeReply lent, LoanOutcome.Builder outcome) {
+    send(shard, call().setGiveBack(outcome.setLoan(lent.getLoan())), none -> {});
   }
 
-  private void giveBack(long lender, MergeReply lent, LoanOutcome.Builder outcome) {
-    send(peer(lender), call().setGiveBack(outcome.setLoan(lent.getLoan())), none -> {});
-  }
-
-  private void send(MergePeer peer, MergeCall.Builder call, Consumer<MergeReply> replied) {
-    peer.openCalls++;
+  private void send(long shard, MergeCall.Builder call, Consumer<MergeReply> replied) {
+    openCalls.merge(shard, 1, Integer::sum);
     Consumer<MergeReply> done =
         reply -> {
-          peer.openCalls--;
+          openCalls.computeIfPresent(shard, (same, open) -> open == 1 ? null : open - 1);
           replied.accept(reply);
         };
-    call.setLender(peer.firstHash);
-    if (call.getLender() == call.getMerger()) {
-      own.handle(call.build(), done);
+    if (shard == call.getMerger()) {
+      own.handle(call.setLender(shard).build(), done);
     } else {
-      ports.otherShards().call(call.build(), done);
+      ports.otherShards().call(call.setLender(shard).build(), done);
     }
   }
 
@@ -342,9 +335,5 @@ final class Merger {
 
   private boolean isInOrder() {
     return stream == MergeCall.Stream.IN_ORDER;
-  }
-
-  private MergePeer peer(long firstHash) {
-    return peers.computeIfAbsent(firstHash, MergePeer::new);
   }
 }
