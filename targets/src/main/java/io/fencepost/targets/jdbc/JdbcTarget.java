@@ -97,7 +97,7 @@ public final class JdbcTarget implements StampedTarget {
   private final Delivery.Shared deliveries;
 
   /**
-   * Starts no thread and opens no connection until the first call.
+   * Opens no connection until the first call.
    *
    * @throws IllegalArgumentException if no server could make sense of the address or the options
    */
