@@ -148,6 +148,7 @@ final class CommitOrderTest {
           wards.table.down = false;
           wards.run("w", 200);
           wards.world.pass(60_000);
+          assertThat(wards.lastErrors()).anyMatch(it -> it.contains("all wait for one shard"));
           wards.world.cutOff.clear();
           wards.awaitAllDelivered(15_000);
           assertThat(wards.table.conflicts).isZero();

@@ -34,6 +34,9 @@ final class CommitOrder implements Lender.Source {
   /** Under an operator's cap, a loan has this share of a second's updates. */
   private static final int LOANS_A_SECOND = 10;
 
+  private static final String LACKS_A_SHARD =
+      "Its keys need all shards' updates in order, so all wait for one shard. That shard has no leader, is still reading its backlog, or its leader cannot reach the database or the other nodes.";
+
   /** What it needs of its courier. */
   interface Owner {
     /** Whether the database has its fence, and no batch that was sent in no order is out. */
@@ -42,6 +45,9 @@ final class CommitOrder implements Lender.Source {
     void answered(Batch batch, List<Answer> answers, long sentNanos);
 
     void failed(Batch batch, String why, long sentNanos);
+
+    /** The database answers, but is offered nothing. */
+    void heldUp(String why);
   }
 
   private final ApplyQueue queue;
@@ -147,6 +153,9 @@ final class CommitOrder implements Lender.Source {
         requireNonNull(agenda).remove(item.entry());
         pace.spend(queue.catchUpCap() > 0 && queue.backlogCount() > 0 ? 1 : 0);
       }
+    }
+    if (outcome.getLacksAShard()) {
+      owner.heldUp(LACKS_A_SHARD);
     }
     reachedMicros = outcome.getReachedUs() > 0 ? outcome.getReachedUs() : reachedMicros;
     if (outcome.getUntied()) {

@@ -407,5 +407,10 @@ public final class Courier {
     public void failed(Batch batch, String why, long sentNanos) {
       Courier.this.failed(batch, why, sentNanos);
     }
+
+    @Override
+    public void heldUp(String why) {
+      health.heldUp(why);
+    }
   }
 }

@@ -96,6 +96,12 @@ final class DatabaseHealth {
     }
   }
 
+  /** It answers, and its updates wait for another reason. */
+  void heldUp(String why) {
+    outage = null;
+    noteHitch(why);
+  }
+
   private void noteHitch(String why) {
     hitch = why;
     hitchNanos = nanoClock.getAsLong();
