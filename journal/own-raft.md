@@ -55,6 +55,7 @@ Disks rot, come back old or come back empty, and machines pause or revert. Repli
 Every step is checked against `Promise`. At the end every shard must serve, reach its members and fall silent. It may need an override only if a disk was lost while a majority had yet to catch up.
 
 Seeds 1 to 100,000 of `raft`, at commit `db7ffe12`, took 388 s on two cores. None broke safety. Two failed for the late replay that is listed below, and one for a mistake of the simulator. Those three pass with the fixes.
+A second run of the same seeds, at `22886850` and with one more kind of fault, broke no safety either. Two failed for the silent status below, and pass with its fix. No run of 100,000 has been clean yet.
 Seeds 1 to 600 of `both` were clean. The suite runs 1,500 and 500, in 43 s on two cores.
 
 ### Without each rule
@@ -83,6 +84,7 @@ Seeds are those of the day, and give other runs now.
 | Seed 360 | A replica whose review waited for lost disks did not say so, and no operator would have known | Status tells of reviews too |
 | Seed 1448 | A configuration that had been replaced named a learner for ever, since nothing later was settled. This came from settling by a record: a snapshot would have passed it | Answers give the latest committed entry |
 | Seeds 40360 and 55324, in the first run of 100,000 | A follower that had restarted heard only a late message of its leader, and so did not replay the last entries of an idle shard | The digest carries the committed entry |
+| Seeds 58599 and 81809, in the second run | Only a learner still had the data. The shard rightly did not serve, but its status named no lost disk | Status names them if no log that could be elected reaches the committed entry |
 | `NodeLogTest`, seed 240 | **A loss in silence.** A segment that was cut short within its second slot had its first batch restored from the other, and passed for whole | A file that ends within its slots is damaged |
 | A scene | A sole voter did not commit if its sync ended before its tick | It counts its own sync from the append on |
 
@@ -103,6 +105,6 @@ message, and restoring a disk from just before a promise, was not enough either.
 - Marks are asked for only after a majority has restarted, and not when a voter has merely been out of touch. That a mark is of this history's reigns is for `core` to check.
 - Entries that are not committed cannot be copied forward, so a shard with no leader can hold the oldest file back.
 - `cacheBytes` bounds one replica, and not the node. Replies that wait for a hung disk pile up until the node closes the replica.
-- A founder that has yet to fetch the first snapshot counts as sound. If the only copy is lost before then, the shard has no leader, and its status names no lost disk.
+- A founder that has yet to fetch the first snapshot counts as sound. If the only copy is lost before then, the shard needs a restore.
 - A follower that gets small messages but not large ones is sent the same entries again in each round trip.
 - `--subject both` has one shard of three voters, and no old disks, rot, moves, splits or overrides.

@@ -42,6 +42,7 @@ final class Guard {
 
   private Marks marks = Marks.UNASKED;
   private Set<NodeId> idleBefore = Set.of();
+  private Set<NodeId> lostWithEveryCopy = Set.of();
   private boolean announced;
   private long firstFloorIndex = Long.MAX_VALUE;
 
@@ -165,6 +166,13 @@ final class Guard {
     return inquiry.survey(ownAnswer(0), idleBefore);
   }
 
+  /** The lost disks for which it waits, or for which no log can reach its floor. */
+  Set<NodeId> lostDisks() {
+    Survey survey = unfinishedSurvey();
+    Set<NodeId> lost = survey == null ? Set.of() : survey.lostBesideDoubted();
+    return lost.isEmpty() && floor != null && !isSound() ? lostWithEveryCopy : lost;
+  }
+
   boolean waitsForMarks() {
     return floor == null && marks == Marks.ASKED;
   }
@@ -237,6 +245,7 @@ final class Guard {
 
   private void endRound(Survey survey) {
     idleBefore = survey.idle();
+    lostWithEveryCopy = survey.lostWithEveryElectableCopy();
     inquiry.endRound();
   }
 

@@ -302,7 +302,7 @@ public final class RaftReplica {
         store.settled(),
         guard.isSound(),
         survey == null ? Set.of() : ImmutableSortedSet.copyOf(survey.unheard()),
-        survey == null ? Set.of() : survey.lostBesideDoubted(),
+        guard.lostDisks(),
         guard.waitsForMarks());
   }
 

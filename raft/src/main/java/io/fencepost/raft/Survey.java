@@ -146,6 +146,21 @@ final class Survey {
     return lost;
   }
 
+  /**
+   * The lost disks, if all who could stand are behind what is committed. Only a learner may have
+   * it.
+   */
+  Set<NodeId> lostWithEveryElectableCopy() {
+    boolean electable =
+        answers.values().stream()
+            .anyMatch(answer -> !answer.idle() && !answer.last().isBehind(committed));
+    return electable
+        ? Set.of()
+        : ImmutableSortedSet.copyOf(
+            Sets.filter(
+                named, node -> answers.containsKey(node) && answers.get(node).loss() != null));
+  }
+
   /** Rule told_floor_must_exist: from its start, until some log here reaches its floor. */
   private boolean isInDoubt(NodeId node) {
     Answer answer = answers.get(node);

@@ -229,6 +229,19 @@ class MembersTest extends Scene {
   }
 
   @Test
+  void statusNamesTheLostDisksIfOnlyALearnerStillHasTheData() {
+    stage.lose(from(d).and(sent -> sent.message() instanceof Accepted reply && reply.sound()));
+    stage.seek(a, Goal.of(ids(a, b, d)));
+    assertThat(d.status().sound()).isTrue();
+    for (Actor voter : List.of(a, b, c)) {
+      voter.open(List.of(), Actor.read(voter.copyOfDisk()).damaged(), Start.GUARDED);
+    }
+    stage.pass(1_000);
+
+    assertThat(a.status().lostDisks()).isEqualTo(ids(a, b, c));
+  }
+
+  @Test
   void aRemovedReplicaThatIsWantedAgainWaitsForSlowAnswersAndJoins() {
     stage.seek(a, Goal.of(ids(a, b, d)));
     c.replica.peerLeads(a.id, Lead.NONE);
