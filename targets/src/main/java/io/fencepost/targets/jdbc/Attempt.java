@@ -51,10 +51,11 @@ final class Attempt {
     List<Write> passed = new ArrayList<>(writes.size());
     List<Write> withData = new ArrayList<>(writes.size());
     Set<String> taken = tokens.takenByRivals(connection, rows.doubted());
-    Set<Write> falseRepeats =
+    Set<Write> unlike =
         unlikeTheirRows(
             connection,
             writes.stream().filter(it -> FenceRule.seemsRepeated(it, tokenBefore(it))).toList());
+    Set<Write> falseRepeats = Sets.difference(unlike, rows.onceApplied(unlike));
     for (Write write : writes) {
       long held = advanced.getOrDefault(write.getEntity(), tokenBefore(write));
       boolean differs =

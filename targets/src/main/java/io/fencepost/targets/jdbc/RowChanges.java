@@ -16,6 +16,11 @@ interface RowChanges {
   /** It need only be right for an entity with a first write, and without a token. */
   boolean hasRow(String entity);
 
+  /** Those of the repeats that are known to have been applied, whatever their rows hold now. */
+  default Set<Write> onceApplied(Set<Write> repeats) throws SQLException {
+    return Set.of();
+  }
+
   /** The answer to a write that has passed the fence, if it may not go on. */
   default Optional<Answer> refusal(Write write, long heldToken) {
     return Optional.empty();

@@ -7,12 +7,14 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.RowDigest.Cell;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -104,6 +106,27 @@ final class RowGuard implements RowChanges {
   public boolean hasRow(String entity) {
     Look look = looks.get(entity);
     return look != null && look.found.hasRow();
+  }
+
+  @Override
+  public Set<Write> onceApplied(Set<Write> repeats) throws SQLException {
+    Set<Write> known = new HashSet<>();
+    for (Write repeat : repeats) {
+      Applied applied = tokens.applied(repeat.getEntity());
+      if (applied != null && !applied.isGivenUp()) {
+        rows.visit(
+            List.of(repeat.getEntity()),
+            /* locking= */ false,
+            (entity, row) -> {
+              RowDigest wanted = row.digestWith(repeat.getValue());
+              if (Baseline.of(wanted, applied.row(), null, beganEmpty).since()
+                  == HeldRow.Since.UNCHANGED) {
+                known.add(repeat);
+              }
+            });
+      }
+    }
+    return known;
   }
 
   @Override

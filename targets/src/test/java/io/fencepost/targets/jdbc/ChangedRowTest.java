@@ -90,6 +90,21 @@ class ChangedRowTest extends OnEachServer {
   }
 
   @Test
+  void aRepeatIsKnownByItsDigestAlthoughTheRowHasChangedSince() {
+    Target parts = connect("{}");
+    List.of(target, parts).forEach(it -> offer(it, visit(1, 1), visit(2, 1)));
+    server.execute(
+        "UPDATE t SET phone = 'corrected', visits = 8", "UPDATE fencepost_parts SET value = '8'");
+
+    for (Target each : List.of(target, parts)) {
+      assertThat(offer(each, visit(1, 1), write("2", 1, 0, partAfter(7))))
+          .extracting(Answer::getHoldsOther)
+          .containsExactly(false, true);
+      assertThat(verdicts(each, visit(1, 1), visit(1, 2))).containsExactly(STALE, ROW_CHANGED);
+    }
+  }
+
+  @Test
   void anUpdateThatDestroysNothingPasses() {
     offer(target, visit(1, 1), visit(2, 1), visit(3, 1));
     server.execute(
