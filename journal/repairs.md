@@ -60,4 +60,3 @@ One run of each case, on four cores of a machine whose load average was 40 to 11
 ## Left open
 
 - `--keep part` writes one shard's entities in each transaction. Two entities in different shards that must swap a unique value stay unsettled, and are listed.
-- The courier does not know which updates are decisions. It cannot get to one while its chain is blocked, but a conflict may clear by itself after a command was killed between its commit and its write.

@@ -269,6 +269,12 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N933. A key column that was widened under `read_only` parked a later deletion](N933-read-only-server-delays-an-alteration.md)
 - [N934. During a slow catch-up, an entity's second update can wait behind the backlog (open)](N934-second-update-waits-for-the-backlog.md)
 - [N935. On PostgreSQL, a spell of read-only still parks the deletion of a longer key](N935-read-only-postgres-delays-an-alteration.md)
+- [N960. A database that was not seen to be empty passed for empty](N960-hidden-rows-pass-for-absent.md)
+- [N961. `reconcile --all` called all settled, and left rows to be parked](N961-reconcile-skips-rows-whose-updates-lag.md)
+- [N962. A renamed table got deleted rows back, and an empty one parked updates](N962-renamed-table-gets-deleted-rows-back.md)
+- [N963. A password that stays wrong still gets the account blocked (open)](N963-wrong-password-blocks-the-account.md)
+- [N964. A decision was booked as a charge](N964-decision-is-booked-as-a-charge.md)
+- [N965. A resync overwrites what a department has put into its rows (open)](N965-resync-overwrites-a-backfill.md)
 - [PR1. A leader that nobody could connect to kept its shard](PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](R1-stale-with-a-taken-token.md)
