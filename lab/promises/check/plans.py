@@ -381,7 +381,7 @@ class Plan:
         if code == 0 and done.returncode in (0, 4):  # It says 4 if nothing differs, but some updates are parked
             report = json.loads(done.stdout)
             code = 4 if report["counts"]["parked"] and not report["differs"] else 0
-        self.verdict(done.returncode == code, "verify missed a difference" if code == 3 else "verify found a difference where there is none, or hid what is parked", "P50", detail=done.stdout)
+        self.verdict(done.returncode == code, "verify missed a difference" if code == 3 else "verify found a difference where there is none, or hid what is parked", "P50", detail=[done.returncode, done.stderr[-200:], done.stdout])
 
     def locked_rows(self):
         """Four busy rows stay locked, with thousands of updates queued, while a new reign begins."""

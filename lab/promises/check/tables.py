@@ -82,13 +82,14 @@ class Tables(Drill):
         """It has the shape that the last release gave it, and the nodes' account may not alter it."""
         self.rig.postgres.create(name)
         self.sql(name, """create table fencepost_fence(entity text collate "C" primary key, token bigint not null); create role guest login;
+                          create table fencepost_fence_deleted as select entity from patients with no data; create unique index on fencepost_fence_deleted(entity);
                           grant create on schema public to guest; grant select, insert, update, delete on all tables in schema public to guest; grant all on all sequences in schema public to guest""")
         self.order("database", "add", *self.describe(name, user="guest"), "--force")
         self.save("owned", increment(name, id="ours"))
         statement, done = "ALTER TABLE fencepost_fence ADD COLUMN applied text", self.rig.command("database", "check", name)
-        told = lambda text: statement in text.replace('"', "").replace("public.", "")
+        told = lambda text: statement in text.replace('"', "").replace("IF NOT EXISTS ", "")
         self.verdict(told(done.stdout + done.stderr) and wait_for(lambda: told(self.state(name).get("last_error") or ""), ALARM), "the owner was not told the statement", "P103",
-                     detail=[done.stdout, self.state(name)])
+                     detail=[self.state(name).get("last_error"), done.stdout[-400:]])
         self.sql(name, statement)
         self.verdict(wait_for(lambda: "owned" in self.rig.postgres.table(name), ALARM), "an update was not kept until the fence was altered", "P103", detail=self.state(name))
 
