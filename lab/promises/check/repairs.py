@@ -136,6 +136,12 @@ class Repairs(Overrides):
             self.cut_short(commands)
             for done in together(*(lambda name=name: rig.command(*words(name)) for name in databases)):
                 self.verdict(done.returncode == 0, "one command did not settle all entities that were ahead", "P88", detail=done.stderr[-500:])
+            newest = key(hurt[-1])  # The copy has never heard of it
+            if not self.verdict(len(parts := self.read(newest)[1]) == len(databases), "an entity that was first written after the copy reads as absent", "P88", detail=[newest, parts]):
+                self.declare("importing", *databases)  # a breach already. An operator steps in, so that the rest can be judged
+                rig.http.order(do="allow_unknown_parts")
+                together(*(lambda name=name: self.order("import", name) for name in databases))
+                self.withdraw("importing", *databases)
         self.withdraw("parking", *databases)
         ward.active = range(ward.size)
         together(*(lambda name=name: self.verify(name) for name in databases))
