@@ -234,7 +234,8 @@ class Doors(Drill):
             self.refused("the check of a database whose password is wrong", "P54", "database", "check", names[0], saying="PROBLEM")
             rig.mariadb.sql("mysql", f"alter user keeper@'%' identified by '{PASSWORD}'")
             self.secret(f"{self.folder}/keeper", PASSWORD)
-            self.verdict(wait_for(lambda: self.state(names[0]).get("oldest_ms", 1e9) < 2000, DELIVER), "saving a password's file did not end the wait", "P99", detail=self.state(names[0]))
+            self.save("mended", increment(names[0]))
+            self.verdict(wait_for(lambda: "mended" in rig.mariadb.table(names[0]), DELIVER), "saving a password's file did not end the wait", "P99", detail=self.state(names[0]))
         for name in names:
             self.verdict((done := rig.command("database", "check", name)).returncode == 0, "database check found a problem in a sound database", "P54", detail=done.stdout)
         self.unsound_tables()
