@@ -165,7 +165,8 @@ record ComparisonReport(
           "their updates are held back; see `fencepost database parked " + database + "`";
       case GIVEN_UP -> "an operator gave their latest update up; left alone";
       case BEHIND -> "the database lacks updates that it once confirmed; resync restores them";
-      case DIFFERENT -> "the right token with another value, as after a write around Fencepost";
+      case DIFFERENT ->
+          "the right token with another value, as after a write around Fencepost; see `fencepost database reconcile`, or resync with --replace-changed";
       case UNCHECKED ->
           "their latest update was given up, and nothing tells what their rows should hold";
       case AHEAD ->

@@ -47,7 +47,7 @@ import picocli.CommandLine.Parameters;
       "0:Both sides were shown, and any decision has reached the database.",
       "1:There is nothing to reconcile in that entity, the version is another, or it could not be finished.",
       "2:The command line is wrong.",
-      "3:With --all: some entities could not be settled."
+      "3:With --all: some entities could not be settled, or need an import."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -233,7 +233,30 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     unsettled.forEach((one, why) -> System.err.println(TextTable.printable(one + ": " + why)));
     System.err.printf(
         "Reconciled: %d. Not settled: %d.%n", entities.size() - unsettled.size(), unsettled.size());
-    return unsettled.isEmpty() ? ExitCode.OK : UNSETTLED;
+    boolean lacksParts = reasons.contains(Reason.DATABASE_AHEAD) && reportRowsWithoutParts(calls);
+    return unsettled.isEmpty() && !lacksParts ? ExitCode.OK : UNSETTLED;
+  }
+
+  /**
+   * An entity whose every update was lost is ahead too, but has no record to be found by. While its
+   * database is importing, its part is unknown rather than absent.
+   */
+  private boolean reportRowsWithoutParts(ComparisonCalls calls)
+      throws InterruptedException, ExecutionException {
+    if (calls.isImporting(name)) {
+      return false;
+    }
+    Tally rows = new Tally(0, it -> it.getDatabaseToken() > 0);
+    try (Sweep sweep = new Sweep(calls, name, 0)) {
+      sweep.rows(/* asOnlooker= */ false, rows);
+    }
+    int ahead = rows.chosen().size();
+    if (ahead > 0) {
+      System.err.printf(
+          "Entities that have a token in %1$s and no part here, and so read as absent: %2$d. Run `fencepost import %1$s` to take them back.%n",
+          name, ahead);
+    }
+    return ahead > 0;
   }
 
   private Map<String, String> settle(Reconciliation work, Decision decided, List<String> entities)

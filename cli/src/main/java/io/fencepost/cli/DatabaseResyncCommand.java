@@ -16,9 +16,8 @@ import picocli.CommandLine.Option;
           + " deletions included, while updates go on.",
       "Every update that is still queued is delivered, once and in order. THOSE THAT THE DATABASE"
           + " CONFIRMED AND THEN LOST DO NOT COME BACK, but only the state that they led to. They"
-          + " stay listed in `database lost`. It also overwrites values that were written around"
-          + " Fencepost, so see `database verify` first. Rows that are ahead, unknown or unadopted"
-          + " are left alone.",
+          + " stay listed in `database lost`. Rows that someone else has changed, and those"
+          + " that are ahead, unknown or unadopted, are left alone.",
       "Then it retries parked updates, verifies, and clears the alarm if nothing is behind. It is"
           + " safe to interrupt, and to run again."
     },
@@ -60,6 +59,15 @@ final class DatabaseResyncCommand implements Callable<Integer> {
           "Also overwrites the rows that `verify` lists as unadopted. WHAT THEY HOLD IS LOST.")
   private boolean replaceUnadopted;
 
+  // It undoes all writes around Fencepost in one step. It is off because such a row may hold the
+  // only copy of a backfill. Give it once you have seen that none does. No gain was measured. See
+  // journal/bugs/N965-resync-overwrites-a-backfill.md.
+  @Option(
+      names = "--replace-changed",
+      description =
+          "Also overwrites the rows that someone else has changed. WHAT THEY HOLD IS LOST.")
+  private boolean replaceChanged;
+
   @Option(
       names = "--deletions",
       paramLabel = "run|skip",
@@ -91,6 +99,7 @@ final class DatabaseResyncCommand implements Callable<Integer> {
         withMessages,
         CompareRequest.newBuilder()
             .setReplaceUnadopted(replaceUnadopted)
+            .setReplaceChanged(replaceChanged)
             .setDeletions(decided)
             .setOnlyFenceLost(onlyFenceLost));
   }

@@ -87,7 +87,7 @@ final class GuideExamplesTest {
     database("verify", clinic).assertSucceeded();
 
     set(withWholePart).assertSucceeded();
-    database("resync", clinic).assertSucceeded();
+    database("resync", clinic, "--replace-changed").assertSucceeded();
     assertThat(query("SELECT count(everything) FROM pharmacy.patients")).containsExactly("2");
 
     aChangeOfMappingThatWouldEraseDataIsRefused(withWholePart);
@@ -97,7 +97,11 @@ final class GuideExamplesTest {
 
     server.execute("UPDATE pharmacy.patients SET name = 'Someone else' WHERE id = 1");
     assertThat(database("verify", clinic).exitCode()).isEqualTo(DIFFERS);
-    database("resync", clinic).assertSucceeded();
+    assertThat(database("resync", clinic).exitCode())
+        .as("A resync of a changed row")
+        .isEqualTo(DIFFERS);
+    assertThat(query(PATIENTS)).containsExactly("1 Someone else 71 nuts", "2 Bo 80 latex");
+    database("resync", clinic, "--replace-changed").assertSucceeded();
     assertThat(query(PATIENTS)).containsExactly("1 Ada 71 nuts", "2 Bo 80 latex");
 
     aColumnWithDataIsMappedOnceThePartsHaveIt(client, withWholePart);
@@ -256,7 +260,7 @@ final class GuideExamplesTest {
 
     server.execute("UPDATE fencepost_parts SET value = '0' WHERE entity = 'sample/1'");
     assertThat(database("verify", lab).exitCode()).isEqualTo(DIFFERS);
-    database("resync", lab, "--rate=20000").assertSucceeded();
+    database("resync", lab, "--rate=20000", "--replace-changed").assertSucceeded();
     assertThat(query("SELECT value FROM fencepost_parts WHERE entity = 'sample/1'"))
         .containsExactly("{\"n\":2}");
     database("remove", lab, "--yes").assertSucceeded();

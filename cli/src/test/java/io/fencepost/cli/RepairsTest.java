@@ -88,6 +88,47 @@ class RepairsTest {
   }
 
   @Test
+  void aResyncKeepsABackfillAndBringsBackADeletedRow() throws Exception {
+    postgres.execute("CREATE TABLE charts (id text PRIMARY KEY, n int, allergy text)");
+    add(
+        "charts",
+        "\"columns\": {\"table\": \"charts\", \"key_column\": \"id\", \"fields\": {\"n\": \"n\", \"allergy\": \"allergy\"}}");
+    putAll("charts", List.of("filled", "gone"), 1);
+    awaitDelivery("charts");
+    postgres.execute("UPDATE charts SET allergy = 'nuts'", "DELETE FROM charts WHERE id = 'gone'");
+    String rows = "SELECT concat_ws(' ', id, allergy) FROM charts ORDER BY id";
+
+    CommandRun resync = run("resync", "charts");
+
+    assertThat(query(rows)).as("Rows after a resync").containsExactly("filled nuts", "gone");
+    assertThat(resync.exitCode()).isEqualTo(3);
+    assertThat(resync.out()).containsPattern("filled +different");
+    run("resync", "charts", "--replace-changed").assertSucceeded();
+    assertThat(query(rows)).containsExactly("filled", "gone");
+  }
+
+  @Test
+  void reconcilingAllDoesNotSucceedWhileARowHasATokenAndNoPart() throws Exception {
+    postgres.execute("CREATE TABLE cots (id text PRIMARY KEY, n int)");
+    add(
+        "cots",
+        "\"columns\": {\"table\": \"cots\", \"key_column\": \"id\", \"fields\": {\"n\": \"n\"}}");
+    put("cots", "known", 1);
+    awaitDelivery("cots");
+    postgres.execute(
+        "INSERT INTO cots VALUES ('newborn', 5)",
+        "INSERT INTO cots_fence (entity, token) VALUES ('newborn', 9)");
+
+    CommandRun first = run("reconcile", "cots", "--all", "--keep=row", "--yes");
+
+    assertThat(first.exitCode()).as("The exit code beside a forgotten entity").isEqualTo(3);
+    assertThat(first.err()).contains("fencepost import cots");
+    CommandRun.of("import", "cots", "--dir", cluster.processes().directory()).assertSucceeded();
+    assertThat(client.get("newborn").part("cots")).contains("{\"n\":5}");
+    run("reconcile", "cots", "--all", "--keep=row", "--yes").assertSucceeded();
+  }
+
+  @Test
   void oneCommandKeepsAllRowsThatAreAheadBesideUpdatesAndListsWhatItPassesOver() throws Exception {
     postgres.execute("CREATE TABLE beds (id text PRIMARY KEY, n int)");
     add(

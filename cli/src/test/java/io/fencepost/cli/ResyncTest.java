@@ -88,7 +88,7 @@ class ResyncTest {
     awaitDelivery("lab");
     postgres.execute("ALTER TABLE fencepost_parts DROP CONSTRAINT kept");
 
-    assertThat(run("resync", "lab").out())
+    assertThat(run("resync", "lab", "--replace-changed").out())
         .containsPattern(entity + " +given_up")
         .containsPattern("restored +1 ");
   }
@@ -108,7 +108,7 @@ class ResyncTest {
 
     postgres.execute(
         "ALTER TABLE fencepost_parts ADD CONSTRAINT kept CHECK (value IS NOT NULL) NOT VALID");
-    CommandRun refused = run("resync", "lab", "--messages");
+    CommandRun refused = run("resync", "lab", "--messages", "--replace-changed");
     assertThat(refused.exitCode()).isEqualTo(DIFFERS);
     assertThat(refused.out())
         .containsPattern("patient/900 +restored")

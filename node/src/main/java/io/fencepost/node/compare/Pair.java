@@ -76,6 +76,12 @@ final class Pair {
     return isGivenUp && !row.getValue().isEmpty();
   }
 
+  /** Whether its row may be the only copy of what someone else has written. */
+  boolean mayHoldAnothersValues() {
+    return !row.getValue().isEmpty()
+        && (row.getSince() == HeldRow.Since.CHANGED || row.getSince() == HeldRow.Since.UNRECORDED);
+  }
+
   /** Why it needs a decision, if it does. */
   Reason reason() {
     return switch (result.getStanding()) {

@@ -94,9 +94,10 @@ final class Restorer {
   /** Only an operator can tell whose a row is. What the database says may come from a backup. */
   private boolean isForResync(Pair pair, CompareRequest request) {
     boolean isOwn = request.getOnlyFenceLost() && pair.expected.isOwnAndOutdated();
+    boolean mayReplace = request.getReplaceChanged() || !pair.mayHoldAnothersValues();
     return pair.is(Standing.BEHIND)
         || hasLostAdoptedRow(pair)
-        || (pair.is(Standing.DIFFERENT) && !pair.isSparedItsPart())
+        || (pair.is(Standing.DIFFERENT) && !pair.isSparedItsPart() && mayReplace)
         || (pair.is(Standing.UNADOPTED) && (request.getReplaceUnadopted() || isOwn));
   }
 
