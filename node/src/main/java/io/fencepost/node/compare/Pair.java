@@ -67,7 +67,8 @@ final class Pair {
       isGivenUp = true;
       standAs(standingAfter(latest.givenUp().get()));
     } else if (held == latest.token() && is(Standing.AHEAD)) {
-      standAs(Standing.IN_STEP);
+      // The part that was read is older than the row, so only the digest can speak of its value.
+      standAs(row.getSince() == HeldRow.Since.CHANGED ? Standing.DIFFERENT : Standing.IN_STEP);
     }
   }
 
