@@ -131,7 +131,7 @@ final class GuideExamplesTest {
       awaitDelivery("pharmacy");
       server.execute("UPDATE prescriptions SET tablets_left = 0");
       assertThat(database("verify", "pharmacy").exitCode()).isEqualTo(DIFFERS);
-      database("resync", "pharmacy").assertSucceeded();
+      database("resync", "pharmacy", "--replace-changed").assertSucceeded();
       assertThat(query(left)).containsExactly("1 " + tablets + " Okafor");
 
       database("remove", "pharmacy", "--yes").assertSucceeded();

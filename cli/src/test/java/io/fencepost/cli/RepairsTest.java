@@ -109,23 +109,23 @@ class RepairsTest {
 
   @Test
   void reconcilingAllDoesNotSucceedWhileARowHasATokenAndNoPart() throws Exception {
-    postgres.execute("CREATE TABLE cots (id text PRIMARY KEY, n int)");
+    postgres.execute("CREATE TABLE crib (id text PRIMARY KEY, n int)");
     add(
-        "cots",
-        "\"columns\": {\"table\": \"cots\", \"key_column\": \"id\", \"fields\": {\"n\": \"n\"}}");
-    put("cots", "known", 1);
-    awaitDelivery("cots");
+        "crib",
+        "\"columns\": {\"table\": \"crib\", \"key_column\": \"id\", \"fields\": {\"n\": \"n\"}}");
+    put("crib", "known", 1);
+    awaitDelivery("crib");
     postgres.execute(
-        "INSERT INTO cots VALUES ('newborn', 5)",
-        "INSERT INTO cots_fence (entity, token) VALUES ('newborn', 9)");
+        "INSERT INTO crib VALUES ('newborn', 5)",
+        "INSERT INTO crib_fence (entity, token) VALUES ('newborn', 9)");
 
-    CommandRun first = run("reconcile", "cots", "--all", "--keep=row", "--yes");
+    CommandRun first = run("reconcile", "crib", "--all", "--keep=row", "--yes");
 
     assertThat(first.exitCode()).as("The exit code beside a forgotten entity").isEqualTo(3);
-    assertThat(first.err()).contains("fencepost import cots");
-    CommandRun.of("import", "cots", "--dir", cluster.processes().directory()).assertSucceeded();
-    assertThat(client.get("newborn").part("cots")).contains("{\"n\":5}");
-    run("reconcile", "cots", "--all", "--keep=row", "--yes").assertSucceeded();
+    assertThat(first.err()).contains("fencepost import crib");
+    CommandRun.of("import", "crib", "--dir", cluster.processes().directory()).assertSucceeded();
+    assertThat(client.get("newborn").part("crib")).contains("{\"n\":5}");
+    run("reconcile", "crib", "--all", "--keep=row", "--yes").assertSucceeded();
   }
 
   @Test
