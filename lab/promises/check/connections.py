@@ -52,7 +52,9 @@ class Connections(Departments):
         """Another program, which gets the sessions that the nodes have just used."""
         while not done.wait(0.5):
             for name in model.POSTGRES:
-                lines = pooler.sql(name, "select name, setting from pg_settings where source = 'session' union all select 'prepared', name from pg_prepared_statements "
+                lines = pooler.sql(name, "select name, setting from pg_settings where source = 'session' "
+                                         "and setting is distinct from current_setting('default_' || name, true) "  # a transaction's own modes stay listed, but begin anew
+                                         "union all select 'prepared', name from pg_prepared_statements "
                                          "union all select 'lock', '' from pg_locks where locktype = 'advisory' and pid = pg_backend_pid()").splitlines()
                 if found := {setting: value for setting, value in (line.split("|") for line in lines) if setting not in POOLERS_OWN}:
                     self.verdict(found == LEFT_BEHIND, "a session kept something of Fencepost's for the next program", "P97", detail=found)
@@ -73,7 +75,7 @@ class Connections(Departments):
         with self.fault("a pooler stands in between", [pooler], "P97"):
             self.around(lambda: self.stop_leader(signal.SIGKILL), self.column_types(quiet))
             with self.deliver(model.POSTGRES, "P97", "P46"):
-                self.around(lambda: self.verdict(self.state("pg_ward_columns").get("parked") == 1, "one locked row parked other entities", "P97", "P46", detail=self.state("pg_ward_columns")),
+                self.around(lambda: self.verdict(self.state("pg_ward_columns").get("parked") == 1, "not just the entity of a locked row was parked", "P97", "P46", detail=self.state("pg_ward_columns")),
                             self.keeps_failing(ward, "pg_ward_columns", 240))
 
             def outage(server: Process, how: str) -> None:
