@@ -161,7 +161,10 @@ class Departments(Drill):
             self.order("database", "resume", paused)
             for command in commands:
                 command.kill()
-            for command in [self.begin("database", "resync", name) for name in names * 2]:
+            for name, command in [(name, self.begin("database", "resync", name)) for name in names * 2]:
+                kept = command.wait(150) == 3 and self.server(name).table(name)["spoilt"][1] == -1
+                self.verdict(kept, "a resync overwrote a row that someone else had changed, or hid it", "P90", "P105", detail=command.stdout.read()[-500:])
+            for command in [self.begin("database", "resync", name, "--replace-changed") for name in names * 2]:
                 self.verdict(command.wait(150) == 5, "a resync did not end in agreement, or hid the loss", "P51", "P87", detail=command.stdout.read()[-500:])
         for name in names:
             self.accept_losses(name)
