@@ -96,7 +96,7 @@ class Repairs(Overrides):
     # The nodes lose their last writes
 
     def plan_reconcile(self) -> None:
-        """All three nodes return on a copy, and wait. After the override, one command for each database takes 1,500 entities back from their rows."""
+        """All three nodes return on a copy, and wait. After the override, an import and one command for each database take 1,500 entities back from their rows."""
         rig, databases, hurt = self.rig, ["pg_ward_columns", "my_ward_parts", "pg_ward_procedures"], range(240, 1740)
         ward = Ward(self, databases, hurt.stop, "P88")
         self.add(*databases[:2])
@@ -130,18 +130,21 @@ class Repairs(Overrides):
             for name in databases:
                 rig.note("decided", database=name, entities=list(map(key, hurt)), t=clock())
             words = lambda name: ("database", "reconcile", name, "--all", "--keep", "row", "--reason", "ahead", "--yes")
-            commands = [self.begin(*words(name)) for name in self.random.sample(databases, 3)]
+            forgotten, *others = self.random.sample(databases, 3)  # The manual says to import first, for the entities that are newer than the copy
+            self.declare("importing", *databases)
+            rig.http.order(do="allow_unknown_parts")
+            together(*(lambda name=name: self.order("import", name) for name in others))
+            commands = [self.begin(*words(name)) for name in (*others, forgotten)]
             for _ in range(100):
                 commands[0].stdout.readline()
             self.cut_short(commands)
+            done = rig.command(*words(forgotten))
+            self.verdict(done.returncode == 3 and "import" in done.stderr, "reconciling left entities absent, and did not say so", "P88", detail=[done.returncode, done.stderr[-500:]])
+            self.order("import", forgotten)
+            self.withdraw("importing", *databases)
             for done in together(*(lambda name=name: rig.command(*words(name)) for name in databases)):
                 self.verdict(done.returncode == 0, "one command did not settle all entities that were ahead", "P88", detail=done.stderr[-500:])
-            newest = key(hurt[-1])  # The copy has never heard of it
-            if not self.verdict(len(parts := self.read(newest)[1]) == len(databases), "an entity that was first written after the copy reads as absent", "P88", detail=[newest, parts]):
-                self.declare("importing", *databases)  # a breach already. An operator steps in, so that the rest can be judged
-                rig.http.order(do="allow_unknown_parts")
-                together(*(lambda name=name: self.order("import", name) for name in databases))
-                self.withdraw("importing", *databases)
+            self.verdict(len(parts := self.read(key(hurt[-1]))[1]) == len(databases), "an entity that is newer than the copy reads as absent", "P88", detail=parts)
         self.withdraw("parking", *databases)
         ward.active = range(ward.size)
         together(*(lambda name=name: self.verify(name) for name in databases))
