@@ -55,7 +55,7 @@ Disks rot, come back old or come back empty, and machines pause or revert. Repli
 Every step is checked against `Promise`. At the end every shard must serve, reach its members and fall silent. It may need an override only if a disk was lost while a majority had yet to catch up.
 
 Seeds 1 to 100,000 of `raft`, at commit `db7ffe12`, took 388 s on two cores. None broke safety. Two failed for the late replay that is listed below, and one for a mistake of the simulator. Those three pass with the fixes.
-A second run of the same seeds, at `22886850` and with one more kind of fault, broke no safety either. Two failed for the silent status below, and pass with its fix. No run of 100,000 has been clean yet.
+A second run of the same seeds, at `22886850` and with one more kind of fault, broke no safety either. Two failed for the silent status below, and pass with its fix. A third, `./fencepost simulate --subject raft --seeds 100000` at `7dc99170`, was clean, and took 204 s on four cores.
 Seeds 1 to 600 of `both` were clean. The suite runs 1,500 and 500, in 43 s on two cores.
 
 ### Without each rule
