@@ -117,7 +117,7 @@ public final class Tour {
     check(
         "it exits with 3, and lists patient/9 as different",
         run(DIFFERS, "database verify pharmacy").matches("(?s).*patient/9 +different.*"));
-    run("database resync pharmacy");
+    run("database resync pharmacy --replace-changed");
     check("the row is as Fencepost has it again", tabletsLeft(9) == 298);
   }
 
