@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.fencepost</groupId>
+      <artifactId>fencepost-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.fencepost</groupId>
       <artifactId>fencepost-targets</artifactId>
     </dependency>
     <dependency>

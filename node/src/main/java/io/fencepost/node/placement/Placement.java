@@ -3,7 +3,7 @@ package io.fencepost.node.placement;
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.health.FailureLatch;
-import io.fencepost.node.replication.Replication;
+import io.fencepost.node.log.Logs;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.node.routing.Router;
 import io.fencepost.protocol.Charter;
@@ -45,7 +45,7 @@ public final class Placement implements AutoCloseable {
   private final String self;
   private final Path folder;
   private final Router router;
-  private final Replication replication;
+  private final Logs replication;
   private final FailureLatch latch;
   private final Peers peers;
   private final Consumer<Charter> onCommitted;

@@ -1,8 +1,8 @@
 package io.fencepost.node.placement;
 
-import io.fencepost.node.replication.LogListener;
-import io.fencepost.node.replication.ReplicatedLog;
-import io.fencepost.node.replication.Replication;
+import io.fencepost.node.log.LogListener;
+import io.fencepost.node.log.Logs;
+import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.PlacementState;
 import io.fencepost.protocol.ShardLayout;
@@ -45,7 +45,7 @@ final class PlacementReplica implements LogListener {
     this.onLeading = onLeading;
   }
 
-  void open(Replication replication, ShardLayout layout, Path folder, boolean founding) {
+  void open(Logs replication, ShardLayout layout, Path folder, boolean founding) {
     log.complete(replication.open(layout, folder, founding, this));
   }
 

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import io.fencepost.node.log.LogListener;
 import io.fencepost.protocol.Split;
 import java.io.IOException;
 import java.nio.file.Path;

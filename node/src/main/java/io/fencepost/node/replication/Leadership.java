@@ -1,5 +1,6 @@
 package io.fencepost.node.replication;
 
+import io.fencepost.node.log.LogListener;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.health.Activity;
+import io.fencepost.node.log.LogListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

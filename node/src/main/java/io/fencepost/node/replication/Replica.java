@@ -7,6 +7,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Participation;
+import io.fencepost.node.log.LogListener;
+import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaCall;
 import io.fencepost.protocol.ReplicaMark;

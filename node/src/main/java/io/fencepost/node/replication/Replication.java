@@ -11,6 +11,9 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.health.Health;
+import io.fencepost.node.log.LogListener;
+import io.fencepost.node.log.Logs;
+import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.node.replication.Replica.Start;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
@@ -44,7 +47,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's replicas, and the one port on which they talk to their peers. */
-public final class Replication implements AutoCloseable {
+public final class Replication implements Logs {
   static {
     // Every use of JRaft begins in this class, and even the check of an address loads its settings.
     Engine.prepareProcess();
@@ -120,23 +123,15 @@ public final class Replication implements AutoCloseable {
     return Roster.parse(address).filter(peer -> !peer.getIp().equals(Utils.IP_ANY)).isPresent();
   }
 
-  /** Prepares an empty replica that is known to have lost nothing, for {@link #open}. */
-  public static void markNeverHeld(Path folder) throws IOException {
+  @Override
+  public void markNeverHeld(Path folder) throws IOException {
     ReplicaFolder files = new ReplicaFolder(folder);
     ReplicaFolder draft = files.newDraft();
     draft.markFounder(List.of());
     files.replaceBy(draft);
   }
 
-  /**
-   * Starts this node's replica of a group: the one in the folder, or else an empty one, which waits
-   * to be added or filled. The listener's state must be empty, and must be empty again if its
-   * {@code loadSnapshot} throws. It may hear from the replica before this returns.
-   *
-   * @param folder the replica's alone; if damaged, it is renamed to end in {@code .damaged}
-   * @param founding true only on the start that founds the cluster
-   * @throws UncheckedIOException if the disk fails, or a shard's only replica is lost or damaged
-   */
+  @Override
   public ReplicatedLog open(
       ShardLayout layout, Path folder, boolean founding, LogListener listener) {
     Group group = new Group(roster, layout, self);
@@ -151,25 +146,17 @@ public final class Replication implements AutoCloseable {
     }
   }
 
-  /** Takes addresses, whom to ask and who should lead from the charter, unless it is older. */
+  @Override
   public void adopt(Charter newer) {
     roster.adopt(newer);
   }
 
-  /**
-   * Adds a listener that hears, again and again, of each group whose members count on a replica
-   * here that is not open. The group's owner must {@link #open} it, with a layout that may hold
-   * only the id: until then, they wait. Every listener hears of every group, on a thread that may
-   * wait. It hears of none in the first two seconds, in which a split may still found it.
-   */
+  @Override
   public void whenWanted(IntConsumer listener) {
     wanted.tell(listener);
   }
 
-  /**
-   * Call it at a start for each group that has a folder. Says whether it holds a replica, to be
-   * opened. If not, any tombstone in it answers from now on, and the owner's state is void.
-   */
+  @Override
   public boolean recover(int group, Path folder) {
     ReplicaFolder files = new ReplicaFolder(folder);
     try {
@@ -183,7 +170,7 @@ public final class Replication implements AutoCloseable {
     }
   }
 
-  /** Whether this node has a replica or a tombstone of the group. */
+  @Override
   public boolean knows(int group, Path folder) {
     ReplicaFolder files = new ReplicaFolder(folder);
     return replicasByGroup.containsKey(roster.idOf(group))
@@ -191,13 +178,7 @@ public final class Replication implements AutoCloseable {
         || Files.exists(files.tombstone());
   }
 
-  /**
-   * Founds this node's replica of a split's child, and returns once that is durable. Call it while
-   * replaying the record, if that lists this node and it {@link #knows} nothing of the child.
-   *
-   * @param child has its state already. It is asked for one snapshot, which this call waits for,
-   *     and is not made to load that.
-   */
+  @Override
   public ReplicatedLog foundChild(
       ReplicatedLog parent, long recordIndex, Split split, Path folder, LogListener child) {
     checkState(!knows(split.getChild(), folder), "Rule never_found_over_a_replica is broken.");
@@ -353,12 +334,7 @@ public final class Replication implements AutoCloseable {
     }
   }
 
-  /**
-   * Lets the waiting replicas go on with what the nodes that answer have now, which can lose
-   * updates. One that has heard of nothing but empty disks keeps waiting.
-   *
-   * @param unprepared the silent nodes, which have not been told to skip tokens
-   */
+  @Override
   public OverrideGuardResponse overrideGuard(List<String> unprepared) {
     List<Overriding> overrides =
         replicasByGroup.values().stream()
@@ -385,7 +361,7 @@ public final class Replication implements AutoCloseable {
     return response.addAllUnheard(unheard).build();
   }
 
-  /** Before a planned stop: hands all leadership to other nodes, and waits briefly for them. */
+  @Override
   public void handOver() {
     List<Replica> handing = new ArrayList<>();
     for (Replica replica : replicasByGroup.values()) {
@@ -400,7 +376,6 @@ public final class Replication implements AutoCloseable {
     }
   }
 
-  /** Listeners must keep taking entries until this returns. It does not hand over. */
   @Override
   public synchronized void close() {
     if (ticker.isShutdown()) {

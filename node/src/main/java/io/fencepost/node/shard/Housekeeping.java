@@ -1,7 +1,7 @@
 package io.fencepost.node.shard;
 
 import io.fencepost.core.Shard;
-import io.fencepost.node.replication.ReplicatedLog;
+import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.ShardImage;
 import java.nio.file.Path;

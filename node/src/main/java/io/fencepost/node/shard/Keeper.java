@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.charter.Charters;
-import io.fencepost.node.replication.Replication;
+import io.fencepost.node.log.Logs;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ShardImage;
@@ -45,7 +45,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
 
   private final Path data;
   private final Surroundings node;
-  private final Replication replication;
+  private final Logs replication;
   private final Holdings holdings;
 
   /** The shards that should have a replica here and have none. */
@@ -63,7 +63,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
 
   private volatile Charter charter;
 
-  Keeper(Charter charter, Path data, Surroundings node, Replication replication) {
+  Keeper(Charter charter, Path data, Surroundings node, Logs replication) {
     this.charter = charter;
     this.data = data;
     this.node = node;
@@ -291,7 +291,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
   private void open(int shard, boolean foundingCluster) throws IOException {
     ShardFolder folder = folderOf(shard);
     if (Files.exists(folder.neverHeld()) && !replication.knows(shard, folder.log())) {
-      Replication.markNeverHeld(folder.log());
+      replication.markNeverHeld(folder.log());
     }
     Files.deleteIfExists(folder.neverHeld());
     Replica replica = create(shard, new StateStore(folder.state()));

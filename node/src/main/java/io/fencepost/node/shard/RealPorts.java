@@ -7,7 +7,7 @@ import io.fencepost.core.port.OtherShards;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Workers;
-import io.fencepost.node.replication.ReplicatedLog;
+import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;

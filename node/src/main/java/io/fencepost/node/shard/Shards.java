@@ -7,6 +7,7 @@ import io.fencepost.core.request.Caller;
 import io.fencepost.core.request.RequestCheck;
 import io.fencepost.node.compare.Leader;
 import io.fencepost.node.health.Health;
+import io.fencepost.node.log.Logs;
 import io.fencepost.node.replication.Replication;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
@@ -48,7 +49,7 @@ public final class Shards implements AutoCloseable {
 
   private final Surroundings node;
   private final Holdings holdings;
-  private final Replication replication;
+  private final Logs replication;
   private final Keeper keeper;
   private final Reshaper reshaper;
   private final KeptRequests kept = KeptRequests.forThisHeap();
@@ -82,7 +83,7 @@ public final class Shards implements AutoCloseable {
     }
   }
 
-  private Shards(Charter charter, Path data, Surroundings node, Replication replication) {
+  private Shards(Charter charter, Path data, Surroundings node, Logs replication) {
     this.node = node;
     this.replication = replication;
     holdings = node.holdings;
@@ -110,7 +111,7 @@ public final class Shards implements AutoCloseable {
     try {
       Surroundings node =
           new Surroundings(self.getName(), settings, policy, owners, data, health, onServing);
-      Replication replication = Replication.start(charter, self, listenHost, policy, health, notes);
+      Logs replication = Replication.start(charter, self, listenHost, policy, health, notes);
       Shards shards = new Shards(charter, data, node, replication);
       if (!shards.start(founding)) {
         return shards;
@@ -181,7 +182,7 @@ public final class Shards implements AutoCloseable {
   }
 
   /** For the placement group, which shares the shards' port. */
-  public Replication replication() {
+  public Logs replication() {
     return replication;
   }
 

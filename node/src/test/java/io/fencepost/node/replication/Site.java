@@ -11,6 +11,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Room;
+import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaReport;

@@ -3,6 +3,7 @@ package io.fencepost.node.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.log.LogListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

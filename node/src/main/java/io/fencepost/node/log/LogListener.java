@@ -1,4 +1,4 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.log;
 
 import io.fencepost.node.base.DamagedDataException;
 import java.nio.ByteBuffer;
