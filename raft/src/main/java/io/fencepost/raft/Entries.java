@@ -29,11 +29,21 @@ final class Entries {
   private final Map<Long, List<Entry>> read = new HashMap<>();
   private int first;
   private long cachedBytes;
+  private long limitBytes;
 
   Entries(RaftHost host, RaftSettings settings, RaftLog log) {
     this.host = host;
     this.settings = settings;
     this.log = log;
+    limitBytes = settings.cacheBytes();
+  }
+
+  long cachedBytes() {
+    return cachedBytes;
+  }
+
+  void limit(long bytes) {
+    limitBytes = Math.min(bytes, settings.cacheBytes());
   }
 
   void add(Entry entry, long ticket) {
@@ -82,7 +92,7 @@ final class Entries {
     }
     while (first < cache.size() && cache.get(first).ticket <= syncedTicket) {
       Entry oldest = cache.get(first).entry;
-      if (oldest.index() >= neededIndex && cachedBytes <= settings.cacheBytes()) {
+      if (oldest.index() >= neededIndex && cachedBytes <= limitBytes) {
         break;
       }
       cachedBytes -= oldest.bytes();

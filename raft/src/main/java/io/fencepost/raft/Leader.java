@@ -2,6 +2,8 @@ package io.fencepost.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.fencepost.raft.Message.Accepted;
 import io.fencepost.raft.Message.Checked;
@@ -56,6 +58,10 @@ final class Leader {
 
   boolean sendsTo(NodeId peer) {
     return followers.containsKey(peer);
+  }
+
+  Map<NodeId, Acknowledged> acknowledged() {
+    return ImmutableMap.copyOf(Maps.transformValues(followers, Progress::acknowledged));
   }
 
   boolean propose(ByteString command) {

@@ -59,6 +59,10 @@ final class Progress {
     return matchIndex;
   }
 
+  Acknowledged acknowledged() {
+    return new Acknowledged(matchIndex, commitIndex);
+  }
+
   long nextIndex() {
     return nextIndex;
   }

@@ -285,6 +285,26 @@ public final class RaftReplica {
     }
   }
 
+  /** Lowers {@link RaftSettings#cacheBytes} from the next tick on, while the node is short. */
+  public void limitCache(long bytes) {
+    store.entries.limit(bytes);
+  }
+
+  public long cachedBytes() {
+    return store.entries.cachedBytes();
+  }
+
+  /** For each node that it sends the log to. Empty unless it leads. */
+  public Map<NodeId, Acknowledged> followers() {
+    return leader == null ? Map.of() : leader.acknowledged();
+  }
+
+  /** The end of the best log that the guard has heard of, while it asks. Otherwise its own. */
+  public Position bestLog() {
+    Survey survey = guard.unfinishedSurvey();
+    return survey == null ? store.last() : survey.best();
+  }
+
   public Role role() {
     return role;
   }

@@ -18,6 +18,24 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest extends Scene {
+  @Test
+  void aLeaderThatIsShortOfMemoryReadsBackWhatASlowFollowerNeeds() {
+    stage.hold(Stage.to(c));
+    for (int i = 0; i < 100; i++) {
+      stage.commit(a, "update " + i);
+    }
+    assertThat(a.replica.cachedBytes()).isPositive();
+
+    a.replica.limitCache(0);
+    stage.settle();
+    assertThat(a.replica.cachedBytes()).isZero();
+
+    stage.heal();
+    assertThat(c.replayed).isEqualTo(a.replayed);
+    long end = a.status().last().index();
+    assertThat(a.replica.followers()).containsEntry(c.id, new Acknowledged(end, end));
+  }
+
   /** An entry is stored, replaced and stored again, while the first sync is still under way. */
   @Test
   void aSyncDoesNotVouchForAnEntryThatWasReplacedAndCameBack() {

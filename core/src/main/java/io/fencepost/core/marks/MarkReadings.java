@@ -6,10 +6,12 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.LineageImage;
 import io.fencepost.protocol.MarksReport;
 import io.fencepost.protocol.ShardMark;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +93,14 @@ public final class MarkReadings {
     return heardEnough
         ? Optional.empty()
         : Optional.of(MarksReport.newBuilder().setUnread(allEnded).build());
+  }
+
+  /** The furthest place in the shard's log that any database has shown a mark of. */
+  public Optional<ShardMark> furthest(Question question, List<Database> databases) {
+    return databases.stream()
+        .flatMap(database -> Stream.ofNullable(latestAnswer.get(database.getId())))
+        .flatMap(answer -> markIn(answer, question).stream())
+        .max(Comparator.comparingLong(ShardMark::getTerm).thenComparingLong(ShardMark::getIndex));
   }
 
   private static boolean isFresh(@Nullable Reading reading, Question question) {

@@ -32,6 +32,8 @@ class MarkReadingsTest {
     assertThat(objection(3, 99).orElseThrow().getUnreachedIn()).isEqualTo("lab");
     assertThat(objection(4, 20)).isEmpty();
     assertThat(objection(5, 19)).isEmpty();
+    assertThat(readings.furthest(new Question(0, known.build(), 0, 5, 19), listed))
+        .contains(mark(4, 20));
   }
 
   @Test
