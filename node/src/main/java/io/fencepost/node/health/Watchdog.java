@@ -4,6 +4,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Notices work that has stopped moving. It only reads numbers that the work leaves behind, so it
@@ -35,7 +36,7 @@ public final class Watchdog {
 
   /** Closing it ends the watch. */
   public final class Watch implements AutoCloseable {
-    private final String work;
+    private final Supplier<String> work;
     private final LongSupplier step;
     private final boolean needsProcessor;
     private long lastStep = IDLE;
@@ -44,7 +45,7 @@ public final class Watchdog {
     /** The part of the stall that a want of processor time does not explain. */
     private double unexplainedMillis;
 
-    private Watch(String work, LongSupplier step, boolean needsProcessor) {
+    private Watch(Supplier<String> work, LongSupplier step, boolean needsProcessor) {
       this.needsProcessor = needsProcessor;
       this.work = work;
       this.step = step;
@@ -85,11 +86,16 @@ public final class Watchdog {
    *     block
    */
   public Watch watch(String work, LongSupplier step) {
-    return add(new Watch(work, step, false));
+    return add(new Watch(() -> work, step, false));
   }
 
   /** The same, for work that also stands still while its thread, or a lock's holder, is starved. */
   public Watch watchThread(String work, LongSupplier step) {
+    return watchThread(() -> work, step);
+  }
+
+  /** The same, for a thread that is named after whatever it is doing. */
+  public Watch watchThread(Supplier<String> work, LongSupplier step) {
     return add(new Watch(work, step, true));
   }
 
@@ -126,9 +132,9 @@ public final class Watchdog {
     for (Watch watch : watches) {
       long millis = watch.look(gapMillis);
       if (millis >= longest.millis()) {
-        remember(new Stall(millis, watch.work));
+        remember(new Stall(millis, watch.work.get()));
       } else if (millis > runnerUp.millis()) {
-        runnerUp = new Stall(millis, watch.work);
+        runnerUp = new Stall(millis, watch.work.get());
       }
     }
     return longest;

@@ -5,25 +5,42 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
-/** What a {@link ReplicatedLog} tells the state that is built from it. */
+/**
+ * What a {@link ReplicatedLog} tells the state that is built from it. A loop may call it, since
+ * only {@link #checkSnapshot} and {@link #removed} block. Its futures complete on any thread.
+ */
 public interface LogListener {
   /**
-   * The next committed entry. Indexes rise, but may skip. It may block, to hold back a log that
-   * runs ahead of replay. The bytes must not change afterwards.
+   * An engine that calls from a loop calls this before all else, since the listener could not wait
+   * there for {@link Logs#open} to return.
    */
+  default void opened(ReplicatedLog log) {}
+
+  /** The next committed entry. Indexes rise, but may skip. The bytes must not change afterwards. */
   void committed(long index, ByteBuffer entry);
+
+  /** Holds back a log that runs ahead of replay: the next entry must wait until this is done. */
+  default CompletableFuture<Void> roomForEntry() {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /**
    * This replica leads, and every entry of earlier terms has been passed to {@link #committed}. It
-   * may come again for the same term, after {@link #stoppedLeading}. It does not block.
+   * may come again for the same term, after {@link #stoppedLeading}.
    */
   void beganLeading(long term);
 
   /**
    * Proposals and confirmations still open may never be heard of again. If the replica in fact
-   * still leads, {@link #beganLeading} follows. It may come twice in a row. It does not block.
+   * still leads, {@link #beganLeading} follows. It may come twice in a row.
    */
   void stoppedLeading();
+
+  /**
+   * What {@link ReplicatedLog#leader} says has changed. An engine whose lanes tick all the time may
+   * leave it out.
+   */
+  default void leaderChanged() {}
 
   /**
    * Puts the state, as of exactly the entries passed so far, into the folder as plain synced files.
@@ -34,11 +51,10 @@ public interface LogListener {
   CompletableFuture<Void> saveSnapshot(Path folder);
 
   /**
-   * Replaces the state by the snapshot's, and returns when that is done.
-   *
-   * @throws DamagedDataException if the snapshot cannot be trusted
+   * Replaces the state by the snapshot's, before any further entry is passed. It fails with a
+   * {@link DamagedDataException} if the snapshot cannot be trusted.
    */
-  void loadSnapshot(Path folder);
+  CompletableFuture<Void> loadSnapshot(Path folder);
 
   /**
    * Reads the snapshot's tables against their checksums, on any thread. The snapshot may be deleted

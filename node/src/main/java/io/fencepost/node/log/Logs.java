@@ -1,5 +1,6 @@
 package io.fencepost.node.log;
 
+import io.fencepost.node.loop.Lane;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.OverrideGuardResponse;
 import io.fencepost.protocol.ShardLayout;
@@ -12,13 +13,16 @@ import java.util.function.IntConsumer;
 
 /** The replicated logs of all groups that have a replica on this node. */
 public interface Logs extends AutoCloseable {
+  /** A new lane, on which the state that is built from that group's log is to run. */
+  Lane laneFor(int group);
+
   /** Prepares an empty replica that is known to have lost nothing, for {@link #open}. */
   void markNeverHeld(Path folder) throws IOException;
 
   /**
    * Starts this node's replica of a group: the one in the folder, or else an empty one, which waits
    * to be added or filled. The listener's state must be empty, and must be empty again if its
-   * {@code loadSnapshot} throws. It may hear from the replica before this returns.
+   * {@code loadSnapshot} fails. It may hear from the replica before this returns.
    *
    * @param folder the replica's alone; if damaged, it is renamed to end in {@code .damaged}
    * @param founding true only on the start that founds the cluster

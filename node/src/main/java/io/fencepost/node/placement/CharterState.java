@@ -43,7 +43,7 @@ final class CharterState {
     }
   }
 
-  void save(Path folder) {
+  static void save(Charter charter, Path folder) {
     try {
       Files.write(folder.resolve(FILE), entryOf(charter), CREATE, WRITE, SYNC);
     } catch (IOException failed) {

@@ -117,6 +117,11 @@ final class PlacementReplica implements LogListener {
   }
 
   @Override
+  public void opened(ReplicatedLog opened) {
+    log.complete(opened);
+  }
+
+  @Override
   public void committed(long index, ByteBuffer entry) {
     ledger.replay(entry);
     onCommitted.accept(charter());
@@ -145,14 +150,32 @@ final class PlacementReplica implements LogListener {
 
   @Override
   public CompletableFuture<Void> saveSnapshot(Path folder) {
-    ledger.save(folder);
-    return CompletableFuture.completedFuture(null);
+    Charter present = charter();
+    return onDisk(() -> CharterState.save(present, folder));
   }
 
   @Override
-  public void loadSnapshot(Path folder) {
-    ledger.load(folder);
-    onCommitted.accept(charter());
+  public CompletableFuture<Void> loadSnapshot(Path folder) {
+    return onDisk(
+        () -> {
+          ledger.load(folder);
+          onCommitted.accept(charter());
+        });
+  }
+
+  /** Snapshots are too rare to keep a thread for them, and one is under way at most. */
+  private static CompletableFuture<Void> onDisk(Runnable work) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Thread thread =
+        new Thread(
+            () -> {
+              work.run();
+              done.complete(null);
+            },
+            "placement-snapshot");
+    thread.setUncaughtExceptionHandler((dead, thrown) -> done.completeExceptionally(thrown));
+    thread.start();
+    return done;
   }
 
   /** The log checks every small file of a snapshot itself. */

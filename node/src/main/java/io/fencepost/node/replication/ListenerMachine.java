@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +105,7 @@ final class ListenerMachine extends StateMachineAdapter {
         replaying.begin();
         ByteBuffer entry = entries.getData();
         passedIndex = entries.getIndex();
+        listener.roomForEntry().join();
         // The replicators read the same buffer, so the listener gets a position of its own.
         listener.committed(
             entries.getIndex(), entry == null ? ByteBuffer.allocate(0) : entry.slice());
@@ -189,7 +191,7 @@ final class ListenerMachine extends StateMachineAdapter {
       throw new DamagedDataException("the snapshot, the log and the vote do not fit together");
     }
     if (!hasFirstSnapshot) {
-      listener.loadSnapshot(Path.of(reader.getPath()));
+      load(reader);
     }
   }
 
@@ -200,7 +202,15 @@ final class ListenerMachine extends StateMachineAdapter {
       // both it and the leader give up their logs, and the third may not have all that they had.
       listener.checkSnapshot(Path.of(reader.getPath()));
       storage.snapshotStored(reader.load());
-      listener.loadSnapshot(Path.of(reader.getPath()));
+      load(reader);
+    }
+  }
+
+  private void load(SnapshotReader reader) {
+    try {
+      listener.loadSnapshot(Path.of(reader.getPath())).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 

@@ -14,6 +14,8 @@ import io.fencepost.node.health.Health;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.Logs;
 import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.node.loop.Lane;
+import io.fencepost.node.loop.ThreadLane;
 import io.fencepost.node.replication.Replica.Start;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
@@ -121,6 +123,11 @@ public final class Replication implements Logs {
   /** Whether a replica can start at that address, and be known to the others by it. */
   public static boolean canUse(String address) {
     return Roster.parse(address).filter(peer -> !peer.getIp().equals(Utils.IP_ANY)).isPresent();
+  }
+
+  @Override
+  public Lane laneFor(int group) {
+    return new ThreadLane(group, health.watchdog());
   }
 
   @Override

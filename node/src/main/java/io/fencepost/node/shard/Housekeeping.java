@@ -2,6 +2,7 @@ package io.fencepost.node.shard;
 
 import io.fencepost.core.Shard;
 import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.node.loop.Lane;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.ShardImage;
 import java.nio.file.Path;
@@ -55,13 +56,13 @@ final class Housekeeping {
   }
 
   /** Any thread may call it. The snapshot is called off if the shard's thread never gets to it. */
-  CompletableFuture<Void> saveSnapshot(ShardThread thread, Shard shard, Path folder) {
+  CompletableFuture<Void> saveSnapshot(Lane lane, Shard shard, Path folder) {
     CompletableFuture<Void> saved = new CompletableFuture<>();
     unbegun = saved;
     if (node.latch.isTripped()) {
       abandon();
     } else {
-      thread.execute(() -> saveSnapshot(shard.image(), folder, saved));
+      lane.execute(() -> saveSnapshot(shard.image(), folder, saved));
     }
     return saved;
   }

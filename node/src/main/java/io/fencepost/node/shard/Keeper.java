@@ -302,7 +302,13 @@ final class Keeper implements Replica.Owner, AutoCloseable {
   private Replica create(int shard, StateStore store) {
     Replica replica =
         new Replica(
-            layoutOrId(shard), charter.getDatabasesList(), folderOf(shard), store, node, this);
+            layoutOrId(shard),
+            charter.getDatabasesList(),
+            folderOf(shard),
+            store,
+            replication.laneFor(shard),
+            node,
+            this);
     holdings.add(replica);
     // Only now, so that a charter that arrives meanwhile reaches it one way or the other.
     replica.adoptDatabases(charter);

@@ -2,6 +2,7 @@ package io.fencepost.node.shard;
 
 import io.fencepost.core.Shard;
 import io.fencepost.node.compare.Leader;
+import io.fencepost.node.loop.Lane;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.Failure;
@@ -21,42 +22,42 @@ import java.util.function.Consumer;
  */
 final class OperatorCalls {
   private final Shard shard;
-  private final ShardThread thread;
+  private final Lane lane;
   private final Surroundings node;
 
-  OperatorCalls(Shard shard, ShardThread thread, Surroundings node) {
+  OperatorCalls(Shard shard, Lane lane, Surroundings node) {
     this.shard = shard;
-    this.thread = thread;
+    this.lane = lane;
     this.node = node;
   }
 
   CompletableFuture<Optional<Failure>> split(Split split) {
     CompletableFuture<Optional<Failure>> done = new CompletableFuture<>();
-    thread.execute(() -> shard.split(split, done::complete));
+    lane.execute(() -> shard.split(split, done::complete));
     return done;
   }
 
   CompletableFuture<Optional<Failure>> control(QueueControl control) {
     CompletableFuture<Optional<Failure>> done = new CompletableFuture<>();
-    thread.execute(() -> shard.control(control, done::complete));
+    lane.execute(() -> shard.control(control, done::complete));
     return done;
   }
 
   void adopt(AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {
-    thread.execute(() -> shard.adopt(request, done, failed));
+    lane.execute(() -> shard.adopt(request, done, failed));
   }
 
   CompletableFuture<MergeReply> merge(MergeCall call) {
     CompletableFuture<MergeReply> reply = new CompletableFuture<>();
-    thread.execute(() -> shard.merge(call, reply::complete));
+    lane.execute(() -> shard.merge(call, reply::complete));
     return reply;
   }
 
   Leader asLeader() {
-    return new Leader(shard, thread, node::target);
+    return new Leader(shard, lane, node::target);
   }
 
   CompletableFuture<Optional<ParkedPage>> listParked(ListParkedRequest request) {
-    return CompletableFuture.supplyAsync(() -> shard.listParked(request), thread);
+    return CompletableFuture.supplyAsync(() -> shard.listParked(request), lane);
   }
 }

@@ -6,10 +6,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.Shard;
 import io.fencepost.core.marks.Marking;
 import io.fencepost.core.request.Call;
-import io.fencepost.node.health.Watchdog;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.node.loop.Lane;
 import io.fencepost.node.storage.StateStore;
+import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
@@ -27,8 +28,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -36,19 +35,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One shard on this node: joins the rules, the replicated log and the tables. Any thread may call
- * it; all that touches the {@link Shard} is passed to the shard's own thread.
+ * it; all that touches the {@link Shard} is passed to the shard's {@link Lane}.
  */
 final class Replica implements LogListener {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
-  /** The log takes an entry that it has passed on for replayed, so that must be nearly true. */
-  private static final int MAX_UNREPLAYED_BYTES = 2 << 20;
-
   /** Who opens and deletes replicas. */
   interface Owner {
     /**
-     * Called on the parent's thread, in the middle of replaying the record at that index. Completes
-     * once a snapshot of the parent may pass the record.
+     * Called on the parent's lane, where it may block, in the middle of replaying the record at
+     * that index. Completes once a snapshot of the parent may pass the record.
      */
     CompletableFuture<Void> found(Replica parent, long index, Split split, ShardImage child);
 
@@ -61,17 +57,17 @@ final class Replica implements LogListener {
   private final StateStore store;
   private final TokenSkip tokenSkip;
   private final MarkCheck markCheck;
-  private final ShardThread thread;
+  private final Lane lane;
   private final Shard shard;
   private final Claims claims;
   private final Inbox inbox;
   private final Housekeeping housekeeping;
   private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
   private final CompletableFuture<Void> led = new CompletableFuture<>();
-  private final Semaphore roomForEntries = new Semaphore(MAX_UNREPLAYED_BYTES);
+  private final CompletableFuture<Void> crashed = new CompletableFuture<>();
+  private final Unreplayed unreplayed;
   private final OwnEntries ownEntries = new OwnEntries();
   private final LongAdder replayedBytes = new LongAdder();
-  private final Watchdog.Watch watch;
   private volatile HashRange range;
   private volatile List<Database> databases = List.of();
   private volatile boolean hasState;
@@ -79,6 +75,9 @@ final class Replica implements LogListener {
   private volatile long replayedIndex;
   private volatile long logAheadMillis;
   private long replayingIndex;
+
+  /** Whether it knew of another leader at the last tick. */
+  private boolean following;
 
   /**
    * @param layout its range, which may be missing, counts only until the replica has replayed one
@@ -88,6 +87,7 @@ final class Replica implements LogListener {
       List<Database> databases,
       ShardFolder folder,
       StateStore store,
+      Lane lane,
       Surroundings node,
       Owner owner) {
     this.node = node;
@@ -96,7 +96,8 @@ final class Replica implements LogListener {
     id = layout.getId();
     range = layout.getRange();
     tokenSkip = new TokenSkip(folder);
-    thread = new ShardThread("shard-" + id, this::tick, this::crash);
+    this.lane = lane;
+    unreplayed = new Unreplayed(node.unreplayedBytes);
     shard =
         new Shard(
             range,
@@ -109,25 +110,24 @@ final class Replica implements LogListener {
                 node,
                 this::divide,
                 this::mayDeliverTo,
-                thread,
+                lane,
                 this::crash));
     markCheck = new MarkCheck(id, folder, node.marks, node.disk);
     shard.keepMarks(
         new Marking(
-            new RealMarks(id, () -> replayingIndex, log::join, node, this::mayDeliverTo, thread),
+            new RealMarks(id, () -> replayingIndex, log::join, node, this::mayDeliverTo, lane),
             markCheck::history,
             tokenSkip::tokensAbove));
     claims = new Claims(shard, tokenSkip, node.borders, node.gaps, () -> log().votersForSplit());
-    inbox = new Inbox(thread, shard::handle);
+    inbox = new Inbox(lane, shard::handle);
     housekeeping = new Housekeeping(store, node, log, this::crash);
-    watch = node.health.watchdog().watchThread("the thread of shard " + id, thread.activity());
-    thread.whenCrashed(this::releaseWaiters);
   }
 
   void start(Supplier<ReplicatedLog> opening) {
-    thread.start();
+    lane.start(this::tick, this::laneCrashed);
     try {
       log.complete(opening.get());
+      leaderChanged();
     } catch (RuntimeException failed) {
       log.completeExceptionally(failed);
       throw failed;
@@ -136,7 +136,7 @@ final class Replica implements LogListener {
 
   /** For the child of a split, whose store has its tables already. */
   void start(ShardImage image, Supplier<ReplicatedLog> founding) {
-    thread.execute(() -> restore(image));
+    lane.execute(() -> restore(image));
     start(founding);
   }
 
@@ -199,20 +199,20 @@ final class Replica implements LogListener {
   /** Returns once it serves no key beyond the node's {@link Borders}. */
   void heedBorders() {
     if (leading) {
-      CompletableFuture.runAsync(claims::heedBorders, thread).join();
+      CompletableFuture.runAsync(claims::heedBorders, lane).join();
     }
   }
 
   /** Returns once it gives no more tokens from before the leap, if it is the only voter. */
   void skipTokensIfAlone() {
     if (leading && log().report().getVotersCount() == 1) {
-      CompletableFuture.runAsync(claims::skipTokensNow, thread).join();
+      CompletableFuture.runAsync(claims::skipTokensNow, lane).join();
     }
   }
 
   void adoptDatabases(Charter charter) {
     markCheck.adopt(charter);
-    thread.execute(() -> claims.adoptDatabases(charter));
+    lane.execute(() -> claims.adoptDatabases(charter));
   }
 
   List<Database> databasesInUse() {
@@ -222,7 +222,7 @@ final class Replica implements LogListener {
   /** A follower's thread may be busy for long, and is not asked. */
   CompletableFuture<Boolean> askIfItMayDeliverTo(Database database) {
     return claims.mayReign()
-        ? CompletableFuture.supplyAsync(() -> !shard.isAtRest(database), thread)
+        ? CompletableFuture.supplyAsync(() -> !shard.isAtRest(database), lane)
         : CompletableFuture.completedFuture(false);
   }
 
@@ -231,7 +231,7 @@ final class Replica implements LogListener {
   }
 
   OperatorCalls operatorCalls() {
-    return new OperatorCalls(shard, thread, node);
+    return new OperatorCalls(shard, lane, node);
   }
 
   CompletableFuture<ReplicaReport> report() {
@@ -242,7 +242,7 @@ final class Replica implements LogListener {
       report.setRecordBytes(store.liveRecordBytes()).setRecordFileBytes(store.recordBytes());
     }
     // A replica that is catching up is busy, and that is just when an operator wants to hear of it.
-    if (!leading || standsAside() || watch.isStuck()) {
+    if (!leading || standsAside() || lane.isStuck()) {
       return CompletableFuture.completedFuture(report.build());
     }
     return CompletableFuture.supplyAsync(
@@ -257,7 +257,7 @@ final class Replica implements LogListener {
           }
           return report.build();
         },
-        thread);
+        lane);
   }
 
   /** Empty too while it does not know where the shard begins. */
@@ -278,10 +278,15 @@ final class Replica implements LogListener {
   void close() {
     housekeeping.close();
     inbox.close();
-    thread.execute(shard::stoppedLeading);
-    thread.stop();
-    watch.close();
+    lane.execute(shard::stoppedLeading);
+    lane.stop();
+    unreplayed.abandon();
     store.close();
+  }
+
+  @Override
+  public void opened(ReplicatedLog opened) {
+    log.complete(opened);
   }
 
   @Override
@@ -295,20 +300,26 @@ final class Replica implements LogListener {
       throw new IllegalStateException("Entry " + index + " of the log cannot be read", e);
     }
     boolean overtaken = isOvertakenSplit(index, entry);
-    int room = Math.min(size, MAX_UNREPLAYED_BYTES);
     checkState(!node.latch.isTripped(), "The disk has failed.");
-    roomForEntries.acquireUninterruptibly(room);
+    unreplayed.add(size);
     Runnable replay =
         () -> {
           replay(index, entry, size, overtaken);
-          roomForEntries.release(room);
+          unreplayed.remove(size);
         };
-    // Nobody waits for a follower's replay.
-    if (leading) {
-      thread.execute(replay);
+    if (touchesFiles(entry.getBeginReign())) {
+      lane.executeBlocking(replay);
+    } else if (leading) {
+      lane.execute(replay);
     } else {
-      thread.executeSoon(replay);
+      // Nobody waits for a follower's replay.
+      lane.executeSoon(replay);
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> roomForEntry() {
+    return unreplayed.room();
   }
 
   @Override
@@ -334,30 +345,47 @@ final class Replica implements LogListener {
   @Override
   public void beganLeading(long term) {
     leading = true;
-    thread.rename("leader-" + id); // Which gets it a reserved core.
-    thread.execute(() -> claims.beganLeading(term));
+    lane.setLeading(true);
+    lane.execute(() -> claims.beganLeading(term));
   }
 
   @Override
   public void stoppedLeading() {
     leading = false;
     ownEntries.forget();
-    thread.rename("shard-" + id);
-    thread.execute(claims::stoppedLeading);
+    lane.setLeading(false);
+    lane.execute(claims::stoppedLeading);
+  }
+
+  @Override
+  public void leaderChanged() {
+    lane.execute(
+        () -> {
+          if (following) {
+            shard.sawLeader();
+          }
+        });
   }
 
   @Override
   public CompletableFuture<Void> saveSnapshot(Path folder) {
-    return housekeeping.saveSnapshot(thread, shard, folder);
+    return housekeeping.saveSnapshot(lane, shard, folder);
   }
 
   @Override
-  public void loadSnapshot(Path folder) {
-    try {
-      thread.runAtLength(() -> restore(store.load(folder)));
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+  public CompletableFuture<Void> loadSnapshot(Path folder) {
+    CompletableFuture<Void> loaded = new CompletableFuture<>();
+    crashed.thenRun(() -> loaded.complete(null));
+    lane.executeAtLength(
+        () -> {
+          try {
+            restore(store.load(folder));
+            loaded.complete(null);
+          } catch (RuntimeException | Error thrown) {
+            loaded.completeExceptionally(thrown);
+          }
+        });
+    return loaded;
   }
 
   @Override
@@ -370,6 +398,11 @@ final class Replica implements LogListener {
     owner.removed(this);
   }
 
+  /** A split copies the tables, and a leap of tokens ends the note of it. */
+  private static boolean touchesFiles(BeginReign begin) {
+    return begin.hasSplit() || begin.getSkipTokens() > 0;
+  }
+
   /** Those whom it lists may have left the shard, and would then never found the child. */
   private boolean isOvertakenSplit(long index, LogEntry entry) {
     return entry.getBeginReign().getSplit().getVotersCount() > 0
@@ -377,11 +410,13 @@ final class Replica implements LogListener {
   }
 
   private long tick() {
-    if (!leading && leader().filter(it -> !it.getNode().equals(node.nodeName)).isPresent()) {
+    following = !leading && leader().filter(it -> !it.getNode().equals(node.nodeName)).isPresent();
+    if (following) {
       shard.sawLeader();
       led.complete(null);
     }
-    return shard.tick(thread.roomForNewRequests());
+    long nanos = shard.tick(lane.roomForNewRequests());
+    return shard.isServing() ? nanos : Long.MAX_VALUE;
   }
 
   private void restore(ShardImage image) {
@@ -444,8 +479,11 @@ final class Replica implements LogListener {
             .build());
   }
 
-  private void releaseWaiters() {
-    roomForEntries.release(MAX_UNREPLAYED_BYTES);
+  /** Nothing that was handed to the lane will run, so nobody may go on waiting for it. */
+  private void laneCrashed(Throwable thrown) {
+    crash(thrown);
+    crashed.complete(null);
+    unreplayed.abandon();
     inbox.abandon();
     housekeeping.abandon();
   }

@@ -26,6 +26,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ final class Surroundings implements AutoCloseable {
   final String nodeName;
   final Settings settings;
   final Holdings holdings = new Holdings();
+  final AtomicLong unreplayedBytes = new AtomicLong();
   final Borders borders;
   final Gaps gaps = new Gaps();
   final DatabaseProbes probes = new DatabaseProbes(System::nanoTime);

@@ -18,7 +18,7 @@ class CharterStateTest {
     Charter first = Charter.newBuilder().setVersion(2).addRemoved("a").build();
     Charter rival = Charter.newBuilder().setVersion(2).addRemoved("b").build();
     ledger.replay(ByteBuffer.wrap(CharterState.entryOf(first)));
-    ledger.save(snapshot);
+    CharterState.save(ledger.charter(), snapshot);
 
     CharterState restarted = new CharterState();
     restarted.load(snapshot);

@@ -95,12 +95,13 @@ final class Values implements LogListener {
   }
 
   @Override
-  public void loadSnapshot(Path folder) {
+  public CompletableFuture<Void> loadSnapshot(Path folder) {
     try {
       values.clear();
       checkSnapshot(folder);
       values.addAll(Files.readAllLines(folder.resolve(FILE)));
       loads.incrementAndGet();
+      return CompletableFuture.completedFuture(null);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

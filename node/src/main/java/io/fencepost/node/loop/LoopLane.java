@@ -1,0 +1,192 @@
+package io.fencepost.node.loop;
+
+import io.fencepost.node.health.Watchdog;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A lane that shares a {@link Loop} with others, and costs it nothing while it has no work. */
+final class LoopLane implements Lane {
+  /** Rounds, leases and the other lanes must not wait for an inbox that never runs dry. */
+  static final int MAX_TASKS_BETWEEN_TICKS = 64;
+
+  /** About a millisecond of work, once their commits and replays are counted. */
+  static final int NEW_REQUESTS_A_TURN = 32;
+
+  /** Not none, or a flood that keeps the inbox full would stop all service. */
+  static final int LEAST_NEW_REQUESTS = 4;
+
+  /** A task for which the lane leaves its loop. */
+  private record Detour(Executor pool, Runnable task) implements Runnable {
+    @Override
+    public void run() {
+      task.run();
+    }
+  }
+
+  private final String name;
+  private final Loop loop;
+  private final Executor briefWaits;
+  private final Executor longWaits;
+  private final Watchdog watchdog;
+  private final Duty asLeader;
+  private final Duty asFollower;
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private volatile boolean started;
+  private volatile boolean leading;
+  private volatile Watchdog.@Nullable Watch waiting;
+  private LongSupplier tick = () -> Long.MAX_VALUE;
+  private Consumer<Throwable> crash = thrown -> {};
+
+  /** Before the start, during a detour and after the end, the loop leaves the shard alone. */
+  private boolean held = true;
+
+  private boolean visited;
+  private boolean behind;
+
+  LoopLane(int group, Loop loop, Executor briefWaits, Executor longWaits, Watchdog watchdog) {
+    name = "the thread of shard " + group;
+    this.loop = loop;
+    this.briefWaits = briefWaits;
+    this.longWaits = longWaits;
+    this.watchdog = watchdog;
+    asLeader = loop.duty(Stage.LEADERS, () -> visit(true));
+    asFollower = loop.duty(Stage.FOLLOWERS, () -> visit(false));
+  }
+
+  @Override
+  public void start(LongSupplier tick, Consumer<Throwable> crash) {
+    this.tick = tick;
+    this.crash = crash;
+    started = true;
+    loop.execute(this::resume);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!ended.isDone()) {
+      inbox.add(task);
+      if (!loop.inLoop() || !visited) {
+        wake();
+      }
+    }
+  }
+
+  @Override
+  public void executeSoon(Runnable task) {
+    execute(task);
+  }
+
+  @Override
+  public void executeBlocking(Runnable task) {
+    execute(new Detour(briefWaits, () -> runWatched(task)));
+  }
+
+  @Override
+  public void executeAtLength(Runnable task) {
+    execute(new Detour(longWaits, task));
+  }
+
+  @Override
+  public void setLeading(boolean leading) {
+    this.leading = leading;
+  }
+
+  @Override
+  public int roomForNewRequests() {
+    return Math.max(LEAST_NEW_REQUESTS, behind ? 0 : NEW_REQUESTS_A_TURN / loop.dutiesInStage());
+  }
+
+  @Override
+  public boolean isStuck() {
+    Watchdog.Watch watch = waiting;
+    return loop.isStuck() || (watch != null && watch.isStuck());
+  }
+
+  @Override
+  public void stop() {
+    Loop.checkMayBlock();
+    if (started) {
+      execute(this::end);
+      CompletableFuture.anyOf(ended, loop.ended).join();
+    }
+  }
+
+  private void wake() {
+    (leading ? asLeader : asFollower).wake();
+  }
+
+  private void visit(boolean urgent) {
+    visited = true;
+    loop.worksAs(name);
+    try {
+      runTasks(urgent);
+      if (!held) {
+        asLeader.wakeIn(tick.getAsLong());
+      }
+    } catch (RuntimeException | Error thrown) {
+      crash.accept(thrown);
+      end();
+    }
+    loop.worksAs(null);
+    visited = false;
+    if (!held && !inbox.isEmpty()) {
+      wake();
+    }
+  }
+
+  private void runTasks(boolean urgent) {
+    int ran = 0;
+    Runnable task;
+    while (!held && ran < MAX_TASKS_BETWEEN_TICKS && (task = inbox.poll()) != null) {
+      ran++;
+      if (task instanceof Detour detour) {
+        held = true;
+        detour.pool().execute(() -> runApart(detour));
+      } else {
+        task.run();
+        loop.activity.begin();
+      }
+      if (!urgent && !inbox.isEmpty() && !loop.hasTimeForFollowers()) {
+        break;
+      }
+    }
+    behind = ran == MAX_TASKS_BETWEEN_TICKS;
+  }
+
+  private void runApart(Runnable task) {
+    try {
+      task.run();
+      loop.execute(this::resume);
+    } catch (RuntimeException | Error thrown) {
+      crash.accept(thrown);
+      loop.execute(this::end);
+    }
+  }
+
+  private void runWatched(Runnable task) {
+    try (Watchdog.Watch watch = watchdog.watchThread(name, () -> 1)) {
+      waiting = watch;
+      task.run();
+    } finally {
+      waiting = null;
+    }
+  }
+
+  private void resume() {
+    held = false;
+    wake();
+  }
+
+  private void end() {
+    held = true;
+    asLeader.wakeIn(Long.MAX_VALUE);
+    ended.complete(null);
+    inbox.clear();
+  }
+}

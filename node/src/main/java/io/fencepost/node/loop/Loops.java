@@ -1,0 +1,111 @@
+package io.fencepost.node.loop;
+
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.node.base.Fatal;
+import io.fencepost.node.health.Watchdog;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A node's few loops, which all its shards and their sockets share. Any thread may call it. */
+public final class Loops implements AutoCloseable {
+  /** Few busy loops cost less than many idle ones, which must be woken for each request. */
+  private static final int MOST_LOOPS = 4;
+
+  private static final int THREADS_FOR_WAITS = 2;
+
+  /** 2 to the 32, over the golden ratio. */
+  private static final int GOLDEN_STEP = 0x9E3779B9;
+
+  private final List<Loop> loops;
+  private final Watchdog watchdog;
+
+  /** Apart, so that a shard that callers wait for is never behind one that loads for minutes. */
+  private final ExecutorService briefWaits = pool("lane-wait");
+
+  private final ExecutorService longWaits = pool("lane-load");
+
+  /** Starts them. If a task or a duty throws, the node stops. */
+  public Loops(int count, Watchdog watchdog) {
+    this(count, watchdog, thrown -> Fatal.stop("A loop cannot go on", thrown));
+  }
+
+  /**
+   * @param crash is given whatever a task or a duty throws, after which that loop is gone
+   */
+  public Loops(int count, Watchdog watchdog, Consumer<Throwable> crash) {
+    this.watchdog = watchdog;
+    // Only epoll can sleep for less than a millisecond.
+    IoHandlerFactory io =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    loops = IntStream.range(0, count).mapToObj(i -> new Loop(i, io, watchdog, crash)).toList();
+  }
+
+  /** How many a node with so many cores should have. */
+  public static int countFor(int cores) {
+    return Integer.getInteger("fencepost.loops", Ints.constrainToRange(cores / 2, 1, MOST_LOOPS));
+  }
+
+  /** The kind of connection that {@link Loop#netty} can serve. */
+  public static Class<? extends SocketChannel> socketChannel() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  public static Class<? extends ServerSocketChannel> serverChannel() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  public int count() {
+    return loops.size();
+  }
+
+  public Loop at(int index) {
+    return loops.get(index);
+  }
+
+  /** The loop that alone touches that group's consensus and shard. */
+  public Loop of(int group) {
+    return at(indexOf(group, count()));
+  }
+
+  /**
+   * Where a node with so many loops has that group. A node often leads every third shard, and a
+   * remainder would put them all on one of three loops. Golden steps spread every such series.
+   */
+  public static int indexOf(int group, int count) {
+    return (int) ((Integer.toUnsignedLong(group * GOLDEN_STEP) * count) >>> Integer.SIZE);
+  }
+
+  /** A new lane on the group's loop. */
+  public Lane laneFor(int group) {
+    return new LoopLane(group, of(group), briefWaits, longWaits, watchdog);
+  }
+
+  /** Stop the lanes first. It closes the sockets that are still open, and waits for the loops. */
+  @Override
+  public void close() {
+    Loop.checkMayBlock();
+    loops.forEach(Loop::stop);
+    briefWaits.shutdown();
+    longWaits.shutdown();
+  }
+
+  private static ExecutorService pool(String name) {
+    return Executors.newFixedThreadPool(
+        THREADS_FOR_WAITS,
+        new ThreadFactoryBuilder().setNameFormat(name + "-%d").setDaemon(true).build());
+  }
+}
