@@ -82,9 +82,12 @@ export class Grant<Parts extends object> {
     }
   }
 
-  /** @param parts JSON text, so that every copy is the same whatever the application does later */
-  commit(parts: string, call: Scope): Promise<number> {
-    const body = `{"token":${this.token},"parts":${parts}}`;
+  /**
+   * @param update a JSON object as text, so that every copy is the same whatever the application
+   * does later
+   */
+  commit(update: string, call: Scope): Promise<number> {
+    const body = `{"token":${this.token},${update.slice(1)}`;
     return this.router.send(
       {
         kind: "commit",

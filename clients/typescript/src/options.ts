@@ -1,3 +1,5 @@
+import type { EntityEvent } from "./event.js";
+
 /** What every call takes. */
 export interface CallOptions {
   /** When the call gives up, retries included. From 1 to 600,000; the default is 30,000. */
@@ -18,6 +20,8 @@ export interface UpdateOptions extends CallOptions {
 }
 
 export interface PatchOptions extends CallOptions {
+  /** They are saved only if the whole patch is. With any, the patch may be `{}`. */
+  events?: readonly EntityEvent[] | undefined;
   /** Refuses the patch with `PRECONDITION_FAILED` unless this is the version. 0 is a new entity. */
   ifVersion?: number | undefined;
   /**

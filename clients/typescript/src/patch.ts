@@ -29,7 +29,7 @@ export interface PatchResult<Parts extends object = AnyParts> {
 export function patchRequest<Parts extends object>(
   path: string,
   patch: Patch<Parts>,
-  { ifVersion, idempotencyKey = crypto.randomUUID() }: PatchOptions,
+  { events, ifVersion, idempotencyKey = crypto.randomUUID() }: PatchOptions,
 ): Request<PatchResult<Parts>> {
   const headers: Record<string, string> = {};
   if (ifVersion !== undefined) {
@@ -42,7 +42,7 @@ export function patchRequest<Parts extends object>(
     }
     headers["idempotency-key"] = idempotencyKey;
   }
-  const body = stringify({ parts: patch, allow_unknown_parts: true });
+  const body = stringify({ parts: patch, events, allow_unknown_parts: true });
   return {
     kind: idempotencyKey === false ? "bare patch" : "patch",
     nextCopy: () => ({ method: "PATCH", path, headers, body }),

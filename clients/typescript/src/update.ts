@@ -1,4 +1,5 @@
 import { isRefusal, RefusedError, UnknownPartError } from "./errors.js";
+import type { EntityEvent } from "./event.js";
 import { Grant } from "./grant.js";
 import { isPlainObject, stringify } from "./json.js";
 import type { AnyParts, EntityRecord } from "./record.js";
@@ -7,11 +8,11 @@ import { Backoff, type Scope } from "./scope.js";
 
 /**
  * What one update writes: a new part for each database named, or `null` to delete it. Parts not
- * named stay as they are, so `{}` writes nothing.
+ * named stay as they are, so `{}` writes nothing. No database can be called `$events`.
  */
 export type Change<Parts extends object = AnyParts> = {
   [Name in keyof Parts]?: Parts[Name] | null | undefined;
-};
+} & { $events?: EntityEvent[] | undefined };
 
 /**
  * Decides a change from the entity's record. It may run more than once, and at most one of its
@@ -32,7 +33,7 @@ export interface UpdateResult {
 
 /** What one run of the function came to. */
 type Run =
-  | { readonly kind: "writes"; readonly parts: string }
+  | { readonly kind: "writes"; readonly update: string }
   | { readonly kind: "threw"; readonly thrown: unknown }
   | { readonly kind: "lacks part"; readonly lacked: UnknownPartError }
   | { readonly kind: "writes nothing" | "void" };
@@ -54,7 +55,7 @@ export async function update<Parts extends object>(
     const run = await runUnder(grant, decide, call);
     if (run.kind === "writes") {
       try {
-        return { version: await grant.commit(run.parts, call), changed: true };
+        return { version: await grant.commit(run.update, call), changed: true };
       } catch (error) {
         grant.release();
         // Only this says that no copy of the commit was or will be saved, and that a new one may be.
@@ -120,13 +121,20 @@ async function runOnce<Parts extends object>(
     if (!isPlainObject(change)) {
       throw new TypeError("The function must return an object of parts, or {} to write nothing.");
     }
-    const databases = Object.keys(change).filter((database) => change[database] !== undefined);
+    const { $events: events = [], ...parts } = change;
+    if (!Array.isArray(events) || !events.every(isPlainObject)) {
+      throw new TypeError("$events must be an array of events.");
+    }
+    const databases = [
+      ...Object.keys(parts).filter((database) => parts[database] !== undefined),
+      ...events.map(({ database }) => String(database)),
+    ];
     if (databases.some(isUnknown)) {
       throw new UnknownPartError(databases.filter(isUnknown));
     }
     return databases.length === 0
       ? { kind: "writes nothing" }
-      : { kind: "writes", parts: stringify(change) };
+      : { kind: "writes", update: stringify(events.length > 0 ? { parts, events } : { parts }) };
   } catch (thrown) {
     return thrown instanceof UnknownPartError && thrown.databases.some(isUnknown)
       ? { kind: "lacks part", lacked: thrown }

@@ -22,6 +22,7 @@ final class Losses {
    * The entity's updates with tokens above {@code after}, up to and including {@code through}.
    *
    * @param updates how many they are, if that is known
+   * @param events how many events of updates that were passed over did not run, if any
    */
   record Line(
       String entity,
@@ -29,6 +30,7 @@ final class Losses {
       long after,
       long through,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long updates,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long events,
       String at) {}
 
   /**
@@ -123,7 +125,8 @@ final class Losses {
           line.cause(),
           Long.toString(line.after()),
           Long.toString(line.through()),
-          line.updates() == null ? "1 or more" : line.updates(),
+          (line.updates() == null ? "1 or more" : "%,d".formatted(line.updates()))
+              + (line.events() == null ? "" : ", with %,d events".formatted(line.events())),
           line.at());
     }
     return table;
@@ -141,7 +144,13 @@ final class Losses {
     Map<Loss, Loss> byStart = new LinkedHashMap<>();
     for (Loss loss : page) {
       Loss start =
-          loss.toBuilder().clearThrough().clearUpdates().clearAtMs().clearAttempt().build();
+          loss.toBuilder()
+              .clearThrough()
+              .clearUpdates()
+              .clearEvents()
+              .clearAtMs()
+              .clearAttempt()
+              .build();
       byStart.merge(
           start, loss, (one, other) -> one.getThrough() < other.getThrough() ? other : one);
     }
@@ -155,6 +164,7 @@ final class Losses {
         loss.getAfter(),
         loss.getThrough(),
         loss.getUpdates() == 0 ? null : loss.getUpdates(),
+        loss.getEvents() == 0 ? null : loss.getEvents(),
         Instant.ofEpochMilli(loss.getAtMs()).toString());
   }
 }

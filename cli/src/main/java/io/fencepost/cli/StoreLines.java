@@ -6,11 +6,13 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.AppliedWrite;
+import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.RunningHash;
 import io.fencepost.protocol.StoredEntity;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /** Prints what a store holds, one JSON object to a line. */
 final class StoreLines implements AutoCloseable {
@@ -32,12 +34,18 @@ final class StoreLines implements AutoCloseable {
     }
   }
 
-  /** A brief history has no values. Its lines leave the field out, since null means deleted. */
+  /**
+   * A brief history has no values, nor has an update with only events. Such lines leave the field
+   * out, since null means deleted.
+   */
   void print(AppliedWrite write) {
     try {
       begin(write.getEntity(), write.getToken());
       if (!write.getValue().isEmpty() || write.getValueHash() == HASH_OF_DELETION) {
         printValue(write.getValue());
+      }
+      if (write.getEventsCount() > 0) {
+        printEvents(write.getEventsList());
       }
       end();
     } catch (IOException e) {
@@ -65,6 +73,19 @@ final class StoreLines implements AutoCloseable {
     out.writeStartObject();
     out.writeStringField("entity", entity);
     out.writeNumberField("token", token);
+  }
+
+  private void printEvents(List<QueuedEvent> events) throws IOException {
+    out.writeArrayFieldStart("events");
+    for (QueuedEvent event : events) {
+      out.writeStartObject();
+      out.writeStringField("type", event.getType());
+      if (!event.getValue().isEmpty()) {
+        printValue(event.getValue());
+      }
+      out.writeEndObject();
+    }
+    out.writeEndArray();
   }
 
   private void printValue(ByteString value) throws IOException {

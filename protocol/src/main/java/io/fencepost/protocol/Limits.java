@@ -1,13 +1,31 @@
 package io.fencepost.protocol;
 
+import com.google.common.base.CharMatcher;
+
 /** The bounds of a request, which clients and nodes must agree on. */
 public final class Limits {
   public static final int MAX_KEY_BYTES = 512;
   public static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
   public static final int MAX_PART_BYTES = 1 << 20;
 
-  /** Bounds the sum of a record's parts, and also the sum of the parts in one commit. */
+  /** Bounds the sum of a record's parts, and also of the parts and events in one commit. */
   public static final int MAX_RECORD_BYTES = 8 << 20;
+
+  /** Of one update. */
+  public static final int MAX_EVENTS = 256;
+
+  /** Bounds the sum of one update's events. */
+  public static final int MAX_EVENT_BYTES = 1 << 20;
+
+  public static final String EVENT_TYPE_RULE = "1 to 64 letters, digits, '-', '_' or '.'";
+
+  private static final int MAX_EVENT_TYPE_CHARS = 64;
+
+  private static final CharMatcher EVENT_TYPE_CHAR =
+      CharMatcher.inRange('a', 'z')
+          .or(CharMatcher.inRange('A', 'Z'))
+          .or(CharMatcher.inRange('0', '9'))
+          .or(CharMatcher.anyOf("-_."));
 
   /** Room for a whole record and what goes around it, on every link. */
   public static final int MAX_MESSAGE_BYTES = 10 << 20;
@@ -32,6 +50,12 @@ public final class Limits {
   public static final int MAX_WAIT_MILLIS = 600_000;
 
   private Limits() {}
+
+  public static boolean isEventType(String type) {
+    return !type.isEmpty()
+        && type.length() <= MAX_EVENT_TYPE_CHARS
+        && EVENT_TYPE_CHAR.matchesAllOf(type);
+  }
 
   /** How long a lock or a patch is willing to wait for its turn. */
   public static int waitMillisOf(Request request) {

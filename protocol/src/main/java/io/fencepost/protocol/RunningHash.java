@@ -2,6 +2,7 @@ package io.fencepost.protocol;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.List;
 
 /**
  * Sums up everything that a database applied to one entity, in order, so that a checker can compare
@@ -14,6 +15,20 @@ public final class RunningHash {
 
   public static long ofValue(ByteString value) {
     return Hashing.farmHashFingerprint64().hashBytes(value.toByteArray()).asLong();
+  }
+
+  /** 0 for none. A write counts with the sum of this and its value's hash. */
+  public static long ofEvents(List<QueuedEvent> events) {
+    long hash = 0;
+    for (QueuedEvent event : events) {
+      hash = withEvent(hash, event.getType(), event.getValue());
+    }
+    return hash;
+  }
+
+  /** One step of {@link #ofEvents}. */
+  public static long withEvent(long soFar, String type, ByteString value) {
+    return next(soFar, ofValue(ByteString.copyFromUtf8(type)), ofValue(value));
   }
 
   public static long next(long soFar, long token, long valueHash) {

@@ -10,6 +10,7 @@ import com.google.protobuf.util.JsonFormat;
 import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.TypedJson;
 import io.fencepost.targets.store.DividedStore;
 import java.io.IOException;
@@ -261,6 +262,16 @@ public final class DatabaseSpec {
     checkArgument(
         options.getStatements().getRead().isBlank() == options.getStatements().getKeys().isBlank(),
         "\"statements\" needs both read and keys, or neither.");
+    options
+        .getEventsMap()
+        .forEach(
+            (type, statement) -> {
+              checkArgument(
+                  Limits.isEventType(type),
+                  "Each type in \"events\" must be %s.",
+                  Limits.EVENT_TYPE_RULE);
+              checkArgument(!statement.isBlank(), "The event %s needs a statement.", type);
+            });
   }
 
   public static String checkName(String name) {

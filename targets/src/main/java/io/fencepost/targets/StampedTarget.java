@@ -16,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
 public interface StampedTarget extends Target {
   /** Restores are an operator's word, and are how a paused or emptied database is mended. */
   static boolean hasUpdates(List<Write> writes) {
-    return writes.stream().anyMatch(write -> write.getKind() != Write.Kind.RESTORE);
+    return writes.stream()
+        .anyMatch(write -> write.getKind() != Write.Kind.RESTORE && !write.getRepair());
   }
 
   /** It makes no table. A fence that is missing has no tokens. */

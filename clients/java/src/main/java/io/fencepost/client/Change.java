@@ -3,15 +3,20 @@ package io.fencepost.client;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Part;
+import io.fencepost.protocol.Update;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What one update writes: a new part for each database named. Parts not named stay as they are.
+ * What one update writes: a new part for each database named, and any events. Parts not named stay
+ * as they are.
  *
  * <pre>{@code
  * Change.put("pharmacy", "{\"dose\": 5}").put("billing", "{\"due\": 12}").delete("lab")
+ * Change.put("pharmacy", activeOrders).event("pharmacy", "order", order)
  * }</pre>
  */
 public sealed interface Change {
@@ -37,16 +42,27 @@ public sealed interface Change {
     return none().delete(database);
   }
 
+  /** See {@link Parts#event(String, String, String)}. */
+  static Parts event(String database, String type, String json) {
+    return none().event(database, type, json);
+  }
+
+  static Parts event(String database, String type, ByteString json) {
+    return none().event(database, type, json);
+  }
+
   /**
    * An immutable change that further ones can be built from. It is a type of its own only because
    * Java allows no class both a static and an instance {@code put}.
    */
   final class Parts implements Change {
-    private static final Parts NONE = new Parts(List.of());
+    private static final Parts NONE = new Parts(List.of(), List.of());
 
     private final List<Part> parts;
+    private final List<Event> events;
 
-    private Parts(List<Part> parts) {
+    private Parts(List<Part> parts, List<Event> events) {
+      this.events = events;
       this.parts = parts;
     }
 
@@ -78,6 +94,28 @@ public sealed interface Change {
       return with(database, ByteString.EMPTY);
     }
 
+    /**
+     * Adds an event, such as an order or a charge. The database gets it exactly once, after this
+     * change's part and earlier events, and in one transaction with them. It is not kept in the
+     * record.
+     *
+     * @param type one that the database's options have a statement for
+     * @throws RefusedException with {@code INVALID} if the text has half a surrogate pair
+     */
+    public Parts event(String database, String type, String json) {
+      if (!Texts.isUnicode(json)) {
+        throw new RefusedException(
+            Code.INVALID, "An event for " + database + " must be valid Unicode.");
+      }
+      return event(database, type, ByteString.copyFromUtf8(json));
+    }
+
+    public Parts event(String database, String type, ByteString json) {
+      List<Event> next = new ArrayList<>(events);
+      next.add(Event.newBuilder().setDatabase(database).setType(type).setValue(json).build());
+      return new Parts(parts, next);
+    }
+
     private Parts with(String database, ByteString value) {
       List<Part> next = new ArrayList<>(parts.size() + 1);
       for (Part part : parts) {
@@ -86,11 +124,15 @@ public sealed interface Change {
         }
       }
       next.add(Part.newBuilder().setDatabase(database).setValue(value).build());
-      return new Parts(next);
+      return new Parts(next, events);
     }
 
-    static List<Part> of(Change change) {
-      return ((Parts) change).parts;
+    /** Null if it writes nothing. */
+    static @Nullable Update of(Change change) {
+      Parts whole = (Parts) change;
+      return whole.parts.isEmpty() && whole.events.isEmpty()
+          ? null
+          : Update.newBuilder().addAllParts(whole.parts).addAllEvents(whole.events).build();
     }
   }
 }

@@ -2,7 +2,6 @@ package io.fencepost.client;
 
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Granted;
-import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Update;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,19 +55,19 @@ final class HeldGrant implements Grant {
   }
 
   private Operation<Result> use(Change change, Executor executor) {
-    List<Part> parts = Change.Parts.of(change);
+    Update update = Change.Parts.of(change);
     if (used.getAndSet(true)) {
       throw new IllegalStateException("This grant was already committed or closed. Lock again.");
     }
-    return parts.isEmpty() ? new EmptyCommit(executor) : new CommitOperation(parts, executor);
+    return update == null ? new EmptyCommit(executor) : new CommitOperation(update, executor);
   }
 
   private final class CommitOperation extends Operation<Result> {
-    private final List<Part> parts;
+    private final Update update;
 
-    CommitOperation(List<Part> parts, Executor executor) {
+    CommitOperation(Update update, Executor executor) {
       super(client.session(), HeldGrant.this.entity, HeldGrant.this.options, executor);
-      this.parts = parts;
+      this.update = update;
     }
 
     @Override
@@ -78,7 +77,6 @@ final class HeldGrant implements Grant {
 
     @Override
     void begin() {
-      Update update = Update.newBuilder().addAllParts(parts).build();
       tenure.commit(List.of(update), () -> succeed(new Result(token, true)), this::fail);
     }
 

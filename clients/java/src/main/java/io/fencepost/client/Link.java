@@ -4,6 +4,7 @@ import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.wire.RequestForms;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -72,7 +73,7 @@ final class Link implements Transport.Listener {
 
   void send(Request.Builder request) {
     if (up && stream != null) {
-      stream.send(request.build());
+      stream.send(RequestForms.toSend(request).build());
     }
   }
 

@@ -2,6 +2,7 @@ package io.fencepost.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Part;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,17 @@ public final class Patch {
    */
   public Patch test(String database, String path, String json) {
     return operation(database, "test", path, json);
+  }
+
+  /**
+   * Adds an event, as {@link Change.Parts#event(String, String, String)} does. It is saved only if
+   * the whole patch is.
+   */
+  public Patch event(String database, String type, String json) {
+    Event.Builder event = Event.newBuilder().setDatabase(database).setType(type);
+    return Texts.isUnicode(json)
+        ? with(message.toBuilder().addEvents(event.setValue(ByteString.copyFromUtf8(json))))
+        : flawed("An event for " + database + " must be valid Unicode.");
   }
 
   /** Refuses the patch with {@code PRECONDITION_FAILED} unless this is the entity's version. */

@@ -123,8 +123,9 @@ final class Turn implements UpdateOperation.Stage {
       proceed();
       return;
     }
-    boolean changed = !proposal.parts().isEmpty();
-    long version = changed ? add(proposal) : record.version();
+    Update update = proposal.update();
+    boolean changed = update != null;
+    long version = update == null ? record.version() : add(update);
     Answer answer = new Answer(caller, new Result(version, changed), proposal.thrown());
     if (updates.isEmpty() && vouchesFor(caller)) {
       answer.report();
@@ -139,13 +140,12 @@ final class Turn implements UpdateOperation.Stage {
     return !record.isPreview() && !caller.beganAfter(begunBeforeLock);
   }
 
-  private long add(UpdateOperation.Proposal proposal) {
+  private long add(Update update) {
     long token = firstToken + updates.size();
-    Update update = Update.newBuilder().addAllParts(proposal.parts()).build();
     updates.add(update);
     bytes += update.getSerializedSize();
     if (!notStarted.isEmpty()) {
-      record = record.after(token, proposal.parts());
+      record = record.after(token, update.getPartsList());
     }
     return token;
   }

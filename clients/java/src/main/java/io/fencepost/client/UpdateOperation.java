@@ -1,7 +1,9 @@
 package io.fencepost.client;
 
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Part;
+import io.fencepost.protocol.Update;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -9,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One call of {@code update}. It waits in {@link LocalWaiters}, and runs in a {@link Turn}. */
@@ -27,8 +30,8 @@ final class UpdateOperation extends Operation<Result> {
     FencepostException withdraw(UpdateOperation caller);
   }
 
-  /** What one run of the function gave: parts to write, no parts, or an exception. */
-  record Proposal(List<Part> parts, @Nullable Throwable thrown) {}
+  /** What one run of the function gave: an update, nothing to write, or an exception. */
+  record Proposal(@Nullable Update update, @Nullable Throwable thrown) {}
 
   UpdateOperation(
       Session session,
@@ -100,10 +103,13 @@ final class UpdateOperation extends Operation<Result> {
     if (proposal.thrown() instanceof UnknownPartException read) {
       lacked = read;
     }
-    for (Part part : proposal.parts()) {
-      if (record.unknownParts().contains(part.getDatabase())) {
-        lacked = new UnknownPartException(List.of(part.getDatabase()));
-      }
+    Update update = proposal.update();
+    if (update != null) {
+      Stream.concat(
+              update.getPartsList().stream().map(Part::getDatabase),
+              update.getEventsList().stream().map(Event::getDatabase))
+          .filter(record.unknownParts()::contains)
+          .forEach(database -> lacked = new UnknownPartException(List.of(database)));
     }
     return lacked != null;
   }
@@ -121,14 +127,14 @@ final class UpdateOperation extends Operation<Result> {
     try {
       executor.execute(() -> apply(record, reply));
     } catch (RejectedExecutionException e) {
-      reply.accept(new Proposal(List.of(), e));
+      reply.accept(new Proposal(null, e));
     }
   }
 
   private void apply(EntityRecord record, Consumer<Proposal> reply) {
     if (future().isDone()) {
       // The application has cancelled the future, or has been told of a timeout.
-      reply.accept(new Proposal(List.of(), null));
+      reply.accept(new Proposal(null, null));
       return;
     }
     try {
@@ -136,18 +142,18 @@ final class UpdateOperation extends Operation<Result> {
           .apply(record)
           .whenComplete((change, thrown) -> reply.accept(propose(change, thrown)));
     } catch (Throwable thrown) {
-      reply.accept(new Proposal(List.of(), thrown));
+      reply.accept(new Proposal(null, thrown));
     }
   }
 
   private static Proposal propose(@Nullable Change change, @Nullable Throwable thrown) {
     if (thrown != null) {
       boolean wrapped = thrown instanceof CompletionException && thrown.getCause() != null;
-      return new Proposal(List.of(), wrapped ? thrown.getCause() : thrown);
+      return new Proposal(null, wrapped ? thrown.getCause() : thrown);
     }
     if (change == null) {
       return new Proposal(
-          List.of(), new NullPointerException("The function gave null. Return Change.none()."));
+          null, new NullPointerException("The function gave null. Return Change.none()."));
     }
     return new Proposal(Change.Parts.of(change), null);
   }

@@ -1,5 +1,6 @@
 package io.fencepost.client;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +13,7 @@ class ValuesTest {
     return EntityRecord.of(
         io.fencepost.protocol.EntityRecord.newBuilder()
             .setVersion(1)
-            .addAllParts(Change.Parts.of(change))
+            .addAllParts(requireNonNull(Change.Parts.of(change)).getPartsList())
             .build());
   }
 
@@ -28,7 +29,7 @@ class ValuesTest {
   void laterCallerInATurnSeesDeletionsAsTheLeaderWill() {
     EntityRecord before = recordOf(Change.put("lab", "1").put("billing", "2").put("records", "3"));
     Change change = Change.delete("lab").put("billing", " null\n").put("pharmacy", "\"null\"");
-    assertThat(before.after(2, Change.Parts.of(change)).parts())
+    assertThat(before.after(2, requireNonNull(Change.Parts.of(change)).getPartsList()).parts())
         .isEqualTo(Map.of("records", "3", "pharmacy", "\"null\""));
   }
 

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Says what databases should hold, for one reign. The shard's thread calls it and completes its
@@ -164,7 +165,7 @@ public final class Expectations {
             () -> NextUpdate.findEach(queue, line, searches, MAX_PAGE_BYTES),
             found -> {
               found.stream()
-                  .flatMap(next -> next.update().stream())
+                  .flatMap(next -> Stream.concat(next.carried().stream(), next.update().stream()))
                   .forEach(update -> mayBeRestored.accept(queue, update.token()));
               fulfil(answer, found);
             });
@@ -276,6 +277,7 @@ public final class Expectations {
               new Expected(
                   entity,
                   part.getToken(),
+                  RecordDraft.valueTokenOf(part),
                   part.getValue(),
                   RecordDraft.isFromUnfencedRow(part),
                   reached,
@@ -318,10 +320,17 @@ public final class Expectations {
     Map<String, Latest> latest = new HashMap<>();
     for (String entity : entities) {
       partOf(state.records().read(entity), database)
-          .map(part -> new Latest(part.getToken(), givenUp.find(entity, part.getToken())))
+          .map(part -> new Latest(part.getToken(), givenUpOf(givenUp, entity, part)))
           .ifPresent(found -> latest.put(entity, found));
     }
     return latest;
+  }
+
+  /** Later events do not bring the value that was given up. */
+  private static Optional<GiveUp> givenUpOf(GivenUp givenUp, String entity, StoredPart part) {
+    return givenUp
+        .find(entity, RecordDraft.valueTokenOf(part))
+        .or(() -> givenUp.find(entity, part.getToken()));
   }
 
   private static Optional<StoredPart> partOf(StoredRecord record, int database) {

@@ -12,6 +12,7 @@ import java.util.function.BiPredicate;
  * What a database should hold for one entity.
  *
  * @param token of the committed part
+ * @param valueToken the one that came with its value, or 0. The updates since had only events
  * @param value of the committed part; empty if that is deleted
  * @param adopted whether the part began as a row without a token, and so may replace one
  * @param confirmed a token that the database had already confirmed, and so must have reached
@@ -20,6 +21,7 @@ import java.util.function.BiPredicate;
 public record Expected(
     String entity,
     long token,
+    long valueToken,
     ByteString value,
     boolean adopted,
     long confirmed,
@@ -37,7 +39,8 @@ public record Expected(
       return Standing.AHEAD;
     }
     // Earlier versions took a row that read as null for a deletion, which no update ever made.
-    if (token == 0 && value.isEmpty() && !row.getValue().isEmpty()) {
+    // An entity that has had only events knows as little of its row.
+    if (hasNeverHadValue() && !row.getValue().isEmpty()) {
       return Standing.UNADOPTED;
     }
     if (held == token) {
@@ -62,6 +65,10 @@ public record Expected(
    */
   public boolean isOwnAndOutdated() {
     return confirmed > 0 && awaitsChange;
+  }
+
+  public boolean hasNeverHadValue() {
+    return valueToken == 0 && value.isEmpty();
   }
 
   public Write toRestore() {

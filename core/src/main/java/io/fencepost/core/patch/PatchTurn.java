@@ -2,8 +2,10 @@ package io.fencepost.core.patch;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Failures;
+import io.fencepost.core.request.StepEvents;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Part;
@@ -98,13 +100,20 @@ public final class PatchTurn {
     return results;
   }
 
-  /** Of the parts that it made. */
+  /** Of the parts that it made, and the events. */
   public long bytes() {
     return bytes;
   }
 
   private boolean isFull(long mostEffortBytes) {
     return bytes >= FULL_TURN_BYTES || effortBytes >= mostEffortBytes;
+  }
+
+  private StepPart.Builder link(int database) {
+    return StepPart.newBuilder()
+        .setDatabase(database)
+        .setFirst(record.value(database).isEmpty())
+        .setPrevious(record.token(database));
   }
 
   private Result apply(Patch patch, long token, Effort effort) {
@@ -134,18 +143,18 @@ public final class PatchTurn {
       if (stepBytes > Limits.MAX_RECORD_BYTES) {
         return TOO_LARGE;
       }
-      step.addParts(
-          StepPart.newBuilder()
-              .setDatabase(database)
-              .setValue(after)
-              .setFirst(before.isEmpty())
-              .setPrevious(record.token(database)));
+      step.addParts(link(database).setValue(after));
       if (patch.getReturnParts()) {
         saved.addParts(Part.newBuilder().setDatabase(part.getDatabase()).setValue(after));
       }
     }
     if (recordBytes > Limits.MAX_RECORD_BYTES) {
       return TOO_LARGE;
+    }
+    for (Event event : patch.getEventsList()) {
+      int database = databaseIds.getOrDefault(event.getDatabase(), 0);
+      StepEvents.add(step, database, event, () -> link(database));
+      stepBytes += event.getSerializedSize();
     }
     if (step.getPartsCount() == 0) {
       return new Result(

@@ -1,7 +1,6 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.base.Failures;
-import io.fencepost.core.base.Json;
 import io.fencepost.core.reign.AcceptedWrites.Write;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
@@ -9,6 +8,7 @@ import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Commit;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Intent;
 import io.fencepost.protocol.Limits;
@@ -17,12 +17,8 @@ import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Saved;
 import io.fencepost.protocol.Step;
-import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.Update;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Takes a grant's commit into the log, and frees the lock only when it has come back out. */
 final class Commits {
@@ -87,40 +83,12 @@ final class Commits {
       call.fail(Failures.ofThisCopy(Code.INVALID, "The grant has too few tokens for the updates."));
       return;
     }
-    List<Step> steps = new ArrayList<>(commit.getUpdatesCount());
-    Map<Integer, Long> written = new HashMap<>();
-    Map<Integer, Boolean> hasValue = new HashMap<>();
     for (Update update : commit.getUpdatesList()) {
-      Step.Builder step = Step.newBuilder().setToken(grant.token + steps.size());
-      for (Part part : update.getPartsList()) {
-        ApplyQueue queue = reign.state().queues().open(part.getDatabase());
-        if (queue == null) {
-          call.fail(Failures.unknownDatabase(part.getDatabase()));
-          return;
-        }
-        if (grant.unknownParts.contains(part.getDatabase())) {
-          call.fail(Outcomes.unknownPart(part.getDatabase()));
-          return;
-        }
-        Failure full = reign.budgets().refusalOf(queue, call.entity());
-        if (full != null) {
-          grants.revoke(grant);
-          refuseForGood(call, full);
-          return;
-        }
-        int database = queue.database().getId();
-        Long previous = written.put(database, step.getToken());
-        var value = Json.orDeletion(part.getValue());
-        Boolean hadValue = hasValue.put(database, !value.isEmpty());
-        step.addParts(
-            StepPart.newBuilder()
-                .setDatabase(database)
-                .setPrevious(previous == null ? grant.baseTokens.of(database) : previous)
-                .setFirst(!(hadValue == null ? grant.baseTokens.hasValue(database) : hadValue))
-                .setValue(value));
+      if (isRefused(call, grant, update)) {
+        return;
       }
-      steps.add(step.build());
     }
+    List<Step> steps = new CommitSteps(grant, reign.state().queues()).of(commit);
     if (overfillsRecord(call, grant, steps)) {
       call.fail(Outcomes.RECORD_TOO_LARGE);
     } else if (reign.proposals().isFull()) {
@@ -128,6 +96,44 @@ final class Commits {
     } else {
       accept(call, grant, steps);
     }
+  }
+
+  /** If so, the call has been answered or will be. */
+  private boolean isRefused(Call call, Grant grant, Update update) {
+    Failure unknown = EventTypes.refusalOf(update.getEventsList(), reign);
+    if (unknown != null) {
+      call.fail(unknown);
+      return true;
+    }
+    for (Part part : update.getPartsList()) {
+      if (isRefused(call, grant, part.getDatabase())) {
+        return true;
+      }
+    }
+    for (Event event : update.getEventsList()) {
+      if (isRefused(call, grant, event.getDatabase())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isRefused(Call call, Grant grant, String database) {
+    ApplyQueue queue = reign.state().queues().open(database);
+    if (queue == null) {
+      call.fail(Failures.unknownDatabase(database));
+      return true;
+    }
+    if (grant.unknownParts.contains(database)) {
+      call.fail(Outcomes.unknownPart(database));
+      return true;
+    }
+    Failure full = reign.budgets().refusalOf(queue, call.entity());
+    if (full != null) {
+      grants.revoke(grant);
+      refuseForGood(call, full);
+    }
+    return full != null;
   }
 
   private boolean overfillsRecord(Call call, Grant grant, List<Step> steps) {

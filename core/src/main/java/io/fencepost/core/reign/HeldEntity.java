@@ -60,7 +60,7 @@ final class HeldEntity {
     List<Database> unseen = new ArrayList<>();
     for (Adopter adopter : adopters) {
       Adoption adoption = heard.get(adopter);
-      boolean needed = needs(call.request(), adopter.database());
+      boolean needed = needs(call, adopter.database());
       if (adoption == null && (needed || !adopter.isAway())) {
         awaited.add(adopter);
       } else if (adoption != null && adoption.leavesPartUnknown() && needed) {
@@ -73,12 +73,12 @@ final class HeldEntity {
   }
 
   /** A patch that demands a new entity asks whether any database has a row. */
-  private static boolean needs(Request request, Database database) {
+  private static boolean needs(Call call, Database database) {
+    Request request = call.request();
     Patch patch = request.getPatch();
     return !request.getAllowUnknownParts()
         || (patch.hasIfVersion() && patch.getIfVersion() == 0)
-        || patch.getPartsList().stream()
-            .anyMatch(it -> it.getDatabase().equals(database.getName()));
+        || call.patchedDatabases().contains(database.getName());
   }
 
   private static Failure refusal(Database database, Adoption adoption) {

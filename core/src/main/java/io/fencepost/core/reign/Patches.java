@@ -236,6 +236,11 @@ final class Patches implements Turns {
         return;
       }
     }
+    Failure unknown = EventTypes.refusalOf(call.request().getPatch().getEventsList(), reign);
+    if (unknown != null) {
+      call.fail(unknown);
+      return;
+    }
     Failure noRoom = receiptBudget.refusalOf(call.request().getPatch());
     if (noRoom != null) {
       call.fail(noRoom);
@@ -251,8 +256,8 @@ final class Patches implements Turns {
   }
 
   private @Nullable Failure lackOfBacklogRoom(Call call) {
-    for (Part part : call.request().getPatch().getPartsList()) {
-      ApplyQueue queue = reign.state().queues().named(part.getDatabase());
+    for (String database : call.patchedDatabases()) {
+      ApplyQueue queue = reign.state().queues().named(database);
       Failure full = queue == null ? null : reign.budgets().refusalOf(queue, call.entity());
       if (full != null) {
         return full;

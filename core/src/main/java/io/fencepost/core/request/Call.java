@@ -6,6 +6,7 @@ import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.RowWait;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +55,17 @@ public record Call(
     if (request.hasCommit()) {
       bare.getCommitBuilder().clearUpdates();
     } else if (request.hasPatch()) {
-      bare.getPatchBuilder().clearParts();
+      bare.getPatchBuilder().clearParts().clearEvents();
     }
     return new Call(bare.build(), caller, digest, flaw, unseen);
+  }
+
+  /** Those that a patch has parts or events for. One may come more than once. */
+  public List<String> patchedDatabases() {
+    List<String> databases = new ArrayList<>();
+    request.getPatch().getPartsList().forEach(part -> databases.add(part.getDatabase()));
+    request.getPatch().getEventsList().forEach(event -> databases.add(event.getDatabase()));
+    return databases;
   }
 
   /** What keeping it costs, roughly. */

@@ -2,6 +2,7 @@ package io.fencepost.core.request;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Json;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
@@ -17,13 +18,26 @@ public final class Digest {
     if (request.hasPatch()) {
       Patch patch = request.getPatch();
       long condition = patch.hasIfVersion() ? patch.getIfVersion() : -1;
-      return RunningHash.next(0, condition, of(patch.getPartsList()));
+      return RunningHash.next(
+          0, condition, of(patch.getPartsList()) + ofEvents(patch.getEventsList()));
     }
     long digest = 0;
     for (Update update : request.getCommit().getUpdatesList()) {
-      digest = RunningHash.next(digest, 1, of(update.getPartsList()));
+      digest =
+          RunningHash.next(digest, 1, of(update.getPartsList()) + ofEvents(update.getEventsList()));
     }
     return digest;
+  }
+
+  /** 0 for none, so that an earlier version's receipts still fit. */
+  private static long ofEvents(List<Event> events) {
+    long hash = 0;
+    for (Event event : events) {
+      hash =
+          RunningHash.withEvent(
+              hash + event.getDatabase().hashCode(), event.getType(), event.getValue());
+    }
+    return hash;
   }
 
   /** A sum, because the order in which parts are named means nothing. */

@@ -7,6 +7,7 @@ import io.fencepost.core.patch.Operations;
 import io.fencepost.core.patch.PatchRefused;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Commit;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Lock;
@@ -101,8 +102,9 @@ public final class RequestCheck {
       case RENEW -> checkToken(request.getRenew().getToken());
       case RELEASE -> checkToken(request.getRelease().getToken());
       case READ, CANCEL -> {}
-      case OPERATION_NOT_SET ->
-          throw invalid("The request names no operation that this node knows.");
+      case OPERATION_NOT_SET, COMMIT_V2, PATCH_V2 ->
+          throw invalid(
+              "The request names no operation that this node knows. With events, send it as commit_v2 or patch_v2.");
     }
   }
 
@@ -126,7 +128,7 @@ public final class RequestCheck {
     }
     long bytes = 0;
     for (Update update : commit.getUpdatesList()) {
-      bytes += checkParts(update.getPartsList());
+      bytes += checkUpdate(update.getPartsList(), update.getEventsList());
     }
     checkTotal(bytes);
     for (Update update : commit.getUpdatesList()) {
@@ -146,7 +148,7 @@ public final class RequestCheck {
       throw invalid("A patch needs an identity: a write id or an idempotency key.");
     }
     checkWait(patch.getWaitMs());
-    checkTotal(checkParts(patch.getPartsList()));
+    checkTotal(checkUpdate(patch.getPartsList(), patch.getEventsList()));
     for (Part part : patch.getPartsList()) {
       try {
         Operations.check(part.getValue());
@@ -157,17 +159,52 @@ public final class RequestCheck {
   }
 
   /** Returns their size. */
-  private static long checkParts(List<Part> parts) throws Problem {
-    if (parts.isEmpty()) {
-      throw invalid("An update must name at least one part. To write nothing, release the lock.");
+  private static long checkUpdate(List<Part> parts, List<Event> events) throws Problem {
+    if (parts.isEmpty() && events.isEmpty()) {
+      throw invalid(
+          "An update must name at least one part or event. To write nothing, release the lock.");
     }
+    return checkParts(parts) + (events.isEmpty() ? 0 : checkEvents(events));
+  }
+
+  private static long checkEvents(List<Event> events) throws Problem {
+    long bytes = 0;
+    for (Event event : events) {
+      bytes += event.getValue().size();
+    }
+    if (events.size() > Limits.MAX_EVENTS || bytes > Limits.MAX_EVENT_BYTES) {
+      throw ofEveryCopy(
+          Code.TOO_LARGE,
+          "An update may have %d events, of 1 MiB in all. Divide them among several updates."
+              .formatted(Limits.MAX_EVENTS));
+    }
+    for (Event event : events) {
+      checkName(event.getDatabase());
+      if (!Limits.isEventType(event.getType())) {
+        throw ofEveryCopy(Code.INVALID, "An event's type must be " + Limits.EVENT_TYPE_RULE + ".");
+      }
+      if (!Json.isUnambiguous(event.getValue())) {
+        throw ofEveryCopy(
+            Code.INVALID,
+            "The event '%s' must be JSON in UTF-8, and repeat no name in an object."
+                .formatted(event.getType()));
+      }
+    }
+    return bytes;
+  }
+
+  private static void checkName(String database) throws Problem {
+    if (database.length() > MAX_DATABASE_NAME_CHARS) {
+      throw ofEveryCopy(Code.UNKNOWN_DATABASE, "No database has so long a name.");
+    }
+  }
+
+  private static long checkParts(List<Part> parts) throws Problem {
     Set<String> named = new HashSet<>();
     long bytes = 0;
     for (Part part : parts) {
       String database = part.getDatabase();
-      if (database.length() > MAX_DATABASE_NAME_CHARS) {
-        throw ofEveryCopy(Code.UNKNOWN_DATABASE, "No database has so long a name.");
-      }
+      checkName(database);
       if (!named.add(database)) {
         throw invalid("An update may name '" + database + "' only once.");
       }

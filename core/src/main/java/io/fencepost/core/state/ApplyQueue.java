@@ -258,7 +258,9 @@ public final class ApplyQueue {
             timeMillis,
             wallMicros,
             part.getValue(),
-            replaced));
+            replaced,
+            part.getEventsList(),
+            part.getKeepsValue()));
   }
 
   void replay(Progress progress) {

@@ -147,16 +147,11 @@ public final class Backlog {
 
   private static QueueEntry entry(byte[] key, byte[] value) {
     StoredQueueEntry content = Stored.parse(StoredQueueEntry.parser(), value);
-    return new QueueEntry(
+    return QueueEntry.from(
         QueueEntry.SHELVED,
         new String(key, Integer.BYTES, key.length - FRAME_BYTES, UTF_8),
         ByteBuffer.wrap(key).getLong(key.length - Long.BYTES),
-        content.getPrevious(),
-        content.getFirst(),
-        content.getTimeMs(),
-        content.getWallUs(),
-        content.getValue(),
-        content.hasReplaces() ? content.getReplaces() : null);
+        content);
   }
 
   private byte[] key(String entity, long token) {

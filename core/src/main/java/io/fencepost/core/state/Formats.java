@@ -88,8 +88,11 @@ public final class Formats {
   /** A reign's name, without which its marks in the databases would pass for a lost past's. */
   public static final int MARKS = 6;
 
+  /** Updates with events, and options that name their types. An older node would drop both. */
+  public static final int EVENTS = 7;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
-  public static final int NEWEST = 6;
+  public static final int NEWEST = 7;
 
   /** Only a node can add which of its peers are old. */
   public static final Failure NOT_REACHED =
@@ -123,6 +126,9 @@ public final class Formats {
   }
 
   public static int neededBy(Database database) {
+    if (database.getJdbc().getEventsCount() > 0) {
+      return EVENTS;
+    }
     if (database.getAdoptingColumnsCount() > 0) {
       return CHANGED_ROWS;
     }
@@ -177,6 +183,9 @@ public final class Formats {
   }
 
   private static int neededBy(BeginReign begin) {
+    if (begin.getDatabasesList().stream().anyMatch(it -> it.getJdbc().getEventsCount() > 0)) {
+      return EVENTS;
+    }
     if (begin.getSplit().getShedsLater()) {
       return SHEDDING; // The records that shed come only after this one, so they need no stamp.
     }
@@ -205,13 +214,17 @@ public final class Formats {
   }
 
   private static int neededBy(Intent intent) {
+    int format = USUAL;
     for (Step step : intent.getStepsList()) {
       for (StepPart part : step.getPartsList()) {
+        if (part.getEventsCount() > 0) {
+          return EVENTS;
+        }
         if (part.getAdopted()) {
-          return REAL_DATABASES;
+          format = REAL_DATABASES;
         }
       }
     }
-    return USUAL;
+    return format;
   }
 }

@@ -2,8 +2,10 @@ package io.fencepost.core.state;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.BacklogEntryId;
+import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.StoredQueueEntry;
 import io.fencepost.protocol.Write;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeMillis when it was committed: log time, plus the gaps between reigns
  * @param wallMicros the same by its leader's wall clock, or 0 if an earlier version queued it
  * @param replaces the part that it began from, if {@link ReplacedParts} keeps that
+ * @param keepsValue whether it has only events, so that its empty value is no deletion
  */
 public record QueueEntry(
     long position,
@@ -25,24 +28,35 @@ public record QueueEntry(
     long timeMillis,
     long wallMicros,
     ByteString value,
-    @Nullable ByteString replaces) {
+    @Nullable ByteString replaces,
+    List<QueuedEvent> events,
+    boolean keepsValue) {
 
   public static final long SHELVED = -1;
 
   /** Roughly what the tokens, the time and the framing take on disk. */
   private static final int OVERHEAD_BYTES = 32;
 
+  /** An event takes much more room in memory than its bytes, and a batch is bounded by this. */
+  private static final int EVENT_OVERHEAD_BYTES = 32;
+
   static QueueEntry from(StoredQueueEntry stored) {
+    return from(stored.getPosition(), stored.getEntity(), stored.getToken(), stored);
+  }
+
+  static QueueEntry from(long position, String entity, long token, StoredQueueEntry stored) {
     return new QueueEntry(
-        stored.getPosition(),
-        stored.getEntity(),
-        stored.getToken(),
+        position,
+        entity,
+        token,
         stored.getPrevious(),
         stored.getFirst(),
         stored.getTimeMs(),
         stored.getWallUs(),
         stored.getValue(),
-        stored.hasReplaces() ? stored.getReplaces() : null);
+        stored.hasReplaces() ? stored.getReplaces() : null,
+        stored.getEventsList(),
+        stored.getKeepsValue());
   }
 
   /** What it counts for in lag and against the budget. */
@@ -50,7 +64,33 @@ public record QueueEntry(
     return OVERHEAD_BYTES
         + entity.length()
         + value.size()
-        + (replaces == null ? 0 : replaces.size());
+        + (replaces == null ? 0 : replaces.size())
+        + eventBytes();
+  }
+
+  public int eventBytes() {
+    int eventBytes = 0;
+    for (int i = 0; i < events.size(); i++) {
+      QueuedEvent event = events.get(i);
+      eventBytes += EVENT_OVERHEAD_BYTES + event.getType().length() + event.getValue().size();
+    }
+    return eventBytes;
+  }
+
+  /** In its place in the chain, but with that value and without its events. */
+  public QueueEntry withOnly(ByteString other) {
+    return new QueueEntry(
+        position,
+        entity,
+        token,
+        previous,
+        first,
+        timeMillis,
+        wallMicros,
+        other,
+        null,
+        List.of(),
+        false);
   }
 
   public Write toWrite() {
@@ -61,11 +101,14 @@ public record QueueEntry(
             .setPrevious(previous)
             .setFirst(first)
             .setValue(value);
+    if (!events.isEmpty()) {
+      write.addAllEvents(events).setKind(keepsValue ? Write.Kind.TOKEN_ONLY : Write.Kind.UPDATE);
+    }
     return (replaces == null ? write : write.setReplaces(replaces)).build();
   }
 
   public Write toTokenOnlyWrite() {
-    return toWrite().toBuilder().clearValue().setKind(Write.Kind.TOKEN_ONLY).build();
+    return toWrite().toBuilder().clearValue().clearEvents().setKind(Write.Kind.TOKEN_ONLY).build();
   }
 
   /** All that replay needs to trim it from the backlog, without reading. */
@@ -86,6 +129,8 @@ public record QueueEntry(
             .setFirst(first)
             .setTimeMs(timeMillis)
             .setWallUs(wallMicros)
+            .addAllEvents(events)
+            .setKeepsValue(keepsValue)
             .setValue(value);
     return replaces == null ? content : content.setReplaces(replaces);
   }

@@ -68,12 +68,43 @@ public final class RecordDraft {
 
   public void put(long token, StepPart part) {
     version = token;
+    if (part.getKeepsValue()) {
+      advance(part.getDatabase(), token);
+      return;
+    }
     put(
         StoredPart.newBuilder()
             .setDatabase(part.getDatabase())
             .setToken(part.getAdopted() ? part.getPrevious() : token)
             .setValue(part.getValue())
             .build());
+  }
+
+  /** The same for a draft that holds only what changes, and so lacks the values that stay. */
+  void putChange(long token, StepPart part) {
+    if (part.getKeepsValue()) {
+      version = token;
+      put(EventTokens.of(part.getDatabase(), token));
+    } else {
+      put(token, part);
+    }
+  }
+
+  /** Gives the database's part a later token, and leaves its value. */
+  void advance(int database, long token) {
+    StoredPart before =
+        has(database) ? parts.get(indexOf(database)) : StoredPart.getDefaultInstance();
+    put(
+        before.toBuilder()
+            .setDatabase(database)
+            .setToken(token)
+            .setValueToken(valueTokenOf(before))
+            .build());
+  }
+
+  /** The token that came with the part's value or deletion. Any later update had only events. */
+  public static long valueTokenOf(StoredPart part) {
+    return part.hasValueToken() ? part.getValueToken() : part.getToken();
   }
 
   /** What records that were joined end to end come to. */

@@ -38,7 +38,9 @@ public final class Records {
    */
   public StoredRecord read(String entity) {
     byte[] joined = storage.get(Table.RECORDS, entity.getBytes(UTF_8));
-    return joined == null ? StoredRecord.getDefaultInstance() : onlyListed(latest(joined));
+    return joined == null
+        ? StoredRecord.getDefaultInstance()
+        : EventTokens.joined(onlyListed(latest(joined)));
   }
 
   /** Visits those from the cursor up to that key hash. Returns whether it reached their end. */
@@ -52,7 +54,7 @@ public final class Records {
           String entity = new String(key, UTF_8);
           boolean done =
               KeyHash.of(entity) == from.getHash() && Arrays.compareUnsigned(key, after) <= 0;
-          return done || visitor.test(entity, latest(joined));
+          return done || visitor.test(entity, EventTokens.joined(latest(joined)));
         });
   }
 
@@ -61,7 +63,7 @@ public final class Records {
     RecordDraft change = new RecordDraft(StoredRecord.getDefaultInstance());
     for (Step step : intent.getStepsList()) {
       for (StepPart part : step.getPartsList()) {
-        change.put(step.getToken(), part);
+        change.putChange(step.getToken(), part);
       }
     }
     return intent.getSteps(0).getToken() > intent.getBaseVersion()
@@ -85,7 +87,7 @@ public final class Records {
 
   private StoredRecord onlyListed(StoredRecord record) {
     for (int i = record.getPartsCount() - 1; i >= 0; i--) {
-      if (!isListed.test(record.getParts(i).getDatabase())) {
+      if (!isListed.test(EventTokens.databaseOf(record.getParts(i)))) {
         record = record.toBuilder().removeParts(i).build();
       }
     }

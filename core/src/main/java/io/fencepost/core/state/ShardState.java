@@ -321,7 +321,7 @@ public final class ShardState {
 
   private void noteDeletions(String entity, Step step) {
     for (StepPart part : step.getPartsList()) {
-      if (part.getValue().isEmpty() && !part.getAdopted()) {
+      if (part.getValue().isEmpty() && !part.getAdopted() && !part.getKeepsValue()) {
         receipts.noteDeletion(entity, part.getDatabase(), step.getToken());
       }
     }

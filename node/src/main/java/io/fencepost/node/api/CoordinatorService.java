@@ -10,6 +10,7 @@ import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.wire.RequestForms;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -46,7 +47,8 @@ final class CoordinatorService {
     unanswered.forEach(answer -> answer.completeExceptionally(dropped.asException()));
   }
 
-  private void call(Request request, StreamObserver<Response> observer) {
+  private void call(Request sent, StreamObserver<Response> observer) {
+    Request request = RequestForms.received(sent);
     ServiceRequestContext context = ServiceRequestContext.current();
     // Callers hang up on a waiting lock as a matter of course.
     context.setShouldReportUnloggedExceptions(false);

@@ -5,6 +5,7 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.wire.Frame;
 import io.fencepost.protocol.wire.FrameException;
 import io.fencepost.protocol.wire.FrameReader;
+import io.fencepost.protocol.wire.RequestForms;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.util.function.Consumer;
@@ -25,7 +26,7 @@ final class GrpcFrames {
               throw new FrameException(
                   Code.INVALID, "Compressed messages are not accepted. Turn compression off.");
             }
-            requests.accept(body.as(Request.getDefaultInstance()));
+            requests.accept(RequestForms.received(body.as(Request.getDefaultInstance())));
           });
     } catch (FrameException refused) {
       throw statusOf(refused).withDescription(refused.getMessage()).asException();

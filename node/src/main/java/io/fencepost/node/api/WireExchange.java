@@ -9,6 +9,7 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.wire.Frame;
 import io.fencepost.protocol.wire.FrameException;
 import io.fencepost.protocol.wire.FrameReader;
+import io.fencepost.protocol.wire.RequestForms;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -85,7 +86,8 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     switch (kind) {
-      case Frame.MESSAGE -> exchange.received(body.as(Request.getDefaultInstance()));
+      case Frame.MESSAGE ->
+          exchange.received(RequestForms.received(body.as(Request.getDefaultInstance())));
       case Frame.MAP -> exchange.send(new Frame(Frame.MAP, map(body)));
       case Frame.PING -> exchange.send(Frame.empty(Frame.PONG));
       case Frame.PONG -> {}

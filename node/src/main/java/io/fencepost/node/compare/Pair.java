@@ -115,6 +115,10 @@ final class Pair {
       case STALE -> standAs(Standing.IN_STEP);
       case UNADOPTED -> standAs(Standing.UNADOPTED);
       case REJECTED, CONFLICT, ROW_CHANGED -> reject(answer.getMessage());
+      // Something has arrived since the row was read.
+      case GAP -> {
+        return true;
+      }
       default -> {
         return false;
       }

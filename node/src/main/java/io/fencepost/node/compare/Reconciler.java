@@ -80,7 +80,7 @@ final class Reconciler {
       case KEEP_PART -> restorer.repair(wanted, Reconciler::held, this::keepPart);
       case PASS_OVER ->
           restorer.repair(
-              wanted, it -> Math.max(held(it), it.expected.token() - 1), this::passOver);
+              wanted, it -> Math.max(held(it), it.expected.valueToken() - 1), this::passOver);
       case BRIDGE -> restorer.repair(wanted, Reconciler::held, Reconciler::bridge);
       case PREPARE -> prepare(taken, wanted);
       case FINISH -> restorer.repair(pairs, Reconciler::held, this::finish);
@@ -94,7 +94,8 @@ final class Reconciler {
 
   /** A table gets the latest update by its value. A department's `write` may be what fails. */
   private Optional<Repair> passOver(Pair pair, NextUpdate next) {
-    return restore(pair, next, /* asEvent= */ !database.getJdbc().hasStatements());
+    boolean hasEvents = next.update().filter(it -> !it.events().isEmpty()).isPresent();
+    return restore(pair, next, /* asEvent= */ hasEvents || !database.getJdbc().hasStatements());
   }
 
   /** Where the updates before a decision are free to arrive, they are left to do so. */
@@ -114,7 +115,9 @@ final class Reconciler {
 
   private static Optional<Repair> bridge(Pair pair, NextUpdate next) {
     boolean losesNothing = !next.isDecision() && next.before().updates() == 0;
-    return next.update()
+    return next.carried().stream()
+        .findFirst()
+        .or(next::update)
         .filter(update -> pair.is(Standing.AHEAD) && losesNothing)
         .map(update -> Repair.bridging(pair, update));
   }

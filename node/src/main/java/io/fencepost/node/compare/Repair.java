@@ -10,6 +10,7 @@ import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Loss;
+import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,8 @@ import java.util.List;
  * never get once it has taken that write. Every repair is made here, so that none leaves those out.
  *
  * <p>The write is a committed value under its own token. It is the oldest queued update where there
- * is one, which leaves the later ones to their courier.
+ * is one, which leaves the later ones to their courier. It carries the events of the queued updates
+ * that it goes past.
  */
 record Repair(Pair pair, Write write, List<Loss> losses) {
   /**
@@ -32,6 +34,7 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
     Expected expected = pair.expected;
     HeldRow row = pair.row;
     Write.Builder write = expected.toRestore().toBuilder();
+    next.carried().forEach(update -> write.setToken(update.token()));
     next.update().ifPresent(update -> write.setToken(update.token()).setValue(update.value()));
     // If there was no row, one that is inserted before the write arrives must not be replaced.
     write.setFirst(!expected.adopted() && row.getToken() == 0 && row.getValue().isEmpty());
@@ -42,6 +45,17 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
             && (!row.getValue().isEmpty()
                 || word.getDeletions() == Deletions.RUN
                 || (word.getOnlyFenceLost() && next.update().isPresent())));
+    if (next.update().isEmpty() && bringsNoValue(pair, write.getToken())) {
+      write.setKind(Write.Kind.TOKEN_ONLY).setRepair(true).clearValue().clearMayBeHeld();
+      write.setPrevious(row.getToken());
+    }
+    if (next.carried().isEmpty()) {
+      next.update().ifPresent(update -> write.addAllEvents(update.events()));
+    } else {
+      write.setPrevious(row.getToken());
+      next.carried().forEach(update -> carry(update, write));
+      next.update().ifPresent(update -> carry(update, write));
+    }
     Passed passed = next.before();
     if (next.update().isPresent() && !next.isDecision()) {
       if (asEvent && !skipsDeletion(write.build(), row, database)) {
@@ -51,6 +65,30 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
       }
     }
     return new Repair(pair, write.build(), lossesOf(pair, passed, word));
+  }
+
+  /**
+   * Whether only events lie between the database and that token, or the value that goes with it is
+   * no longer known. A row that can be read is written only if it differs. But an absent part is
+   * not restored without need, since a department's {@code delete} may take the events' rows with
+   * it.
+   */
+  private static boolean bringsNoValue(Pair pair, long token) {
+    Expected expected = pair.expected;
+    HeldRow row = pair.row;
+    boolean hasHadValue =
+        expected.hasNeverHadValue()
+            || row.getToken() >= expected.valueToken()
+                && row.getToken() > 0
+                && !pair.is(Standing.AHEAD);
+    boolean showsNoRow = !row.hasValue() || row.getValue().isEmpty() && expected.value().isEmpty();
+    return token < expected.valueToken() || token > row.getToken() && hasHadValue && showsNoRow;
+  }
+
+  private static void carry(QueueEntry update, Write.Builder write) {
+    for (QueuedEvent event : update.events()) {
+      write.addEvents(event.toBuilder().setToken(update.token()).setPrevious(update.previous()));
+    }
   }
 
   /** The database takes it only if it still holds the token that was read, so at most once. */
@@ -68,7 +106,8 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
   }
 
   private static boolean skipsDeletion(Write write, HeldRow row, Database database) {
-    return write.getValue().isEmpty()
+    return write.getKind() == Write.Kind.RESTORE
+        && write.getValue().isEmpty()
         && row.getToken() == 0
         && !write.getMayBeHeld()
         && !database.getJdbc().getStatements().getDelete().isBlank();
@@ -84,6 +123,7 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
       losses.add(
           loss(pair, Loss.Cause.PASSED_OVER, passed.after(), passed.through())
               .setUpdates(passed.updates())
+              .setEvents(passed.events())
               .build());
     }
     return losses;

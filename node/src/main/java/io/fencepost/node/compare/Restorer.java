@@ -139,6 +139,7 @@ final class Restorer {
                     new NextUpdate.Search(
                         it.expected.entity(),
                         it.is(Standing.AHEAD) ? 0 : it.row.getToken(),
+                        it.row.getToken(),
                         above.applyAsLong(it)))
             .toList();
     return leader

@@ -8,7 +8,9 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.JsonParsers;
+import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Part;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,8 +22,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * A request's body, read strictly: whole numbers, a flag, and an object of parts. A part's value is
- * never turned into a tree, so its numbers and strings keep the very bytes that the client sent.
+ * A request's body, read strictly: whole numbers, a flag, parts and events. A value is never turned
+ * into a tree, so its numbers and strings keep the very bytes that the client sent.
  */
 final class Body {
   // Off by default. Request.allow_unknown_parts in api.proto says what it gains, why it is off and
@@ -30,6 +32,9 @@ final class Body {
 
   private static final int MAX_PARTS = 1024;
   private static final int MAX_QUOTED_NAME = 64;
+  private static final int FIELDS_OF_AN_EVENT = 3;
+  private static final String EVENTS_RULE =
+      "\"events\" must be an array of objects, each with just the strings \"database\" and \"type\", and a \"value\".";
   private static final JsonParsers JSON =
       new JsonParsers(
           JsonFactory.builder()
@@ -43,6 +48,7 @@ final class Body {
   private final Map<String, Long> numbers = new HashMap<>();
   private final List<Part> parts = new ArrayList<>();
 
+  private final List<Event> events = new ArrayList<>();
   private boolean allowsUnknownParts;
 
   private Body() {}
@@ -86,10 +92,15 @@ final class Body {
 
   /** A part that is {@code null} has an empty value. */
   List<Part> parts() {
-    if (parts.isEmpty()) {
-      throw Problem.invalid("\"parts\" must name at least one database.");
+    if (parts.isEmpty() && events.isEmpty()) {
+      throw Problem.invalid(
+          "\"parts\" must name at least one database, unless there are \"events\".");
     }
     return parts;
+  }
+
+  List<Event> events() {
+    return events;
   }
 
   private void readObject(JsonParser parser, byte[] bytes, List<String> fields) throws IOException {
@@ -111,6 +122,8 @@ final class Body {
       parser.nextToken();
       if (field.equals("parts")) {
         readParts(parser, bytes);
+      } else if (field.equals("events")) {
+        readEvents(parser, bytes);
       } else if (field.equals(ALLOW_UNKNOWN_PARTS)) {
         allowsUnknownParts = readFlag(parser, field);
       } else {
@@ -149,12 +162,54 @@ final class Body {
       }
       Part.Builder part = Part.newBuilder().setDatabase(parser.currentName());
       if (parser.nextToken() != JsonToken.VALUE_NULL) {
-        int from = (int) parser.currentTokenLocation().getByteOffset();
-        parser.skipChildren().finishToken();
-        part.setValue(withoutSpace(bytes, from, (int) parser.currentLocation().getByteOffset()));
+        part.setValue(readValue(parser, bytes));
       }
       parts.add(part.build());
     }
+  }
+
+  private void readEvents(JsonParser parser, byte[] bytes) throws IOException {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      throw Problem.invalid(EVENTS_RULE);
+    }
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      Event event = readEvent(parser, bytes);
+      // One too many is enough to have the update refused.
+      if (events.size() <= Limits.MAX_EVENTS) {
+        events.add(event);
+      }
+    }
+  }
+
+  private static Event readEvent(JsonParser parser, byte[] bytes) throws IOException {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      throw Problem.invalid(EVENTS_RULE);
+    }
+    Event.Builder event = Event.newBuilder();
+    int fields = 0;
+    for (; parser.nextToken() == JsonToken.FIELD_NAME; fields++) {
+      String field = parser.currentName();
+      boolean isText = parser.nextToken() == JsonToken.VALUE_STRING;
+      if (field.equals("value")) {
+        event.setValue(readValue(parser, bytes));
+      } else if (field.equals("database") && isText) {
+        event.setDatabase(parser.getText());
+      } else if (field.equals("type") && isText) {
+        event.setType(parser.getText());
+      } else {
+        throw Problem.invalid(EVENTS_RULE);
+      }
+    }
+    if (fields != FIELDS_OF_AN_EVENT) {
+      throw Problem.invalid(EVENTS_RULE);
+    }
+    return event.build();
+  }
+
+  private static ByteString readValue(JsonParser parser, byte[] bytes) throws IOException {
+    int from = (int) parser.currentTokenLocation().getByteOffset();
+    parser.skipChildren().finishToken();
+    return withoutSpace(bytes, from, (int) parser.currentLocation().getByteOffset());
   }
 
   /** Drops the space between tokens, so that a commit is the same however it was laid out. */

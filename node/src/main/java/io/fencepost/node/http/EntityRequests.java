@@ -38,7 +38,8 @@ public final class EntityRequests {
     if (path.action().isEmpty()) {
       return switch (headers.method()) {
         case GET, HEAD -> request.setRead(Read.getDefaultInstance()).build();
-        case PATCH -> request.setPatch(patch(headers, withFlag(request, body, "parts"))).build();
+        case PATCH ->
+            request.setPatch(patch(headers, withFlag(request, body, "parts", "events"))).build();
         default -> throw Problem.wrongMethod("GET, HEAD, PATCH");
       };
     }
@@ -47,7 +48,7 @@ public final class EntityRequests {
     }
     switch (path.action().get()) {
       case "lock" -> request.setLock(lock(withFlag(request, body, "lease_ms", "wait_ms")));
-      case "commit" -> request.setCommit(commit(Body.parse(body, "token", "parts")));
+      case "commit" -> request.setCommit(commit(Body.parse(body, "token", "parts", "events")));
       case "renew" ->
           request.setRenew(Renew.newBuilder().setToken(token(Body.parse(body, "token"))));
       case "release" ->
@@ -113,7 +114,7 @@ public final class EntityRequests {
   private static Commit commit(Body body) {
     return Commit.newBuilder()
         .setToken(token(body))
-        .addUpdates(Update.newBuilder().addAllParts(body.parts()))
+        .addUpdates(Update.newBuilder().addAllParts(body.parts()).addAllEvents(body.events()))
         .build();
   }
 
@@ -127,7 +128,11 @@ public final class EntityRequests {
         .anyMatch(it -> it.getValue().isEmpty() || it.getValue().byteAt(0) != '[')) {
       throw Problem.invalid("Each part of a patch must be an array of operations.");
     }
-    Patch.Builder patch = Patch.newBuilder().addAllParts(body.parts()).setReturnParts(true);
+    Patch.Builder patch =
+        Patch.newBuilder()
+            .addAllParts(body.parts())
+            .addAllEvents(body.events())
+            .setReturnParts(true);
     header(headers, "Idempotency-Key")
         .map(EntityRequests::checkedKey)
         .ifPresent(patch::setIdempotencyKey);

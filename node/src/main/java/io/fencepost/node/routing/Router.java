@@ -21,6 +21,7 @@ import io.fencepost.protocol.ReportRequest;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
+import io.fencepost.protocol.wire.RequestForms;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
@@ -188,7 +189,11 @@ public final class Router implements AutoCloseable {
   private CompletableFuture<Response> forward(
       String node, Request request, AnswerRoom room, Duration timeout) {
     CompletableFuture<Response> whole =
-        call(node, CoordinatorGrpc.getCallMethod(), request, timeout);
+        call(
+            node,
+            CoordinatorGrpc.getCallMethod(),
+            RequestForms.toSend(request.toBuilder()).build(),
+            timeout);
     Consumer<Request> leader = release -> forward(node, release, AnswerRoom.ENDLESS, timeout);
     CompletableFuture<Response> fitted =
         whole.thenApply(answer -> room.fit(request.getEntity(), answer, leader));

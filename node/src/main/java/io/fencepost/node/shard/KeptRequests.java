@@ -82,9 +82,12 @@ public final class KeptRequests {
   }
 
   public static int overheadOf(Request request) {
-    int parts = request.getPatch().getPartsCount() + request.getRowWaitsCount();
+    int parts =
+        request.getPatch().getPartsCount()
+            + request.getPatch().getEventsCount()
+            + request.getRowWaitsCount();
     for (Update update : request.getCommit().getUpdatesList()) {
-      parts += 1 + update.getPartsCount();
+      parts += 1 + update.getPartsCount() + update.getEventsCount();
     }
     return REQUEST_OVERHEAD_BYTES + parts * PART_OVERHEAD_BYTES;
   }

@@ -235,7 +235,7 @@ components:
       description: "`If-Match` or a `test` failed."
       content: { application/problem+json: { schema: { allOf: [$ref: "#/components/schemas/Problem"], properties: { code: { enum: [PRECONDITION_FAILED] } } } } }
     TooLarge:
-      description: A part is over 1 MiB, a record over 8 MiB, or a body over 10 MiB.
+      description: A part is over 1 MiB, a record over 8 MiB, or a body over 10 MiB. Or an update has more than 256 events, or more than 1 MiB of them.
       content: { application/problem+json: { schema: { allOf: [$ref: "#/components/schemas/Problem"], properties: { code: { enum: [TOO_LARGE] } } } } }
     RequestReused:
       description: A token or an idempotency key came back with different content.
@@ -292,21 +292,40 @@ components:
         unknown_parts: { $ref: "#/components/schemas/UnknownParts" }
     Commit:
       type: object
-      required: [token, parts]
+      required: [token]
+      allOf: [$ref: "#/components/schemas/PartsOrEvents"]
       additionalProperties: false
       properties:
         token: { $ref: "#/components/schemas/Token" }
-        parts: { allOf: [$ref: "#/components/schemas/Parts"], minProperties: 1, description: Parts not named stay as they are. }
+        parts: { allOf: [$ref: "#/components/schemas/Parts"], description: Parts not named stay as they are. }
+        events: { $ref: "#/components/schemas/Events" }
+    PartsOrEvents:
+      description: An update has at least one part or event.
+      anyOf:
+        - { type: object, required: [parts], properties: { parts: { type: object, minProperties: 1 } }, additionalProperties: true }
+        - { type: object, required: [events], properties: { events: { type: array, minItems: 1 } }, additionalProperties: true }
+    Events:
+      type: array
+      description: Each database gets its events exactly once, in this order, after its part and in one transaction with that. They are not kept in the record.
+      maxItems: 256
+      items:
+        type: object
+        required: [database, type, value]
+        additionalProperties: false
+        properties:
+          database: { type: string }
+          type: { type: string, pattern: "^[A-Za-z0-9_.-]{1,64}$", description: One that the database's options have a statement for. }
+          value: { description: Any JSON value. Those of one update may come to 1 MiB. }
     Patch:
       type: object
-      required: [parts]
+      allOf: [$ref: "#/components/schemas/PartsOrEvents"]
       additionalProperties: false
       properties:
         parts:
           type: object
           description: The operations for each database. A part that does not exist starts as `{}`. One that is only tested is not written.
-          minProperties: 1
           additionalProperties: { type: array, items: { $ref: "#/components/schemas/Operation" } }
+        events: { $ref: "#/components/schemas/Events" }
         allow_unknown_parts: { type: boolean, default: false }
     Operation:
       description: One of RFC 6902, or `increment`, which counts from 0. Paths are JSON Pointers.

@@ -17,7 +17,7 @@ class PairTest {
   void aRowThatAnUpdateReachedBetweenTheTwoReadsIsJudgedByItsDigest(
       HeldRow.Since since, Standing standing) {
     Expected part =
-        new Expected("a", 5, ByteString.copyFromUtf8("1"), false, 5, false, Optional.empty());
+        new Expected("a", 5, 5, ByteString.copyFromUtf8("1"), false, 5, false, Optional.empty());
     HeldRow row =
         HeldRow.newBuilder()
             .setEntity("a")

@@ -18,7 +18,7 @@ import java.util.Set;
 
 /**
  * One transaction: hold the stamp, lock the fences and the rows, judge the writes, advance the
- * fences, change the data, note what was applied, commit.
+ * fences, change the data, run the events, note what was applied, commit.
  *
  * <p>Couriers cannot deadlock on PostgreSQL, since each locks existing rows in order, then makes
  * first rows in order, and only then changes any row. A first row has no lock to take; the primary
@@ -26,13 +26,20 @@ import java.util.Set;
  */
 final class Attempt {
   private final WriteStrategy strategy;
+  private final EventStatements events;
   private final StampTable stamps;
   private final Atomicity atomicity;
   private final List<Write> writes;
   private final LockedTokens tokens;
   private boolean inDoubt;
 
-  Attempt(WriteStrategy strategy, StampTable stamps, Atomicity atomicity, List<Write> writes) {
+  Attempt(
+      WriteStrategy strategy,
+      EventStatements events,
+      StampTable stamps,
+      Atomicity atomicity,
+      List<Write> writes) {
+    this.events = events;
     this.stamps = stamps;
     this.atomicity = atomicity;
     this.strategy = strategy;
@@ -49,7 +56,7 @@ final class Attempt {
     Map<String, Long> advanced = new HashMap<>();
     List<Answer> answers = new ArrayList<>(writes.size());
     List<Write> passed = new ArrayList<>(writes.size());
-    List<Write> withData = new ArrayList<>(writes.size());
+    Set<Write> withData = Sets.newIdentityHashSet();
     Set<String> taken = tokens.takenByRivals(connection, rows.doubted());
     Set<Write> unlike =
         unlikeTheirRows(
@@ -71,16 +78,17 @@ final class Attempt {
       answers.add(answer);
       if (answer.getVerdict() == Verdict.APPLIED) {
         advanced.put(write.getEntity(), write.getToken());
-        passed.add(write);
+        // A resync may find that another has given the entity a token, and so a row.
+        Write passing =
+            write.getFirst() && held > 0 ? write.toBuilder().clearFirst().build() : write;
+        passed.add(passing);
         if (restores.pass(write, held) && write.getKind() != Write.Kind.TOKEN_ONLY) {
-          // A resync may find that another has given the entity a token, and so a row.
-          withData.add(
-              write.getFirst() && held > 0 ? write.toBuilder().clearFirst().build() : write);
+          withData.add(passing);
         }
       }
     }
-    tokens.advance(connection, passed);
-    tokens.note(connection, rows.write(passed, withData));
+    write(connection, rows, passed, withData);
+    tokens.note(connection, rows.finish(passed));
     restores.requireRepaired();
     if (neverHadRows) {
       stamps.noteRows(connection);
@@ -108,6 +116,21 @@ final class Attempt {
 
   long tokenBefore(Write write) {
     return tokens.of(write.getEntity());
+  }
+
+  private void write(
+      Connection connection, RowChanges rows, List<Write> passed, Set<Write> withData)
+      throws SQLException {
+    if (!tokens.areWithValues()) {
+      tokens.advance(connection, passed);
+    }
+    for (List<Write> stage : EventStages.of(passed)) {
+      if (tokens.areWithValues()) {
+        tokens.advance(connection, stage);
+      }
+      rows.write(stage.stream().filter(withData::contains).toList());
+      events.run(connection, stage);
+    }
   }
 
   private Set<Write> unlikeTheirRows(Connection connection, List<Write> some) throws SQLException {

@@ -14,6 +14,7 @@ import java.util.function.Function;
 record Checkup(
     Dialect dialect,
     WriteStrategy strategy,
+    EventStatements events,
     OwnTables tables,
     KnownTies ties,
     Function<SQLException, String> words) {
@@ -27,6 +28,7 @@ record Checkup(
                 .formatted(server.getDatabaseProductName(), server.getDatabaseProductVersion())));
     findings.addAll(step(connection, "durability", dialect.inspector()::checkSettings));
     findings.addAll(step(connection, "mapping", strategy::check));
+    findings.addAll(step(connection, "events", events::check));
     findings.addAll(step(connection, "rights", this::checkFence));
     if (findings.stream().noneMatch(it -> it.getLevel() == Finding.Level.PROBLEM)) {
       findings.addAll(step(connection, "durability", this::checkReach));
@@ -88,7 +90,7 @@ record Checkup(
       findings.add(
           Findings.warning(
               "rights",
-              "Giving an update up needs %s, which is missing or may not be read. Unless the user may create it, have its owner run this, and grant SELECT, INSERT and UPDATE on it: %s"
+              "Giving an update up needs %s, which is missing or may not be read. So does an update with only events. Unless the user may create it, have its owner run this, and grant SELECT, INSERT and UPDATE on it: %s"
                   .formatted(
                       givenUp.name(), String.join("; ", givenUp.definition()).replace('\n', ' '))));
     }
@@ -114,7 +116,7 @@ record Checkup(
   }
 
   private List<Finding> checkReach(Connection connection) throws SQLException {
-    dialect.atomicity(strategy.writing()).requireBeforeWriting(connection);
+    dialect.atomicity(events.writingBeside(strategy)).requireBeforeWriting(connection);
     return List.of();
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.NotStamped;
 import java.sql.Connection;
@@ -60,6 +61,7 @@ final class Delivery {
   record Shared(
       Dialect dialect,
       WriteStrategy strategy,
+      EventStatements events,
       Atomicity atomicity,
       StampTable stamps,
       BatchSizer batchSizer,
@@ -180,7 +182,8 @@ final class Delivery {
     }
     List<Write> writes = writesOf(piece);
     Atomicity atomicity = isTesting ? new Rehearsal(shared.atomicity()) : shared.atomicity();
-    Attempt attempt = new Attempt(shared.strategy(), shared.stamps(), atomicity, writes);
+    Attempt attempt =
+        new Attempt(shared.strategy(), shared.events(), shared.stamps(), atomicity, writes);
     long sentNanos = System.nanoTime();
     try {
       if (!waitsForLocks) {
@@ -221,12 +224,17 @@ final class Delivery {
         };
     int until = 0;
     for (long bytes = 0; until < most && bytes < FULL_BYTES; until++) {
-      bytes += batch.get(open.get(until)).getValue().size();
+      bytes += bytesOf(batch.get(open.get(until)));
     }
     if (until < open.size()) {
       pieces.addFirst(open.subList(until, open.size()));
     }
     return open.subList(0, until);
+  }
+
+  private static long bytesOf(Write write) {
+    return write.getValue().size()
+        + write.getEventsList().stream().mapToLong(QueuedEvent::getSerializedSize).sum();
   }
 
   private void recover(

@@ -118,11 +118,13 @@ public final class JdbcTarget implements StampedTarget {
     calls = new DatabaseCalls(dialect, database);
     nullKeys = new NullKeys(dialect, database.getJdbc());
     reading = new Reading(dialect, strategy);
+    EventStatements events = new EventStatements(dialect, database.getJdbc().getEventsMap());
     deliveries =
         new Delivery.Shared(
             dialect,
             strategy,
-            dialect.atomicity(strategy.writing()),
+            events,
+            dialect.atomicity(events.writingBeside(strategy)),
             stamps,
             new BatchSizer(),
             new Suspects(),
@@ -251,7 +253,15 @@ public final class JdbcTarget implements StampedTarget {
   @Override
   public CompletableFuture<List<Finding>> check() {
     return calls
-        .submit(new Checkup(dialect, strategy, tables, deliveries.ties(), calls::describe)::run)
+        .submit(
+            new Checkup(
+                    dialect,
+                    strategy,
+                    deliveries.events(),
+                    tables,
+                    deliveries.ties(),
+                    calls::describe)
+                ::run)
         .exceptionally(
             failure -> {
               String words = calls.describe(Throwables.getRootCause(failure));

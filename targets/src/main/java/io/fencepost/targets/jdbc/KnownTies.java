@@ -4,6 +4,7 @@ import io.fencepost.protocol.JdbcOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ final class KnownTies {
   KnownTies(Dialect dialect, JdbcOptions options) {
     this.dialect = dialect;
     catalogue = dialect.inspector().keys();
-    statements =
+    List<String> forParts =
         switch (options.getWayCase()) {
           case COLUMNS ->
               List.of(
@@ -37,6 +38,8 @@ final class KnownTies {
               List.of(options.getStatements().getWrite(), options.getStatements().getDelete());
           case WAY_NOT_SET -> List.of();
         };
+    statements =
+        Stream.concat(forParts.stream(), options.getEventsMap().values().stream()).toList();
   }
 
   /** It is called between transactions, and leaves none open. */

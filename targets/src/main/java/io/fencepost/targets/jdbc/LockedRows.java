@@ -37,10 +37,13 @@ interface LockedRows {
    * Changes the rows of entities that were locked, each in the order of its writes.
    *
    * @param spared the places of the columns that a write is to leave as they are
-   * @return the written entities' rows, as read back
    */
-  Map<String, RowDigest> write(List<Write> writes, Function<Write, Set<Integer>> spared)
-      throws SQLException;
+  void write(List<Write> writes, Function<Write, Set<Integer>> spared) throws SQLException;
+
+  /**
+   * Takes all that was written, after the last of it. Returns those entities' rows, as read back.
+   */
+  Map<String, RowDigest> finish(List<Write> writes) throws SQLException;
 
   String nameOfColumn(int place);
 

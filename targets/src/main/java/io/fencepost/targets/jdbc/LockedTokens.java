@@ -6,8 +6,8 @@ import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +25,8 @@ final class LockedTokens {
   private final @Nullable AppliedTable applied;
   private final List<Write> writes;
   private final List<String> entities;
+  private final Map<String, Entry> advancedInFence = new HashMap<>();
+  private final Map<String, Entry> advancedInGivenUp = new HashMap<>();
   private Map<String, Entry> inFence = Map.of();
   private List<String> soughtInGivenUp = List.of();
   private Map<String, Entry> inGivenUp = Map.of();
@@ -49,7 +51,8 @@ final class LockedTokens {
     // A write that needs the table has to miss it, so that its failure says so. Any other may be a
     // late copy of an update that was given up, and still follow the fence's own token.
     if (givenUp != null
-        && (writes.stream().anyMatch(LockedTokens::isGivenUp) || givenUp.mayShowRows(connection))) {
+        && (writes.stream().anyMatch(LockedTokens::goesBesideValue)
+            || givenUp.mayShowRows(connection))) {
       soughtInGivenUp = entities;
       inGivenUp = givenUp.entries(connection, entities, Detail.NONE, /* locking= */ true);
     }
@@ -88,18 +91,40 @@ final class LockedTokens {
     }
   }
 
+  /** Whether advancing a token is what writes its value. */
+  boolean areWithValues() {
+    return givenUp != null;
+  }
+
+  /** It may be called again, with later writes. */
   void advance(Connection connection, List<Write> passed) throws SQLException {
-    List<Write> withData = new ArrayList<>(passed.size());
-    List<Write> without = new ArrayList<>();
-    passed.forEach(write -> (isGivenUp(write) ? without : withData).add(write));
-    fence.advance(connection, inFence, givenUp == null ? passed : withData);
-    if (without.isEmpty()) {
-      return;
+    List<Write> withData =
+        passed.stream().filter(it -> it.getKind() != Write.Kind.TOKEN_ONLY).toList();
+    advance(connection, fence, inFence, advancedInFence, givenUp == null ? passed : withData);
+    List<Write> beside = passed.stream().filter(LockedTokens::goesBesideValue).toList();
+    if (givenUp != null && !beside.isEmpty()) {
+      advance(connection, givenUp, inGivenUp, advancedInGivenUp, beside);
     }
-    if (givenUp != null) {
-      givenUp.advance(connection, inGivenUp, without);
+    List<String> rowless =
+        beside.stream().filter(LockedTokens::mayLeaveNoRow).map(Write::getEntity).toList();
+    if (!rowless.isEmpty()) {
+      strategy.keepListed(connection, rowless);
     }
-    strategy.keepListed(connection, without.stream().map(Write::getEntity).toList());
+  }
+
+  private static void advance(
+      Connection connection,
+      FenceTable table,
+      Map<String, Entry> locked,
+      Map<String, Entry> advanced,
+      List<Write> some)
+      throws SQLException {
+    Map<String, Entry> before = new HashMap<>();
+    for (Write write : some) {
+      before.computeIfAbsent(write.getEntity(), it -> advanced.getOrDefault(it, locked.get(it)));
+    }
+    table.advance(connection, before, some);
+    some.forEach(write -> advanced.put(write.getEntity(), new Entry(write.getToken(), null)));
   }
 
   /** After a failure: whether a row that was missing is there now. */
@@ -115,7 +140,25 @@ final class LockedTokens {
     return !missing.isEmpty() && !table.read(connection, missing, false).isEmpty();
   }
 
-  private static boolean isGivenUp(Write write) {
-    return write.getKind() == Write.Kind.TOKEN_ONLY;
+  static boolean isGivenUp(Write write) {
+    return write.getKind() == Write.Kind.TOKEN_ONLY
+        && write.getEventsCount() == 0
+        && !write.getRepair();
+  }
+
+  /**
+   * Whether its token goes into the second table, where the fence holds values. A restore with
+   * events goes into both, so that it meets a courier with the same events even if the entity has
+   * no row to lock.
+   */
+  static boolean goesBesideValue(Write write) {
+    return write.getKind() == Write.Kind.TOKEN_ONLY
+        || write.getKind() == Write.Kind.RESTORE && write.getEventsCount() > 0;
+  }
+
+  /** Any other entity has a row, or was listed when it got its first token or lost its row. */
+  private static boolean mayLeaveNoRow(Write write) {
+    return isGivenUp(write)
+        || write.getKind() == Write.Kind.TOKEN_ONLY && write.getFirst() && write.getPrevious() == 0;
   }
 }

@@ -106,11 +106,14 @@ final class MappedRows implements LockedRows {
   }
 
   @Override
-  public Map<String, RowDigest> write(List<Write> writes, Function<Write, Set<Integer>> spared)
-      throws SQLException {
+  public void write(List<Write> writes, Function<Write, Set<Integer>> spared) throws SQLException {
     for (List<Write> round : Rounds.of(writes)) {
       writeRound(round, spared);
     }
+  }
+
+  @Override
+  public Map<String, RowDigest> finish(List<Write> writes) throws SQLException {
     Map<String, RowDigest> byKey = writer.finish();
     Map<String, RowDigest> written = new HashMap<>();
     for (Write write : writes) {

@@ -55,6 +55,14 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
         ":entity, :token, :previous, :value or :value.FIELD");
   }
 
+  static NamedStatement parseForEvents(Dialect dialect, String text) {
+    return parse(
+        dialect,
+        text,
+        name -> NAMES.contains(name) || name.equals("index") || name.startsWith(FIELD),
+        ":entity, :token, :index, :previous, :value or :value.FIELD");
+  }
+
   static NamedStatement parse(
       Dialect dialect, String text, Predicate<String> isParameter, String choices) {
     Matcher found =
@@ -111,6 +119,11 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
   }
 
   List<JsonNode> arguments(Write write) throws SQLException {
+    return arguments(write, 0);
+  }
+
+  /** For an event, the write has that event's value, and the index is its place in its update. */
+  List<JsonNode> arguments(Write write, int index) throws SQLException {
     requireUsable();
     String json = write.getValue().toStringUtf8();
     boolean needsFields = parameters.stream().anyMatch(name -> name.startsWith(FIELD));
@@ -121,6 +134,7 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
           switch (name) {
             case "entity" -> TextNode.valueOf(write.getEntity());
             case "token" -> LongNode.valueOf(write.getToken());
+            case "index" -> LongNode.valueOf(index);
             case "previous" -> LongNode.valueOf(write.getPrevious());
             case "value" -> json.isEmpty() ? NullNode.getInstance() : TextNode.valueOf(json);
             default -> Fields.at(part, pointerOf(name));

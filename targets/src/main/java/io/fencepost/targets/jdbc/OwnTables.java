@@ -116,7 +116,7 @@ record OwnTables(Dialect dialect, WriteStrategy strategy, StampTable stamps, Fen
   void prepareFor(Connection connection, List<Write> writes) throws SQLException {
     Optional<FenceTable> givenUp = strategy.givenUpTokens();
     if (givenUp.isPresent()
-        && writes.stream().anyMatch(write -> write.getKind() == Write.Kind.TOKEN_ONLY)
+        && writes.stream().anyMatch(LockedTokens::goesBesideValue)
         && !givenUp.get().isReadable(connection)) {
       try {
         dialect.createTables(connection, givenUp.get().definition());

@@ -68,10 +68,13 @@ record PartsRows(Connection connection, FenceTable fence) implements LockedRows 
     }
   }
 
-  /** Advancing the fence has written them, unless a trigger put the old row back unnoticed. */
+  /** Advancing the fence has written them. */
   @Override
-  public Map<String, RowDigest> write(List<Write> writes, Function<Write, Set<Integer>> spared)
-      throws SQLException {
+  public void write(List<Write> writes, Function<Write, Set<Integer>> spared) {}
+
+  /** A trigger may have put the old row back unnoticed. */
+  @Override
+  public Map<String, RowDigest> finish(List<Write> writes) throws SQLException {
     Map<String, Long> wanted = new HashMap<>();
     writes.forEach(write -> wanted.put(write.getEntity(), write.getToken()));
     Map<String, Entry> held =

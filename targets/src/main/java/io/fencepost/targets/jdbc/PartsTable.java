@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 
 /**
  * The default way: the fence's own row holds the value. Any change of that row fires the
- * department's triggers, so the token of an update that was given up goes into a second table, and
- * an entity's token is the higher of the two. That table may be missing until it is needed. For the
- * same reason, what was {@link Applied} goes into a third.
+ * department's triggers, so the token of an update that was given up or has only events goes into a
+ * second table, and an entity's token is the higher of the two. That table may be missing until it
+ * is needed. For the same reason, what was {@link Applied} goes into a third.
  */
 final class PartsTable implements WriteStrategy {
   private final FenceTable fence;

@@ -111,7 +111,7 @@ final class Positions {
       for (int i = 0; i < arguments.size(); i++) {
         String parameter = statement.parameters().get(i);
         if (!type.isBits()
-            && !List.of("token", "previous").contains(parameter)
+            && !List.of("token", "previous", "index").contains(parameter)
             && type.mayGet(destinations.get().get(i))
             && isPosition(arguments.get(i), statement.cast().contains(i), type)) {
           return Optional.of(NO_MEMBER.formatted(parameter, type.owner()));

@@ -26,11 +26,13 @@ interface RowChanges {
     return Optional.empty();
   }
 
+  /** Changes the data. It is called for each of the {@link EventStages}, perhaps with no write. */
+  void write(List<Write> withData) throws SQLException;
+
   /**
-   * Changes the data, and returns what is to be noted of each entity, if anything is.
+   * After the last write. Returns what is to be noted of each entity, if anything is.
    *
    * @param passed the writes that have advanced their tokens, each entity's in order
-   * @param withData those of them that are to change the data
    */
-  SortedMap<String, Applied> write(List<Write> passed, List<Write> withData) throws SQLException;
+  SortedMap<String, Applied> finish(List<Write> passed) throws SQLException;
 }

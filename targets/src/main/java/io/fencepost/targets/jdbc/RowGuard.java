@@ -55,6 +55,7 @@ final class RowGuard implements RowChanges {
   private final boolean beganEmpty;
   private final LockedTokens tokens;
   private final Map<String, Look> looks = new HashMap<>();
+  private final List<Write> withData = new ArrayList<>();
 
   /**
    * Locks the rows that the writes may change. Their tokens are locked already. An update may have
@@ -76,7 +77,7 @@ final class RowGuard implements RowChanges {
           Applied applied = tokens.applied(entity);
           if (chain.stream().anyMatch(it -> it.getKind() != Write.Kind.TOKEN_ONLY)) {
             toWrite.add(entity);
-          } else if (applied == null) {
+          } else if (applied == null || chain.stream().anyMatch(RowGuard::renewsDigest)) {
             toRead.add(entity);
           } else {
             Look unseen = new Look(RowDigest.NO_ROW);
@@ -143,17 +144,23 @@ final class RowGuard implements RowChanges {
   }
 
   @Override
-  public SortedMap<String, Applied> write(List<Write> passed, List<Write> withData)
-      throws SQLException {
-    Map<String, RowDigest> written =
-        withData.isEmpty() ? Map.of() : rows.write(withData, this::sparedBy);
+  public void write(List<Write> some) throws SQLException {
+    withData.addAll(some);
+    rows.write(some, this::sparedBy);
+  }
+
+  @Override
+  public SortedMap<String, Applied> finish(List<Write> passed) throws SQLException {
+    Map<String, RowDigest> written = withData.isEmpty() ? Map.of() : rows.finish(withData);
     SortedMap<String, Applied> applied = new TreeMap<>();
     for (Write write : passed) {
       String entity = write.getEntity();
       Look look = requireNonNull(looks.get(entity));
       if (write.getKind() == Write.Kind.TOKEN_ONLY) {
         Applied before = applied.containsKey(entity) ? applied.get(entity) : before(entity, look);
-        applied.put(entity, new Applied(write.getToken(), before.dataToken(), before.row()));
+        boolean lacksData = before.isGivenUp() || LockedTokens.isGivenUp(write);
+        long dataToken = lacksData ? before.dataToken() : write.getToken();
+        applied.put(entity, new Applied(write.getToken(), dataToken, before.row()));
       } else {
         RowDigest row = without(sparedBy(write), written.getOrDefault(entity, look.found), look);
         applied.put(entity, new Applied(write.getToken(), write.getToken(), row));
@@ -278,6 +285,11 @@ final class RowGuard implements RowChanges {
   private String names(Collection<Integer> places) {
     return places.stream().limit(MAX_NAMED_COLUMNS).map(rows::nameOfColumn).collect(joining(", "))
         + (places.size() > MAX_NAMED_COLUMNS ? " and other columns" : "");
+  }
+
+  /** The next update will not bring the part again, so the row is compared with it now. */
+  private static boolean renewsDigest(Write write) {
+    return write.getEventsCount() > 0 && write.hasReplaces();
   }
 
   private static boolean isUpdate(Write write) {

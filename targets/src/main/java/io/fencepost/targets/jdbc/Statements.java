@@ -1,6 +1,5 @@
 package io.fencepost.targets.jdbc;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
@@ -10,28 +9,21 @@ import io.fencepost.targets.Findings;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The department's own SQL does the writing. Unless it reads too, only tokens come back. */
 final class Statements implements WriteStrategy {
-  private static final String UNCAST =
-      "%1$s has an ENUM or SET of numbers, which would take a bound number for a position. So a number is rejected unless the statement says CAST(:%2$s AS CHAR) for such a column, and CAST(:%2$s AS SIGNED) or the like for any other.";
   private static final String UNREADABLE =
       "Its tokens can be read back. To import or verify its parts, add the statements read and keys.";
   private static final int FIRST_KEYS = 1_000;
 
-  private final Map<NamedStatement, Positions> positions = new ConcurrentHashMap<>();
+  private final StatementRunner runner;
   private final Dialect dialect;
   private final FenceTable fence;
   private final NamedStatement write;
@@ -41,6 +33,7 @@ final class Statements implements WriteStrategy {
 
   Statements(Dialect dialect, String fenceName, OwnStatements own) {
     this.dialect = dialect;
+    runner = new StatementRunner(dialect);
     fence = dialect.fenceTable(fenceName, false);
     write = NamedStatement.parse(dialect, own.getWrite());
     delete = own.getDelete().isBlank() ? null : NamedStatement.parse(dialect, own.getDelete());
@@ -84,39 +77,22 @@ final class Statements implements WriteStrategy {
         return withRows.contains(entity);
       }
 
+      @Override
+      public void write(List<Write> withData) throws SQLException {
+        List<StatementRunner.Run> runs = new ArrayList<>();
+        for (Write each : withUpdatesApart(withData)) {
+          NamedStatement needed = statementFor(each);
+          runs.add(new StatementRunner.Run(needed, needed.arguments(each)));
+        }
+        runner.run(connection, runs);
+      }
+
       /** The department changes its rows itself, so no digest of them would last. */
       @Override
-      public SortedMap<String, Applied> write(List<Write> passed, List<Write> withData)
-          throws SQLException {
-        run(connection, withData);
+      public SortedMap<String, Applied> finish(List<Write> passed) {
         return Collections.emptySortedMap();
       }
     };
-  }
-
-  /** Neighbours that need the same statement travel together. */
-  private void run(Connection connection, List<Write> writes) throws SQLException {
-    NamedStatement current = write;
-    List<List<JsonNode>> runs = new ArrayList<>();
-    Map<Positions, List<Enumeration>> judgedBy = new HashMap<>();
-    for (Write each : withUpdatesApart(writes)) {
-      NamedStatement needed = statementFor(each);
-      if (!needed.equals(current)) {
-        dialect.runEach(connection, current.sql(), runs);
-        runs.clear();
-        current = needed;
-      }
-      List<JsonNode> arguments = needed.arguments(each);
-      Positions guard = positions.computeIfAbsent(needed, it -> new Positions(dialect, it));
-      judgedBy.putIfAbsent(guard, guard.known(connection));
-      requirePlainNumbers(connection, guard, needed.uncastNumberAmong(arguments));
-      guard.requireNoneAmong(connection, arguments);
-      runs.add(guard.withPlainBits(arguments));
-    }
-    dialect.runEach(connection, current.sql(), runs);
-    for (Map.Entry<Positions, List<Enumeration>> each : judgedBy.entrySet()) {
-      each.getKey().requireNoMoreThan(connection, each.getValue());
-    }
   }
 
   /** Only the restore statement is bound to be right whatever the state was. */
@@ -166,29 +142,11 @@ final class Statements implements WriteStrategy {
 
   @Override
   public List<Finding> check(Connection connection) throws SQLException {
-    List<String> statements = new ArrayList<>();
-    for (NamedStatement statement : Arrays.asList(write, delete, restore)) {
-      if (statement != null) {
-        statement.requireUsable();
-        dialect
-            .inspector()
-            .vetOwn(connection, statement.sql(), NamedStatement.outline(dialect, statement.sql()));
-        statements.add(statement.sql());
-      }
-    }
     List<Finding> findings =
-        new ArrayList<>(dialect.inspector().checkWritten(connection, statements));
-    findings.add(
-        Findings.good(
+        runner.check(
+            connection,
             "mapping",
-            "The server accepts the statements. They were not run, so what a procedure or a trigger"
-                + " does is untested."));
-    for (String sql : statements) {
-      Enumeration.misreaderAmong(dialect.enumerationsNamedBy(connection, sql))
-          .map(name -> Findings.warning("mapping", UNCAST.formatted(name, "value.FIELD")))
-          .filter(warning -> !findings.contains(warning))
-          .ifPresent(findings::add);
-    }
+            Stream.of(write, delete, restore).filter(Objects::nonNull).toList());
     if (restore == null) {
       findings.add(
           Findings.warning(
@@ -204,18 +162,6 @@ final class Statements implements WriteStrategy {
   private List<HeldRow> withValues(Connection connection, List<HeldRow> tokens)
       throws SQLException {
     return reads == null ? tokens : reads.withValues(connection, tokens);
-  }
-
-  /** No server says where a parameter goes, so the statement must say what each is. */
-  private static void requirePlainNumbers(
-      Connection connection, Positions guard, Optional<String> uncastField) throws SQLException {
-    if (uncastField.isEmpty()) {
-      return;
-    }
-    Optional<String> misreader = guard.misreaderOfNumbers(connection);
-    if (misreader.isPresent()) {
-      throw new RejectedValue(UNCAST.formatted(misreader.get(), uncastField.get()));
-    }
   }
 
   /**

@@ -58,7 +58,7 @@ final class Group {
     if (answer.getVerdict() != Verdict.APPLIED) {
       return answer;
     }
-    if (write.getKind() == Write.Kind.TOKEN_ONLY) {
+    if (write.getKind() == Write.Kind.TOKEN_ONLY && write.getEventsCount() == 0) {
       changed.put(write.getEntity(), row.withToken(write.getToken()));
     } else {
       apply(write, row);
@@ -68,16 +68,24 @@ final class Group {
 
   private void apply(Write write, Row row) {
     ByteString value = write.getValue();
-    long valueHash = RunningHash.ofValue(value);
-    changed.put(write.getEntity(), row.after(write, valueHash));
-    applied.add(
+    boolean keepsValue = write.getKind() == Write.Kind.TOKEN_ONLY;
+    long valueHash = keepsValue ? 0 : RunningHash.ofValue(value);
+    long eventsHash = RunningHash.ofEvents(write.getEventsList());
+    changed.put(
+        write.getEntity(),
+        row.after(write.getToken(), valueHash + eventsHash, keepsValue ? row.value() : value));
+    AppliedWrite whole =
         AppliedWrite.newBuilder()
             .setEntity(write.getEntity())
             .setToken(write.getToken())
             .setPrevious(write.getPrevious())
-            .setValue(history == HistoryMode.FULL ? value : ByteString.EMPTY)
+            .setValue(value)
+            .setKeepsValue(keepsValue)
+            .addAllEvents(write.getEventsList())
+            .setEventsHash(eventsHash)
             .setValueHash(valueHash)
             .setAppliedAtMicros(nowMicros)
-            .build());
+            .build();
+    applied.add(history == HistoryMode.FULL ? whole : StoreFiles.withoutValues(whole));
   }
 }

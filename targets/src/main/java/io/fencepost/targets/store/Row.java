@@ -7,7 +7,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.RunningHash;
 import io.fencepost.protocol.StoredEntity;
-import io.fencepost.protocol.Write;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +38,8 @@ record Row(long token, long count, long runningHash, ByteString value) {
     return stored.array();
   }
 
-  Row after(Write write, long valueHash) {
-    long hash = RunningHash.next(runningHash, write.getToken(), valueHash);
-    return new Row(write.getToken(), count + 1, hash, write.getValue());
+  Row after(long later, long writeHash, ByteString laterValue) {
+    return new Row(later, count + 1, RunningHash.next(runningHash, later, writeHash), laterValue);
   }
 
   Row withToken(long later) {

@@ -123,8 +123,27 @@ public final class StoreClient implements StampedTarget {
     if (stamp.isPresent() && StampedTarget.hasUpdates(writes)) {
       batch.setPause(passedPause);
     }
+    if (writes.stream().anyMatch(write -> write.getEventsCount() > 0)) {
+      return applyWithEvents(batch.build());
+    }
     return this.<AnswerBatch>call((store, answer) -> store.apply(batch.build(), answer))
         .thenApply(AnswerBatch::getAnswersList);
+  }
+
+  /** A store that lacks the method counts as down, so its queue waits until it is upgraded. */
+  private CompletableFuture<List<Answer>> applyWithEvents(WriteBatch batch) {
+    return this.<AnswerBatch>call((store, answer) -> store.applyWithEvents(batch, answer))
+        .thenApply(AnswerBatch::getAnswersList)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+                        ? Status.UNIMPLEMENTED
+                            .withDescription(
+                                "The store at %s takes no events. Its updates are kept until you upgrade it."
+                                    .formatted(address))
+                            .asRuntimeException()
+                        : failure));
   }
 
   @Override

@@ -241,7 +241,7 @@ final class StoreFiles implements AutoCloseable {
           long earlierWrites = Longs.fromByteArray(key) - writes.size();
           int skipped = (int) Math.max(0, from - earlierWrites);
           List<AppliedWrite> wanted = writes.subList(skipped, writes.size());
-          return withValues ? wanted : Lists.transform(wanted, StoreFiles::withoutValue);
+          return withValues ? wanted : Lists.transform(wanted, StoreFiles::withoutValues);
         });
   }
 
@@ -309,8 +309,10 @@ final class StoreFiles implements AutoCloseable {
     }
   }
 
-  private static AppliedWrite withoutValue(AppliedWrite write) {
-    return write.getValue().isEmpty() ? write : write.toBuilder().clearValue().build();
+  static AppliedWrite withoutValues(AppliedWrite write) {
+    AppliedWrite.Builder bare = write.toBuilder().clearValue().clearEvents();
+    write.getEventsList().forEach(event -> bare.addEvents(event.toBuilder().clearValue()));
+    return bare.build();
   }
 
   private static IOException explain(Path data, RocksDBException cause) {

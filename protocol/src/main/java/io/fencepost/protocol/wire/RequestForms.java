@@ -1,0 +1,45 @@
+package io.fencepost.protocol.wire;
+
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.RequestOrBuilder;
+import io.fencepost.protocol.Update;
+
+/**
+ * A node passes over the fields that it does not know, but refuses an operation that it does not
+ * know. So a request that an earlier version would carry out only in part travels as an operation
+ * of its own. Within a process, every request has the plain form.
+ */
+public final class RequestForms {
+  private RequestForms() {}
+
+  /** Changes the builder, and returns it. */
+  public static Request.Builder toSend(Request.Builder plain) {
+    if (!needsV2(plain)) {
+      return plain;
+    }
+    return plain.hasCommit()
+        ? plain.setCommitV2(plain.getCommit())
+        : plain.setPatchV2(plain.getPatch());
+  }
+
+  /**
+   * One that was not sent in the form that it needs loses its operation, and so is refused. Its
+   * sender would otherwise work until it meets an earlier version.
+   */
+  public static Request received(Request sent) {
+    return switch (sent.getOperationCase()) {
+      case COMMIT_V2 -> sent.toBuilder().setCommit(sent.getCommitV2()).build();
+      case PATCH_V2 -> sent.toBuilder().setPatch(sent.getPatchV2()).build();
+      default -> needsV2(sent) ? sent.toBuilder().clearOperation().build() : sent;
+    };
+  }
+
+  private static boolean needsV2(RequestOrBuilder plain) {
+    for (Update update : plain.getCommit().getUpdatesList()) {
+      if (update.getEventsCount() > 0) {
+        return true;
+      }
+    }
+    return plain.getPatch().getEventsCount() > 0;
+  }
+}

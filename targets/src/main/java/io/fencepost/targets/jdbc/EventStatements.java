@@ -1,0 +1,94 @@
+package io.fencepost.targets.jdbc;
+
+import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.QueuedEvent;
+import io.fencepost.protocol.Write;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The statement that a database runs for each type of event. Its threads share it. */
+final class EventStatements {
+  private static final String NO_STATEMENT =
+      "The options have no statement for events of the type '%s'. Add it with `fencepost database set`, and then retry the update.";
+
+  /**
+   * @param round how many of its entity's events come before it
+   */
+  private record Step(int round, String type, StatementRunner.Run run) {}
+
+  private final Map<String, NamedStatement> byType = new TreeMap<>();
+  private final StatementRunner runner;
+
+  EventStatements(Dialect dialect, Map<String, String> statements) {
+    statements.forEach(
+        (type, sql) -> byType.put(type, NamedStatement.parseForEvents(dialect, sql)));
+    runner = new StatementRunner(dialect);
+  }
+
+  /** As {@link WriteStrategy#writing}, for a database that has these events too. */
+  List<String> writingBeside(WriteStrategy strategy) {
+    List<String> sql = new ArrayList<>(strategy.writing());
+    byType.values().forEach(statement -> sql.add(statement.sql()));
+    return sql;
+  }
+
+  List<Finding> check(Connection connection) throws SQLException {
+    return byType.isEmpty()
+        ? List.of()
+        : runner.check(connection, "events", List.copyOf(byType.values()));
+  }
+
+  /**
+   * Runs the events of writes that have passed the fence. Each entity's keep their order. Unless
+   * the writes are in the order of commits, different entities' are sorted so that like ones travel
+   * together.
+   */
+  void run(Connection connection, List<Write> passed) throws SQLException {
+    List<Step> steps = new ArrayList<>();
+    Map<String, Integer> seen = new HashMap<>();
+    for (Write write : passed) {
+      long lastToken = 0;
+      int index = 0;
+      for (QueuedEvent event : write.getEventsList()) {
+        Write own = asWrite(event, write);
+        index = own.getToken() == lastToken ? index + 1 : 0;
+        lastToken = own.getToken();
+        NamedStatement statement = statementFor(event);
+        steps.add(
+            new Step(
+                seen.merge(write.getEntity(), 1, Integer::sum) - 1,
+                event.getType(),
+                new StatementRunner.Run(statement, statement.arguments(own, index))));
+      }
+    }
+    if (!steps.isEmpty() && passed.get(0).getCommittedUs() == 0) {
+      steps.sort(Comparator.comparingInt(Step::round).thenComparing(Step::type));
+    }
+    runner.run(connection, steps.stream().map(Step::run).toList());
+  }
+
+  private NamedStatement statementFor(QueuedEvent event) throws RejectedValue {
+    NamedStatement statement = byType.get(event.getType());
+    if (statement == null) {
+      throw new RejectedValue(NO_STATEMENT.formatted(event.getType()));
+    }
+    return statement;
+  }
+
+  /** An event has its own update's tokens, also where a repair carries it. */
+  private static Write asWrite(QueuedEvent event, Write carrier) {
+    boolean isCarried = event.getToken() != 0;
+    return Write.newBuilder()
+        .setEntity(carrier.getEntity())
+        .setToken(isCarried ? event.getToken() : carrier.getToken())
+        .setPrevious(isCarried ? event.getPrevious() : carrier.getPrevious())
+        .setValue(event.getValue())
+        .build();
+  }
+}

@@ -1,0 +1,95 @@
+package io.fencepost.targets.jdbc;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.protocol.Finding;
+import io.fencepost.targets.Findings;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Runs and checks a department's own statements. A database's threads share it. */
+final class StatementRunner {
+  private static final String UNCAST =
+      "%1$s has an ENUM or SET of numbers, which would take a bound number for a position. So a number is rejected unless the statement says CAST(:%2$s AS CHAR) for such a column, and CAST(:%2$s AS SIGNED) or the like for any other.";
+
+  record Run(NamedStatement statement, List<JsonNode> arguments) {}
+
+  private final Map<NamedStatement, Positions> positions = new ConcurrentHashMap<>();
+  private final Dialect dialect;
+
+  StatementRunner(Dialect dialect) {
+    this.dialect = dialect;
+  }
+
+  /** In order. Neighbours that need the same statement travel together. */
+  void run(Connection connection, List<Run> all) throws SQLException {
+    if (all.isEmpty()) {
+      return;
+    }
+    NamedStatement current = all.get(0).statement();
+    List<List<JsonNode>> runs = new ArrayList<>();
+    Map<Positions, List<Enumeration>> judgedBy = new HashMap<>();
+    for (Run each : all) {
+      NamedStatement needed = each.statement();
+      if (!needed.equals(current)) {
+        dialect.runEach(connection, current.sql(), runs);
+        runs = new ArrayList<>();
+        current = needed;
+      }
+      List<JsonNode> arguments = each.arguments();
+      Positions guard = positions.computeIfAbsent(needed, it -> new Positions(dialect, it));
+      judgedBy.putIfAbsent(guard, guard.known(connection));
+      requirePlainNumbers(connection, guard, needed.uncastNumberAmong(arguments));
+      guard.requireNoneAmong(connection, arguments);
+      runs.add(guard.withPlainBits(arguments));
+    }
+    dialect.runEach(connection, current.sql(), runs);
+    for (Map.Entry<Positions, List<Enumeration>> each : judgedBy.entrySet()) {
+      each.getKey().requireNoMoreThan(connection, each.getValue());
+    }
+  }
+
+  /** Fails if the server refuses one. The caller may add to the result. */
+  List<Finding> check(Connection connection, String subject, List<NamedStatement> named)
+      throws SQLException {
+    List<String> statements = new ArrayList<>();
+    for (NamedStatement statement : named) {
+      statement.requireUsable();
+      dialect
+          .inspector()
+          .vetOwn(connection, statement.sql(), NamedStatement.outline(dialect, statement.sql()));
+      statements.add(statement.sql());
+    }
+    List<Finding> findings =
+        new ArrayList<>(dialect.inspector().checkWritten(connection, statements));
+    findings.add(
+        Findings.good(
+            subject,
+            "The server accepts the statements. They were not run, so what a procedure or a trigger"
+                + " does is untested."));
+    for (String sql : statements) {
+      Enumeration.misreaderAmong(dialect.enumerationsNamedBy(connection, sql))
+          .map(name -> Findings.warning(subject, UNCAST.formatted(name, "value.FIELD")))
+          .filter(warning -> !findings.contains(warning))
+          .ifPresent(findings::add);
+    }
+    return findings;
+  }
+
+  /** No server says where a parameter goes, so the statement must say what each is. */
+  private static void requirePlainNumbers(
+      Connection connection, Positions guard, Optional<String> uncastField) throws SQLException {
+    if (uncastField.isEmpty()) {
+      return;
+    }
+    Optional<String> misreader = guard.misreaderOfNumbers(connection);
+    if (misreader.isPresent()) {
+      throw new RejectedValue(UNCAST.formatted(misreader.get(), uncastField.get()));
+    }
+  }
+}
