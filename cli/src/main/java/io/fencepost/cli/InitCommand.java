@@ -3,6 +3,7 @@ package io.fencepost.cli;
 import io.fencepost.core.state.Formats;
 import io.fencepost.harness.Words;
 import io.fencepost.node.charter.Charters;
+import io.fencepost.node.log.EngineChoice;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Identity;
@@ -212,12 +213,16 @@ final class InitCommand implements Callable<Integer> {
     return Charters.draft(
             clusterId != null ? clusterId : earlierId.orElse(UUID.randomUUID().toString()),
             identities.stream().map(Identity::getMember).toList(),
-            shards != null ? shards : nodes.size(),
+            shards != null ? shards : usualShards(),
             described)
         .toBuilder()
         .setFormat(earlier.map(Charter::getFormat).orElse(Math.min(readByAll, Formats.NEWEST)))
         .setFoundingId(earlier.map(Charter::getFoundingId).orElse(drawn))
         .build();
+  }
+
+  private int usualShards() {
+    return EngineChoice.isOwn() ? Charters.shardsToSpreadOver(nodes.size()) : nodes.size();
   }
 
   private static void refuseOtherClusters(List<Identity> identities, Charter charter) {

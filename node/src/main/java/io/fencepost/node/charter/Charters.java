@@ -1,6 +1,8 @@
 package io.fencepost.node.charter;
 
+import com.google.common.math.IntMath;
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.replication.Replication;
@@ -13,20 +15,26 @@ import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.Split;
 import io.fencepost.protocol.wire.Messages;
 import io.fencepost.targets.DatabaseSpec;
+import java.math.RoundingMode;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Draws up and checks charters. What is wrong is thrown as {@link IllegalArgumentException}. */
 public final class Charters {
   public static final int REPLICAS = 3;
+
+  /** A node should share shards with no more others, since it sends to each of them apart. */
+  public static final int PEERS = 8;
 
   /** The placement group's id, among those of the shards. */
   public static final int PLACEMENT_GROUP = Integer.MAX_VALUE;
@@ -39,6 +47,13 @@ public final class Charters {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
   private Charters() {}
+
+  /** So many that each peer of a dead node takes over an equal share of what it led. */
+  public static int shardsToSpreadOver(int nodes) {
+    int peers = Ints.constrainToRange(nodes - 1, 1, PEERS);
+    int led = IntMath.divide(PEERS, peers, RoundingMode.CEILING) * peers;
+    return Math.min(MAX_SHARDS, nodes * Ints.constrainToRange(MAX_SHARDS / nodes, 1, led));
+  }
 
   /** Equal hash ranges, which the members take turns to lead. */
   public static Charter draft(
@@ -57,19 +72,34 @@ public final class Charters {
     require(shards >= 1 && shards <= MAX_SHARDS, "A cluster has 1 to " + MAX_SHARDS + " shards.");
     Charter.Builder charter = Charter.newBuilder().setClusterId(clusterId).addAllMembers(members);
     Founders founders = new Founders(members);
+    IntFunction<List<String>> replicas =
+        shards > members.size() && members.size() >= REPLICAS
+            ? spread(members, shards)::get
+            : founders::pick;
     for (int id = 0; id < shards; id++) {
       ShardLayout.Builder shard = charter.addShardsBuilder().setId(id);
       shard.setRange(
           HashRange.newBuilder()
               .setFrom(KeyHash.SPACE * id / shards)
               .setUntil(KeyHash.SPACE * (id + 1) / shards));
-      shard.addAllReplicas(founders.pick(id));
+      shard.addAllReplicas(replicas.apply(id));
     }
     charter.setVersion(FOUNDING_VERSION).setFormat(Formats.NEWEST);
     charter.getPlacementBuilder().setId(PLACEMENT_GROUP).addAllReplicas(founders.pick(shards));
     databases.forEach(
         it -> charter.addDatabases(it.toBuilder().setId(charter.getDatabasesCount() + 1)));
     return checked(charter.build());
+  }
+
+  /** A node leads consecutive shards, which its loops then share evenly. */
+  private static List<List<String>> spread(List<Member> members, int shards) {
+    Ring ring = new Ring(members);
+    List<List<String>> groups = new ArrayList<>();
+    for (int node = 0; node < members.size(); node++) {
+      int led = shards * (node + 1) / members.size() - groups.size();
+      groups.addAll(ring.ledBy(members.get(node), led));
+    }
+    return groups;
   }
 
   /** Whether the charter is that founding one, or a later version of it. */

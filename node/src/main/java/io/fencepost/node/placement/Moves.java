@@ -83,7 +83,8 @@ final class Moves {
       }
     }
     List<Move> handOvers = all.stream().filter(Move::isHandOver).toList();
-    List<Move> moves = handOvers.isEmpty() ? Layouts.except(all, it -> clashes(it) > 0) : handOvers;
+    List<Move> moves =
+        handOvers.isEmpty() ? amongPeers(Layouts.except(all, it -> clashes(it) > 0)) : handOvers;
     return most(
         most(moves, it -> outlook.led(it.group().leader()) - outlook.led(it.step().getTo())),
         this::gap);
@@ -100,7 +101,8 @@ final class Moves {
       }
     }
     return most(
-        most(all, this::gap), it -> Math.min(it.group().width(), gap(it) - it.group().width()));
+        most(amongPeers(all), this::gap),
+        it -> Math.min(it.group().width(), gap(it) - it.group().width()));
   }
 
   /** The hand-overs that even out leadership. */
@@ -136,7 +138,16 @@ final class Moves {
   }
 
   private List<Move> best(List<Move> moves) {
-    return most(most(moves, move -> -2 * ROUNDING * clashes(move)), this::gap);
+    return most(amongPeers(most(moves, move -> -2 * ROUNDING * clashes(move))), this::gap);
+  }
+
+  /** Those that give the fewest nodes too many peers. One shard for each node cannot. */
+  private List<Move> amongPeers(List<Move> moves) {
+    if (outlook.groups().size() - 1 <= outlook.active().size()) {
+      return moves;
+    }
+    return most(
+        moves, it -> -2 * ROUNDING * Math.max(0, outlook.addedPeers(it.group(), it.step())));
   }
 
   private int clashes(Move move) {

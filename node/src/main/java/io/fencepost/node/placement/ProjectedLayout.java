@@ -1,5 +1,8 @@
 package io.fencepost.node.placement;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.math.IntMath;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
@@ -35,6 +38,10 @@ final class ProjectedLayout {
   private final Map<String, String> zones = new HashMap<>();
   private final Map<String, Long> held = new HashMap<>();
   private final Map<String, Long> led = new HashMap<>();
+
+  /** For each node, the others, each as often as the two share a group. */
+  private final Map<String, Multiset<String>> peers = new HashMap<>();
+
   private final List<Copy> copies = new ArrayList<>();
   private final Set<String> splitting = new HashSet<>();
 
@@ -54,6 +61,7 @@ final class ProjectedLayout {
       Group group = new Group(layout.getId(), Layouts.width(layout), replicas, step.isPresent());
       groups.add(group);
       replicas.forEach(node -> held.merge(node, group.width(), Long::sum));
+      replicas.forEach(node -> peersOf(node).addAll(Layouts.except(replicas, node::equals)));
       led.merge(group.leader(), group.width(), Long::sum);
     }
   }
@@ -100,6 +108,33 @@ final class ProjectedLayout {
       }
     }
     return added;
+  }
+
+  /** How much the move adds to the nodes' surplus of peers. It may be negative. */
+  int addedPeers(Group group, MoveStep move) {
+    Multiset<String> ofTarget = peersOf(move.getTo());
+    Multiset<String> ofSource = peersOf(move.getFrom());
+    int added = 0;
+    int met = 0;
+    int left = 0;
+    for (String other : Layouts.except(group.replicas(), move.getFrom()::equals)) {
+      int meets = ofTarget.contains(other) ? 0 : 1;
+      int leaves = ofSource.count(other) == 1 ? 1 : 0;
+      added += addedSurplus(peersOf(other), meets - leaves);
+      met += meets;
+      left += leaves;
+    }
+    return added + addedSurplus(ofTarget, met) + addedSurplus(ofSource, -left);
+  }
+
+  /** Squared, so that no one node gets it all. */
+  private static int addedSurplus(Multiset<String> ofNode, int change) {
+    int surplus = ofNode.elementSet().size() - Charters.PEERS;
+    return IntMath.pow(Math.max(0, surplus + change), 2) - IntMath.pow(Math.max(0, surplus), 2);
+  }
+
+  private Multiset<String> peersOf(String node) {
+    return peers.computeIfAbsent(node, first -> HashMultiset.create());
   }
 
   private boolean shareZone(String one, String other) {

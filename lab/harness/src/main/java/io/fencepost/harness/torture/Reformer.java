@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 final class Reformer {
   private static final int FEWEST_NODES = 3;
   private static final int MOST_NODES = 6;
-  private static final int MOST_SHARDS = 10;
+  private static final int MOST_NEW_SHARDS = 7;
   private static final double LONGEST_LEAD_SECONDS = 1.5;
   private static final double POLL_SECONDS = 0.3;
 
@@ -37,6 +37,7 @@ final class Reformer {
   private final Timeline timeline;
   private final Findings findings;
   private String lastAnswer = "";
+  private int mostShards;
 
   Reformer(
       Plan plan,
@@ -57,6 +58,7 @@ final class Reformer {
   /** Returns how many reforms it made. */
   int run() throws InterruptedException {
     int made = 0;
+    mostShards = Math.max(FEWEST_NODES, shards().size()) + MOST_NEW_SHARDS;
     try {
       while (made < plan.reforms().size() && timeline.reach(0)) {
         make(plan.reforms().get(made++));
@@ -88,7 +90,7 @@ final class Reformer {
     int nodes = cast.nodes().size();
     return switch (kind) {
       case ADD -> nodes < MOST_NODES ? kind : Reform.Kind.DRAIN_AND_REMOVE;
-      case SPLIT -> shards().size() < MOST_SHARDS ? kind : Reform.Kind.REPLACE;
+      case SPLIT -> shards().size() < mostShards ? kind : Reform.Kind.REPLACE;
       case DRAIN_AND_UNDRAIN, DRAIN_AND_REMOVE -> nodes > FEWEST_NODES ? kind : Reform.Kind.ADD;
       case REPLACE, REPLACE_DEAD -> kind;
     };
