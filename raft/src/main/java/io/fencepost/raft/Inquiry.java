@@ -96,7 +96,7 @@ final class Inquiry {
   }
 
   boolean hasHeardAllAlive(Set<NodeId> unheard) {
-    return !answers.isEmpty() && unheard.stream().noneMatch(store.host::isAlive);
+    return !answers.isEmpty() && unheard.stream().noneMatch(store.host::isHeard);
   }
 
   boolean takeNews() {
@@ -113,7 +113,7 @@ final class Inquiry {
 
   void ask(Set<NodeId> awaited) {
     for (NodeId node : Sets.union(awaited, hints)) {
-      if (!node.equals(store.self) && store.host.isAlive(node) && asked.add(node)) {
+      if (!node.equals(store.self) && store.host.isHeard(node) && asked.add(node)) {
         store.send(node, new Question(round, awaited.contains(node)));
       }
     }

@@ -149,7 +149,8 @@ final class Progress {
     boolean sent = false;
     while (nextIndex > store.log.base().index()
         && nextIndex <= store.last().index()
-        && windowBytes < store.settings.windowBytes()) {
+        && windowBytes < store.settings.windowBytes()
+        && (nextIndex > store.commitIndex() || store.host.hasRoomToCatchUp(peer))) {
       List<Entry> entries = store.entries.from(nextIndex);
       if (entries.isEmpty()) {
         break;

@@ -8,8 +8,23 @@ public interface RaftHost {
   /** May drop the message. */
   void send(Envelope envelope);
 
-  /** Whether that node, and its loop for this shard, were heard lately. It only decides timing. */
+  /**
+   * Whether that node {@link #isHeard}, and both take part in the shard. It only decides timing.
+   */
   boolean isAlive(NodeId peer);
+
+  /**
+   * Whether that node, and its loop for this shard, were heard lately. One that is too sick to take
+   * part still answers the guard, or no other could restart meanwhile.
+   */
+  default boolean isHeard(NodeId peer) {
+    return isAlive(peer);
+  }
+
+  /** If not, entries that are committed already wait, rather than be read and then dropped. */
+  default boolean hasRoomToCatchUp(NodeId peer) {
+    return true;
+  }
 
   /**
    * The numbers must not repeat those of an earlier start, nor, after {@link RaftReplica#wentBack},

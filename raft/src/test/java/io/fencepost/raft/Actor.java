@@ -18,6 +18,10 @@ final class Actor implements RaftHost {
   final NodeId id;
   final List<String> replayed = new ArrayList<>();
   final List<Snapshot> fetches = new ArrayList<>();
+
+  /** The peers that it hears, but that take no part. */
+  final List<NodeId> sickPeers = new ArrayList<>();
+
   RaftReplica replica;
   @Nullable Note note;
 
@@ -26,6 +30,7 @@ final class Actor implements RaftHost {
 
   boolean diskStalls;
   boolean fetchesStall;
+  boolean linksAreFull;
   long ledTerm;
   long nanosToNextTick;
   int reads;
@@ -174,7 +179,17 @@ final class Actor implements RaftHost {
 
   @Override
   public boolean isAlive(NodeId peer) {
+    return isHeard(peer) && !sickPeers.contains(peer);
+  }
+
+  @Override
+  public boolean isHeard(NodeId peer) {
     return stage.joins(id, peer);
+  }
+
+  @Override
+  public boolean hasRoomToCatchUp(NodeId peer) {
+    return !linksAreFull;
   }
 
   @Override

@@ -35,6 +35,15 @@ class GuardTest extends Scene {
   }
 
   @Test
+  void itAsksEvenAPeerThatIsTooSickToTakePart() {
+    b.sickPeers.add(c.id);
+    b.restart();
+    stage.pass(500);
+
+    assertThat(b.role()).isEqualTo(Role.FOLLOWER);
+  }
+
+  @Test
   void itDoesNotVoteAgainInATermWhoseVoteItForgot() {
     List<LogRecord> old = b.copyOfDisk();
     a.restart();

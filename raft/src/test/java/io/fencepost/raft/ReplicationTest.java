@@ -19,6 +19,20 @@ import org.junit.jupiter.api.Test;
 
 class ReplicationTest extends Scene {
   @Test
+  void fullLinksHoldBackOnlyWhatIsCommittedAlready() {
+    stage.isolate(c);
+    a.linksAreFull = true;
+    stage.commit(a, "x", "y");
+    stage.heal();
+    assertThat(c.replayed).isEmpty();
+
+    a.linksAreFull = false;
+    stage.pass(200);
+
+    assertThat(c.replayed).containsExactly("x", "y");
+  }
+
+  @Test
   void aLeaderThatIsShortOfMemoryReadsBackWhatASlowFollowerNeeds() {
     stage.hold(Stage.to(c));
     for (int i = 0; i < 100; i++) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import io.fencepost.node.transport.Echoes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * <p>The node's own note begins with an epoch. Only a replica's note of that epoch vouches for a
  * disk, so one write withdraws them all, even those of replicas that are not open.
  */
-final class Notes {
+final class Notes implements Echoes.Memory {
   private static final Logger LOG = LoggerFactory.getLogger(Notes.class);
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
@@ -67,16 +68,19 @@ final class Notes {
   }
 
   /** The files or the memory may hold less than was promised, so the next start is guarded. */
-  synchronized void vouchForNothing() {
+  @Override
+  public synchronized void vouchForNothing() {
     epoch = epochAtStart + 1;
     write();
   }
 
-  synchronized long[] echoes() {
+  @Override
+  public synchronized long[] echoes() {
     return echoes.clone();
   }
 
-  synchronized void keepEchoes(long[] numbers) {
+  @Override
+  public synchronized void keepEchoes(long[] numbers) {
     echoes = numbers;
     write();
   }

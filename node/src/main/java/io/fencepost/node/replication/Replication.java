@@ -68,7 +68,7 @@ public final class Replication implements Logs {
   private final ConnectionPolicy policy;
   private final Health health;
   private final Notes notes;
-  private final Echoes echoes;
+  private final EchoBeats echoes;
   private final Map<String, Replica> replicasByGroup = new ConcurrentHashMap<>();
   private final Map<String, ReplicaMark> tombstonesByGroup = new ConcurrentHashMap<>();
   private final RateLimiter copyLimit = CopyPace.newLimit();
@@ -97,7 +97,7 @@ public final class Replication implements Logs {
     this.self = self;
     notes = Notes.open(noteFolder, roster.fingerprintOf(Roster.addressOf(self)));
     health.latch().whenTripped(notes::vouchForNothing);
-    echoes = new Echoes(roster, Roster.addressOf(self), notes, health.latch());
+    echoes = new EchoBeats(roster, Roster.addressOf(self), notes, health.latch());
     Endpoint address = Group.peer(Roster.addressOf(self)).getEndpoint();
     this.server =
         new PeerServer(

@@ -24,8 +24,8 @@ class EchoesTest {
 
   @Test
   void aProcessThatWentBackCannotCountItsWayUp() {
-    Echoes peer = start(1, Optional.empty());
-    Echoes snapshot = start(0, Optional.empty());
+    EchoBeats peer = start(1, Optional.empty());
+    EchoBeats snapshot = start(0, Optional.empty());
     exchange(snapshot, peer, 5);
     ReplicaMark stale = peer.own();
     exchange(start(0, Optional.empty()), peer, 2);
@@ -40,7 +40,7 @@ class EchoesTest {
 
   @Test
   void aNoteThatWentBackRaisesOneAlarmOnly() {
-    Echoes peer = start(1, Optional.empty());
+    EchoBeats peer = start(1, Optional.empty());
     exchange(start(0, Optional.of(folder)), peer, 5);
     exchange(start(0, Optional.empty()), peer, 2);
     assertThat(start(0, Optional.of(folder)).accept(peer.own())).isFalse();
@@ -52,7 +52,7 @@ class EchoesTest {
   void noLossDelayOrRestartRaisesTheAlarm() throws IOException {
     Random random = new Random(1);
     List<Optional<Path>> notes = new ArrayList<>();
-    List<Echoes> nodes = new ArrayList<>();
+    List<EchoBeats> nodes = new ArrayList<>();
     List<List<ReplicaMark>> underWayTo = List.of(new ArrayList<>(), new ArrayList<>());
     for (int node = 0; node < 2; node++) {
       notes.add(Optional.of(Files.createTempDirectory(folder, "")));
@@ -79,29 +79,29 @@ class EchoesTest {
 
   @Test
   void anEarlierVersionAndAnotherClusterAreNeitherCountedNorRefused() {
-    Echoes node = start(0, Optional.empty());
-    Echoes stranger = start("another", 1, Optional.empty());
+    EchoBeats node = start(0, Optional.empty());
+    EchoBeats stranger = start("another", 1, Optional.empty());
     exchange(start("another", 0, Optional.empty()), stranger, 9);
     assertThat(node.accept(ReplicaMark.getDefaultInstance())).isTrue();
     exchange(node, stranger, 2);
     assertThat(node.own().getEchoesList()).isEmpty();
   }
 
-  private static void exchange(Echoes one, Echoes other, int times) {
+  private static void exchange(EchoBeats one, EchoBeats other, int times) {
     for (int i = 0; i < times; i++) {
       assertThat(one.accept(other.own())).isTrue();
       assertThat(other.accept(one.own())).isTrue();
     }
   }
 
-  private Echoes start(int node, Optional<Path> notes) {
+  private EchoBeats start(int node, Optional<Path> notes) {
     return start("cluster", node, notes);
   }
 
-  private Echoes start(String cluster, int node, Optional<Path> notes) {
+  private EchoBeats start(String cluster, int node, Optional<Path> notes) {
     Charter.Builder charter = Charter.newBuilder().setClusterId(cluster);
     ADDRESSES.forEach(it -> charter.addMembers(Member.newBuilder().setReplicationAddress(it)));
-    return new Echoes(
+    return new EchoBeats(
         new Roster(charter.build()), ADDRESSES.get(node), Notes.open(notes, node), latch);
   }
 }

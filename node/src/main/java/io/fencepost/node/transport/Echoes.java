@@ -1,10 +1,11 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.transport;
 
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.protocol.Echo;
-import io.fencepost.protocol.ReplicaMark;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,48 +19,58 @@ import org.slf4j.LoggerFactory;
  * connections. An echo above the number proves that this node has said more than it remembers. No
  * clock takes part, so no pause and no broken link can look like that.
  */
-final class Echoes implements Beats {
+public final class Echoes {
+  /** Outlives the process, but not a boot of its machine. */
+  public interface Memory {
+    long[] echoes();
+
+    /** At most {@link #MOST_NUMBERS}. */
+    void keepEchoes(long[] numbers);
+
+    /** Makes the next start a guarded one. */
+    void vouchForNothing();
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Echoes.class);
   private static final int MOST_PEERS = 256;
   private static final int NUMBERS_FOR_A_PEER = 3;
-  static final int MOST_NUMBERS = MOST_PEERS * NUMBERS_FOR_A_PEER;
+  public static final int MOST_NUMBERS = MOST_PEERS * NUMBERS_FOR_A_PEER;
 
   /** No count gets there, and one more still fits a long. */
   private static final long HIGHEST_COUNT = Long.MAX_VALUE / 2;
 
-  private final Roster roster;
-  private final long self;
-  private final Notes notes;
+  private final LongPredicate isMember;
+  private final Memory memory;
   private final FailureLatch latch;
   private final Map<Long, Echo> byPeer = new LinkedHashMap<>();
   private boolean wentBack;
 
-  Echoes(Roster roster, String selfAddress, Notes notes, FailureLatch latch) {
-    this.roster = roster;
-    this.self = roster.fingerprintOf(selfAddress);
-    this.notes = notes;
+  /**
+   * @param isMember whether that number stands for another node of this cluster
+   */
+  public Echoes(LongPredicate isMember, Memory memory, FailureLatch latch) {
+    this.isMember = isMember;
+    this.memory = memory;
     this.latch = latch;
-    long[] noted = notes.echoes();
+    long[] noted = memory.echoes();
     for (int i = 0; i < noted.length; i += NUMBERS_FOR_A_PEER) {
       byPeer.put(noted[i], echo(noted[i], noted[i + 1], noted[i + 2]));
     }
   }
 
-  @Override
-  public synchronized ReplicaMark own() {
-    return roster.beat().toBuilder().setSender(self).addAllEchoes(byPeer.values()).build();
+  synchronized Echo toldTo(long peer) {
+    Echo ours = byPeer.get(peer);
+    return ours == null ? echo(peer, 0, 0) : ours;
   }
 
-  /** An earlier version names no sender, and another cluster's node is not in the roster. */
-  @Override
-  public synchronized boolean accept(ReplicaMark beat) {
-    if (!wentBack && (byPeer.containsKey(beat.getSender()) || admit(beat.getSender()))) {
-      hear(
-          beat.getSender(),
-          beat.getEchoesList().stream()
-              .filter(each -> each.getPeer() == self && isCount(each))
-              .findAny()
-              .orElse(Echo.getDefaultInstance()));
+  public synchronized List<Echo> toldToAll() {
+    return List.copyOf(byPeer.values());
+  }
+
+  /** If it says no, nothing more may be sent or handled. */
+  public synchronized boolean hear(long peer, Echo theirs) {
+    if (!wentBack && (byPeer.containsKey(peer) || admit(peer))) {
+      compare(peer, isCount(theirs) ? theirs : Echo.getDefaultInstance());
     }
     return !wentBack;
   }
@@ -71,22 +82,18 @@ final class Echoes implements Beats {
 
   /** Those who have left make room, but only when it is needed. */
   private boolean admit(long peer) {
-    if (peer == self || !isMember(peer)) {
+    if (!isMember.test(peer)) {
       return false;
     }
     if (byPeer.size() == MOST_PEERS) {
-      byPeer.keySet().removeIf(known -> !isMember(known));
+      byPeer.keySet().removeIf(known -> !isMember.test(known));
     }
     return byPeer.size() < MOST_PEERS;
   }
 
-  private boolean isMember(long peer) {
-    return roster.addresses().stream().anyMatch(address -> roster.fingerprintOf(address) == peer);
-  }
-
   /** A number of 0 has yet to be chosen. It then goes on from the echo, whatever that is. */
-  private void hear(long peer, Echo theirs) {
-    Echo ours = byPeer.getOrDefault(peer, echo(peer, 0, 0));
+  private void compare(long peer, Echo theirs) {
+    Echo ours = toldTo(peer);
     if (ours.getOwn() > 0 && theirs.getHeard() > ours.getOwn()) {
       giveUpMemory();
       return;
@@ -105,7 +112,7 @@ final class Echoes implements Beats {
     latch.trip(
         "its machine was set back to an earlier state",
         new IllegalStateException("a peer has heard more from it than it remembers"));
-    notes.vouchForNothing();
+    memory.vouchForNothing();
     byPeer.replaceAll((peer, ours) -> echo(peer, 0, ours.getHeard()));
     note();
     LOG.error(
@@ -114,7 +121,7 @@ final class Echoes implements Beats {
 
   /** Before any beat can carry the new numbers. */
   private void note() {
-    notes.keepEchoes(
+    memory.keepEchoes(
         byPeer.values().stream()
             .flatMapToLong(it -> LongStream.of(it.getPeer(), it.getOwn(), it.getHeard()))
             .toArray());

@@ -1,0 +1,50 @@
+package io.fencepost.node.transport;
+
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.regex.Pattern;
+
+/** What both ends of a copy agree on. */
+final class Parts {
+  static final int BYTES = 512 << 10;
+
+  /** For all that a node sends, and again for all it takes, so that the logs hardly notice. */
+  private static final int NODE_BYTES_PER_SECOND = 250 << 20;
+
+  /** A part that is only compared costs a read, and no write. */
+  private static final int COMPARED_FOR_ONE_SENT = 4;
+
+  private static final Pattern PLAIN_NAME = Pattern.compile("\\w[\\w.-]{0,199}");
+
+  private Parts() {}
+
+  /** Whether it can only name a file in the folder itself. */
+  static boolean isPlain(String name) {
+    return PLAIN_NAME.matcher(name).matches();
+  }
+
+  static RateLimiter newPace() {
+    return RateLimiter.create(NODE_BYTES_PER_SECOND);
+  }
+
+  static void pace(RateLimiter pace, int bytes, boolean held) {
+    pace.acquire(Math.max(1, held ? bytes / COMPARED_FOR_ONE_SENT : bytes));
+  }
+
+  /** It is shorter if the file is. */
+  static ByteBuffer read(FileChannel file, long offset, int bytes) throws IOException {
+    ByteBuffer part = ByteBuffer.allocate(bytes);
+    for (int read = 0; read >= 0 && part.hasRemaining(); ) {
+      read = file.read(part, offset + part.position());
+    }
+    return part.flip();
+  }
+
+  static ByteString digest(ByteBuffer part) {
+    return ByteString.copyFrom(Hashing.sha256().hashBytes(part.duplicate()).asBytes());
+  }
+}

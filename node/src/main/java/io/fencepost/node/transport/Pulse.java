@@ -1,0 +1,37 @@
+package io.fencepost.node.transport;
+
+/**
+ * The times by which peers are judged. They are counted in this node's own beats, so that its own
+ * pause is held against nobody. No promise depends on any of them.
+ */
+final class Pulse {
+  static final int BEAT_MILLIS = 50;
+
+  static final int BEATS_FOR_A_DIGEST = 1_000 / BEAT_MILLIS;
+
+  static final int BEATS_TO_REDIAL = 100 / BEAT_MILLIS;
+
+  /** A connection that carries nothing is replaced. By then TCP waits 1.6 s between its tries. */
+  static final int BEATS_TO_REPLACE = 1_500 / BEAT_MILLIS;
+
+  /** A peer's need for a connection counts for so long. */
+  static final int BEATS_TO_OBLIGE = 1_000 / BEAT_MILLIS;
+
+  /** Connections that nobody needs are closed. */
+  static final int BEATS_TO_HANG_UP = 5_000 / BEAT_MILLIS;
+
+  private static final int SILENCE_MILLIS = 350;
+
+  private Pulse() {}
+
+  /**
+   * After so long a silence, a node or a loop counts as dead.
+   *
+   * <p>The property lets a test that plans no election outlast a stall of its machine, and so
+   * spares it a lost grant. It is off because it delays, by as much, the replacement of a leader
+   * that has frozen. See journal/bugs/F6-an-unplanned-election-fails-tests.md.
+   */
+  static int silenceMillis() {
+    return SILENCE_MILLIS + Integer.getInteger("fencepost.stall.patience.ms", 0);
+  }
+}
