@@ -61,7 +61,7 @@ public final class RaftReplica {
     follower = new Follower(store, guard);
     replay = new Replay(store);
     store.save(stored.state());
-    if (store.isTombstone()) {
+    if (stored.isTombstoneOf(self)) {
       role = Role.REMOVED;
       guard.note();
     } else if (start == Start.TRUSTED && stored.state().loss() == null) {
@@ -109,11 +109,14 @@ public final class RaftReplica {
   /**
    * The files of what {@link #replayed} described are synced, so the log may let go of its entries.
    * A leader keeps those since the previous snapshot that a follower still needs.
+   *
+   * @param keepsTail whether to keep all since the previous snapshot, for a peer that is away
    */
-  public void snapshotSaved(Snapshot snapshot) {
+  public void snapshotSaved(Snapshot snapshot, boolean keepsTail) {
     if (snapshot.index() >= store.snapshotIndex() && snapshot.index() <= replay.index()) {
       long needed = leader == null ? Long.MAX_VALUE : leader.lowestAlive(Progress::matchIndex);
-      store.compact(snapshot, Math.max(store.snapshotIndex(), Math.min(needed, snapshot.index())));
+      long baseIndex = keepsTail ? 0 : Math.min(needed, snapshot.index());
+      store.compact(snapshot, Math.max(store.snapshotIndex(), baseIndex));
     }
   }
 

@@ -82,10 +82,6 @@ final class Store {
     return state.snapshot() == null ? Configuration.NONE : state.snapshot().configuration();
   }
 
-  boolean isTombstone() {
-    return last().index() == 0 && settled().index() > 0 && !settled().members().lists(self);
-  }
-
   void save(ReplicaState next) {
     checkState(next.term() >= term(), "term %s would fall to %s", term(), next.term());
     state = next.withLastIndex(last().index());

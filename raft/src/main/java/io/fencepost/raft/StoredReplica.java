@@ -29,6 +29,11 @@ public record StoredReplica(
     return termEnds.isEmpty() ? state.base() : termEnds.get(termEnds.size() - 1);
   }
 
+  public boolean isTombstoneOf(NodeId self) {
+    Configuration settled = state.settled();
+    return last().index() == 0 && settled.index() > 0 && !settled.members().lists(self);
+  }
+
   /** The same replica, if its disk is an old copy. */
   public StoredReplica behind(Note note) {
     return new StoredReplica(state.behind(note), termEnds, configurations);

@@ -69,7 +69,7 @@ final class Actor implements RaftHost {
   void takeSnapshot() {
     Snapshot snapshot = replica.replayed();
     stage.snapshots.put(snapshot, List.copyOf(replayed));
-    replica.snapshotSaved(snapshot);
+    replica.snapshotSaved(snapshot, /* keepsTail= */ false);
   }
 
   int recordsStored() {

@@ -101,7 +101,7 @@ public final class Host implements RaftHost {
         timeline.delay(5 * site.conditions.syncMicros()),
         () -> {
           machine.keep(history, snapshot, image);
-          replica.snapshotSaved(snapshot);
+          replica.snapshotSaved(snapshot, /* keepsTail= */ snapshot.index() % 3 == 0);
         });
   }
 
