@@ -1,7 +1,11 @@
 package io.fencepost.node.charter;
 
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Origin;
+import io.fencepost.protocol.PlacementStep;
+import io.fencepost.protocol.ShardLayout;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Which history each group has by a charter. Replicas of different histories exchange nothing.
@@ -12,9 +16,31 @@ import java.util.List;
 public final class Histories {
   private Histories() {}
 
-  /** The history that a replica of that group should be of. */
+  /** The history that a replica of that group should be of. For an unknown group it is a guess. */
   public static long of(Charter charter, int group) {
-    return lastOverride(charter);
+    return layoutOrParents(charter, group)
+        .filter(ShardLayout::hasHistory)
+        .map(ShardLayout::getHistory)
+        .orElseGet(() -> lastOverride(charter));
+  }
+
+  /** Whether a replica of that history may take part. The charter may not know its group yet. */
+  public static boolean admits(Charter charter, int group, long history) {
+    return layoutOrParents(charter, group).isPresent()
+        ? history == of(charter, group)
+        : !Charters.hasForgotten(charter, group);
+  }
+
+  /** Empty unless the last override began the group's history. */
+  public static Optional<Origin> originOf(Charter charter, int group) {
+    return charter.getOriginsList().stream().filter(it -> it.getGroup() == group).findAny();
+  }
+
+  /** Whether one of two charters of a cluster comes after the other. Neither need. */
+  public static boolean follows(Charter later, Charter earlier) {
+    return !conflict(later, earlier)
+        && later.getOverridesCount() >= earlier.getOverridesCount()
+        && later.getVersion() > earlier.getVersion();
   }
 
   /** 0 if there has been none. */
@@ -30,5 +56,18 @@ public final class Histories {
 
   public static boolean conflict(Charter one, Charter other) {
     return conflict(one.getOverridesList(), other.getOverridesList());
+  }
+
+  /** A child is of the history in which it was split off. */
+  private static Optional<ShardLayout> layoutOrParents(Charter charter, int group) {
+    int listed =
+        charter.getStepsList().stream()
+            .filter(step -> step.hasSplit() && step.getSplit().getChild() == group)
+            .mapToInt(PlacementStep::getShard)
+            .findAny()
+            .orElse(group);
+    return listed == Charters.PLACEMENT_GROUP
+        ? Optional.of(charter.getPlacement())
+        : charter.getShardsList().stream().filter(it -> it.getId() == listed).findAny();
   }
 }

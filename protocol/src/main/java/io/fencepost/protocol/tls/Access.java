@@ -71,6 +71,8 @@ public final class Access {
         REPLICATION,
         "/fencepost.v1.Admin/Share",
         "/fencepost.v1.Admin/Reshape",
+        "/fencepost.v1.Admin/BeginHistory",
+        "/fencepost.v1.Admin/Seal",
         "/fencepost.v1.Merge/Call");
   }
 
