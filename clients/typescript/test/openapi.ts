@@ -58,6 +58,8 @@ describe("the OpenAPI document", () => {
     await expect(200, () =>
       ask("patch", { key, headers, body: { parts: { billing: operations } } }),
     );
+    const events = [{ database: "billing", type: "charge", value: null }];
+    await expect(200, () => ask("patch", { key, body: { events } }));
     await expect(200, () => ask("get", { key }));
     await expect(200, underGrant(commit));
     for (const id of ["renew", "release"]) {
@@ -100,6 +102,10 @@ describe("the OpenAPI document", () => {
         { parts: { billing: [{ op: "burn", path: "" }] } },
         { parts: { billing: [{ op: "add", path: "/a" }] } },
         { ...patch, other: 1 },
+        { events: [] },
+        { events: [{ database: "billing", type: "charge" }] },
+        { events: [{ database: "billing", type: "a b", value: 1 }] },
+        { events: [{ database: "billing", type: "charge", value: 1, other: 1 }] },
       ],
     };
     for (const [id, bodies] of Object.entries(invalid)) {

@@ -49,13 +49,17 @@ final class SimulateCommand implements Callable<Integer> {
 
   // Each of these switches tries other code, and has no measured gain. They are off so that a seed
   // alone replays the plain run. Give --grow after a change to splits or moves, --lock-first after
-  // one to grants, and --trace, which prints much, to follow a seed that failed. See
+  // one to grants, --events after one to events, and --trace, which prints much, to follow a seed
+  // that failed. See
   // journal/simulator.md.
   @Option(names = "--grow", description = "Also split shards and move their replicas.")
   boolean grow;
 
   @Option(names = "--lock-first", description = "No caller works ahead.")
   boolean lockFirst;
+
+  @Option(names = "--events", description = "Many updates carry events.")
+  boolean events;
 
   @Option(names = "--trace", description = "Print everything that happens.")
   boolean trace;
@@ -71,7 +75,7 @@ final class SimulateCommand implements Callable<Integer> {
     }
     PrintWriter out = command.commandLine().getOut();
     long startNanos = System.nanoTime();
-    Simulation.Mode mode = new Simulation.Mode(subject, grow, !lockFirst);
+    Simulation.Mode mode = new Simulation.Mode(subject, grow, !lockFirst, events);
     Campaign campaign = new Campaign(seed == null ? 1 : seed, count, mode);
     Optional<Campaign.Finding> finding =
         trace

@@ -6,8 +6,10 @@ import static io.fencepost.cli.TestCluster.patients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencepost.client.Change;
 import io.fencepost.client.Fencepost;
 import io.fencepost.client.Options;
+import io.fencepost.client.RefusedException;
 import io.fencepost.core.state.Formats;
 import io.fencepost.harness.audit.Audit;
 import io.fencepost.harness.audit.Writers;
@@ -74,12 +76,14 @@ class RollingUpgradeTest {
         besideOldNodes.accept("node-2, node-3");
         upgrade("node-2", writers);
         besideOldNodes.accept("node-3");
+        assertEventsAreRefusedWhole(client);
         assertThat(status().warnings()).anyMatch(it -> it.contains("Upgrade and start node-3,"));
         upgrade("node-3", writers);
         eventually().until(() -> status().format() == Formats.NEWEST);
 
         assertThat(status().warnings()).noneMatch(it -> it.contains("upgrade"));
         assertThat(keyedPatch()).isEqualTo(version);
+        client.update("charged", record -> Change.event("records", "charge", "1"));
         assertThat(status().shards())
             .anyMatch(it -> it.receipts() != null && it.receipts().keyedBytes() > 0);
         assertThatADeadOrDowngradedNodeBlocksNothing();
@@ -111,6 +115,32 @@ class RollingUpgradeTest {
           .hasMessageContaining(advice);
     }
     assertThat(cluster.nodes()).allMatch(node -> cluster.isAlive(node.name()));
+  }
+
+  /** By old leaders and new ones, whichever node is asked. */
+  private void assertEventsAreRefusedWhole(Fencepost client) {
+    Change charge = Change.put("records", "1").event("records", "charge", "1");
+    String patch =
+        """
+        {"parts": {"records": [{"op": "increment", "path": "/n", "value": 1}]},
+         "events": [{"database": "records", "type": "charge", "value": 1}]}
+        """;
+    for (int i = 0; i < 12; i++) {
+      String entity = "charged-" + i;
+      assertThatThrownBy(() -> client.update(entity, record -> charge))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("INVALID");
+      cluster
+          .nodes()
+          .forEach(
+              node ->
+                  assertThat(
+                          new HttpNode(node)
+                              .send("PATCH", "/v1/entities/" + entity, patch)
+                              .status())
+                      .isNotEqualTo(200));
+      assertThat(client.get(entity).version()).isZero();
+    }
   }
 
   private void assertThatADeadOrDowngradedNodeBlocksNothing() throws Exception {

@@ -109,7 +109,9 @@ final class SeededTables implements Databases {
       return answer.setVerdict(Verdict.UNADOPTED).build();
     }
     applied.add(new Applied(database, held, write));
-    put(database, write.getEntity(), write.getToken(), write.getValue().toStringUtf8());
+    ByteString value =
+        write.getKind() == Write.Kind.TOKEN_ONLY ? held.getValue() : write.getValue();
+    put(database, write.getEntity(), write.getToken(), value.toStringUtf8());
     return answer.setVerdict(Verdict.APPLIED).setToken(write.getToken()).build();
   }
 }

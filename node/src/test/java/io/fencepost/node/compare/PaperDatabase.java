@@ -6,6 +6,7 @@ import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.FenceRule;
+import io.fencepost.targets.StampedTarget;
 import io.fencepost.targets.Target;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +77,7 @@ final class PaperDatabase implements Target {
     if (write.getKind() == Write.Kind.RESTORE) {
       beforeRestore.run();
     }
-    if (refusesUpdates && write.getKind() == Write.Kind.UPDATE) {
+    if (refusesUpdates && StampedTarget.hasUpdates(List.of(write))) {
       throw new IllegalStateException("It is down");
     }
     HeldRow row = row(write.getEntity());
@@ -91,7 +92,11 @@ final class PaperDatabase implements Target {
       history.add(write);
       rows.put(
           write.getEntity(),
-          row.toBuilder().setToken(write.getToken()).setValue(write.getValue()).build());
+          row.toBuilder()
+              .setToken(write.getToken())
+              .setValue(
+                  write.getKind() == Write.Kind.TOKEN_ONLY ? row.getValue() : write.getValue())
+              .build());
       restores += write.getKind() == Write.Kind.RESTORE ? 1 : 0;
     }
     return answer;

@@ -159,7 +159,7 @@ class RepairTest {
     return run.saved.get(entity).stream().skip(before).toList();
   }
 
-  private static ComparedEntity reconcile(Run run, Step step, String entity, Reason reason) {
+  static ComparedEntity reconcile(Run run, Step step, String entity, Reason reason) {
     ReconcileRequest request =
         ReconcileRequest.newBuilder()
             .setDatabase(DATABASE)
@@ -170,7 +170,7 @@ class RepairTest {
     return ask(run, KeyHash.of(entity), it -> it.reconcile(request)).getEntities(0);
   }
 
-  private static List<Loss> losses(Run run) {
+  static List<Loss> losses(Run run) {
     List<Loss> losses = new ArrayList<>();
     for (long hash = 0; hash < KeyHash.SPACE; ) {
       ListLossesRequest request =
@@ -182,13 +182,13 @@ class RepairTest {
     return losses;
   }
 
-  private static <T> T ask(Run run, long hash, Function<Comparer, CompletableFuture<T>> call) {
+  static <T> T ask(Run run, long hash, Function<Comparer, CompletableFuture<T>> call) {
     CompletableFuture<T> answer = call.apply(run.shards.comparerFor(hash));
     run.until(answer::isDone);
     return answer.join();
   }
 
-  private static boolean isListed(String entity, long token, List<Loss> losses) {
+  static boolean isListed(String entity, long token, List<Loss> losses) {
     return losses.stream()
         .anyMatch(
             it ->

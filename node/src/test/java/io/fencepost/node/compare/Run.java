@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Shards under updates, deletions, elections and splits, all from one seed. */
 final class Run {
@@ -32,9 +33,15 @@ final class Run {
   /** The tokens of each entity's acknowledged updates. */
   final SetMultimap<String, Long> saved = TreeMultimap.create();
 
+  /** Of those, the ones with an event. */
+  final SetMultimap<String, Long> savedEvents = TreeMultimap.create();
+
   final Random random;
   final PaperShards shards;
   boolean busy = true;
+
+  /** Whether most updates carry an event, whose value is their token, and some have no part. */
+  boolean withEvents;
 
   Run(int seed) {
     random = new Random(seed);
@@ -95,21 +102,41 @@ final class Run {
   }
 
   void update(String entity) {
-    Part.Builder part = Part.newBuilder().setDatabase(DATABASE);
-    part.setValue(random.nextInt(4) == 0 ? ByteString.EMPTY : json(random.nextInt(1_000)));
-    Commit.Builder commit = Commit.newBuilder().addUpdates(Update.newBuilder().addParts(part));
+    ByteString value = random.nextInt(4) == 0 ? ByteString.EMPTY : json(random.nextInt(1_000));
+    boolean hasEvent = withEvents && random.nextInt(4) > 0;
+    update(entity, hasEvent && random.nextBoolean() ? null : value, hasEvent);
+  }
+
+  void update(String entity, @Nullable ByteString value, boolean hasEvent) {
     shards.send(
         request(entity).setLock(Lock.newBuilder().setLeaseMs(300).setWaitMs(100)),
         answer -> {
           if (answer.hasGranted()) {
-            commit.setToken(answer.getGranted().getToken());
-            shards.send(
-                request(entity).setCommit(commit),
-                outcome -> {
-                  if (outcome.hasSaved()) {
-                    saved.put(entity, commit.getToken());
-                  }
-                });
+            commit(entity, answer.getGranted().getToken(), value, hasEvent);
+          }
+        });
+  }
+
+  void commit(String entity, long token, @Nullable ByteString value, boolean hasEvent) {
+    Update.Builder update = Update.newBuilder();
+    if (value != null) {
+      update.addPartsBuilder().setDatabase(DATABASE).setValue(value);
+    }
+    if (hasEvent) {
+      update
+          .addEventsBuilder()
+          .setDatabase(DATABASE)
+          .setType("charge")
+          .setValue(ByteString.copyFromUtf8(Long.toString(token)));
+    }
+    shards.send(
+        request(entity).setCommit(Commit.newBuilder().setToken(token).addUpdates(update)),
+        outcome -> {
+          if (outcome.hasSaved()) {
+            saved.put(entity, token);
+            if (hasEvent) {
+              savedEvents.put(entity, token);
+            }
           }
         });
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.EntityRecord;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Lock;
@@ -14,6 +15,7 @@ import io.fencepost.protocol.Renew;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Update;
 import io.fencepost.protocol.WriteId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ final class Client {
   private final Cluster cluster;
   private final Scenario scenario;
   private final boolean worksAhead;
+  private final boolean hasEvents;
   private final World world;
   private final Network network;
   private final Map<String, EntityRecord> lastSeen = new HashMap<>();
@@ -33,8 +36,9 @@ final class Client {
   private boolean stopping;
   private boolean busy;
 
-  Client(int number, Cluster cluster, Scenario scenario, boolean worksAhead) {
-    this.worksAhead = worksAhead;
+  Client(int number, Cluster cluster, Scenario scenario, Simulation.Mode mode) {
+    worksAhead = mode.ahead();
+    hasEvents = mode.events();
     this.number = number;
     this.cluster = cluster;
     this.scenario = scenario;
@@ -148,8 +152,8 @@ final class Client {
   private void commit(String entity, Granted grant) {
     Commit.Builder commit = Commit.newBuilder().setToken(grant.getToken());
     for (long left = world.between(1, Math.min(grant.getTokens(), 4)); left > 0; left--) {
-      Update.Builder update = commit.addUpdatesBuilder();
-      for (String database : someDatabases()) {
+      Update.Builder update = commit.addUpdatesBuilder().addAllEvents(someEvents());
+      for (String database : databasesBeside(update.getEventsList())) {
         ByteString value = Values.part(world.between(0, 1_000_000), scenario.paddingBytes());
         update
             .addPartsBuilder()
@@ -174,7 +178,8 @@ final class Client {
     Map<String, ByteString> parts = EntityHistory.byDatabase(seen.getPartsList());
     Patch.Builder patch =
         Patch.newBuilder().setWaitMs(waitMillis()).setReturnParts(world.chance(0.3));
-    for (String database : someDatabases()) {
+    patch.addAllEvents(someEvents());
+    for (String database : databasesBeside(patch.getEventsList())) {
       long count = Values.countOf(parts.getOrDefault(database, ByteString.EMPTY));
       long by = world.between(1, 9);
       ByteString value = world.chance(0.05) ? Values.incrementIf(count, by) : Values.increment(by);
@@ -215,9 +220,18 @@ final class Client {
       return;
     }
     if (saved && write.hasCommit() && world.chance(0.2)) {
-      write.getCommitBuilder().getUpdatesBuilder(0).getPartsBuilder(0).setValue(Values.part(-1, 0));
+      Update.Builder update = write.getCommitBuilder().getUpdatesBuilder(0);
+      if (update.getEventsCount() > 0) {
+        update.getEventsBuilder(0).setValue(Values.part(-1, 0));
+      } else {
+        update.getPartsBuilder(0).setValue(Values.part(-1, 0));
+      }
     } else if (saved && write.getPatch().hasWriteId() && world.chance(0.2)) {
-      write.getPatchBuilder().getPartsBuilder(0).setValue(Values.increment(100));
+      if (write.getPatch().getEventsCount() > 0) {
+        write.getPatchBuilder().getEventsBuilder(0).setType("other");
+      } else {
+        write.getPatchBuilder().getPartsBuilder(0).setValue(Values.increment(100));
+      }
     }
     long micros = world.chance(0.5) ? world.between(0, 8 * World.SECOND) : world.delay(50_000);
     network.sendStray(write, micros);
@@ -225,6 +239,23 @@ final class Client {
 
   private int waitMillis() {
     return world.oneOf(0, 5, 100, 500, 500, 500);
+  }
+
+  private List<Event> someEvents() {
+    List<Event> events = new ArrayList<>();
+    while (hasEvents && world.chance(0.55)) {
+      events.add(
+          Event.newBuilder()
+              .setDatabase(world.pick(scenario.databases()))
+              .setType(world.pick(List.of("order", "charge")))
+              .setValue(Values.part(world.between(0, 1_000_000), 0))
+              .build());
+    }
+    return events;
+  }
+
+  private List<String> databasesBeside(List<Event> events) {
+    return !events.isEmpty() && world.chance(0.4) ? List.of() : someDatabases();
   }
 
   private List<String> someDatabases() {

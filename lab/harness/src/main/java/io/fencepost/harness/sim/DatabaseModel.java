@@ -279,15 +279,18 @@ final class DatabaseModel {
     if (lockedRows.block(write)) {
       return lockedRows.verdictOn(write);
     }
-    if (picky
-        && write.getKind() == Write.Kind.UPDATE
-        && Values.countOf(write.getValue()) % 7 == 3) {
+    if (picky && isDistasteful(write)) {
       rejected.add(write.getToken());
       return Answer.Verdict.REJECTED;
     }
     tokens.put(write.getEntity(), write.getToken());
     expected.applied(write, tamperedWith.contains(write.getEntity()));
     return Answer.Verdict.APPLIED;
+  }
+
+  private static boolean isDistasteful(Write write) {
+    return write.getKind() == Write.Kind.UPDATE && Values.countOf(write.getValue()) % 7 == 3
+        || write.getEventsList().stream().anyMatch(it -> Values.countOf(it.getValue()) % 7 == 3);
   }
 
   private void setToken(String entity, long token) {

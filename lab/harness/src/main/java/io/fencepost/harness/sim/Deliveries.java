@@ -1,8 +1,8 @@
 package io.fencepost.harness.sim;
 
-import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ final class Deliveries {
   }
 
   /** The update is in the log's last entry, which brought the log to that size. */
-  void add(String entity, long token, ByteString value, int logSize, long logMillis) {
+  void add(String entity, long token, StepPart part, int logSize, long logMillis) {
     Chain chain = chains.computeIfAbsent(entity, first -> new Chain());
     Write write =
         Write.newBuilder()
@@ -55,11 +55,13 @@ final class Deliveries {
             .setToken(token)
             .setPrevious(chain.tokenAfter(chain.tokens.size()))
             .setFirst(!chain.hasValue)
-            .setValue(value)
+            .setValue(part.getValue())
+            .setKind(part.getKeepsValue() ? Write.Kind.TOKEN_ONLY : Write.Kind.UPDATE)
+            .addAllEvents(part.getEventsList())
             .build();
     Due due = new Due(write, chain, chain.tokens.size(), logSize, logMillis);
     chain.tokens.add(token);
-    chain.hasValue = !value.isEmpty();
+    chain.hasValue = part.getKeepsValue() ? chain.hasValue : !part.getValue().isEmpty();
     byName.put(new Name(entity, token), due);
     inLogOrder.add(due);
   }
@@ -72,7 +74,11 @@ final class Deliveries {
             .build()
             .equals(
                 givenUp
-                    ? due.toBuilder().clearValue().setKind(Write.Kind.TOKEN_ONLY).build()
+                    ? due.toBuilder()
+                        .clearValue()
+                        .clearEvents()
+                        .setKind(Write.Kind.TOKEN_ONLY)
+                        .build()
                     : due),
         "%s was offered update %d with the wrong value or predecessor",
         database,

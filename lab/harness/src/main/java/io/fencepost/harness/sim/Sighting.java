@@ -56,7 +56,13 @@ public enum Sighting {
   SPLIT,
   SPLIT_WITH_PARKED_CHAINS,
   SPLIT_WITH_BACKLOG_TO_SHED,
-  REPLICA_MOVED;
+  REPLICA_MOVED,
+  EVENTS_ALONE,
+  EVENTS_WITH_A_PART;
+
+  public boolean needsEvents() {
+    return name().startsWith("EVENTS");
+  }
 
   public boolean needsPreviews() {
     return name().startsWith("PREVIEW") || this == COMMITS_SHARED_A_TURN;

@@ -40,12 +40,17 @@ public final class Simulation {
    *
    * @param growing whether shards also split and their replicas move
    * @param ahead whether most callers offer to work ahead
+   * @param events whether many updates carry events
    */
-  public record Mode(Subject subject, boolean growing, boolean ahead) {
+  public record Mode(Subject subject, boolean growing, boolean ahead, boolean events) {
     static final Mode BOTH = new Mode(Subject.BOTH, false, true);
     public static final Mode RAFT = new Mode(Subject.RAFT, false, true);
     static final Mode LOCK_FIRST = new Mode(false, false);
     static final Mode LOCK_FIRST_AND_GROWING = new Mode(true, false);
+
+    public Mode(Subject subject, boolean growing, boolean ahead) {
+      this(subject, growing, ahead, false);
+    }
 
     public Mode(boolean growing, boolean ahead) {
       this(Subject.CORE, growing, ahead);
@@ -64,7 +69,10 @@ public final class Simulation {
     }
 
     String options() {
-      return subject.option + (growing ? " --grow" : "") + (ahead ? "" : " --lock-first");
+      return subject.option
+          + (growing ? " --grow" : "")
+          + (ahead ? "" : " --lock-first")
+          + (events ? " --events" : "");
     }
   }
 
@@ -105,7 +113,7 @@ public final class Simulation {
         mode.growing() ? Optional.of(new Growth(cluster, scenario)) : Optional.empty();
     List<Client> clients =
         IntStream.rangeClosed(1, scenario.clients())
-            .mapToObj(number -> new Client(number, cluster, scenario, mode.ahead()))
+            .mapToObj(number -> new Client(number, cluster, scenario, mode))
             .toList();
     if (seed % SEEDS_FOR_ONE_CLERK == 2) {
       new Clerk(cluster, scenario);

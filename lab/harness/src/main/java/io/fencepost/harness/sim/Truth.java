@@ -5,6 +5,7 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Commit;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Intent;
@@ -15,6 +16,7 @@ import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Saved;
@@ -22,6 +24,7 @@ import io.fencepost.protocol.Step;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.Update;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -191,7 +194,12 @@ final class Truth {
     Rule.TOKENS.require(commit.getUpdatesCount() <= grant.getTokens(), "a turn overran its tokens");
     long token = commit.getToken();
     for (Update update : commit.getUpdatesList()) {
-      save(entity, token++, EntityHistory.byDatabase(update.getPartsList()), steps);
+      save(
+          entity,
+          token++,
+          EntityHistory.byDatabase(update.getPartsList()),
+          update.getEventsList(),
+          steps);
     }
     Rule.OUTCOMES.require(receipt.getSaved().getVersion() == token - 1, "a receipt is wrong");
     sawIf(commit.getUpdatesCount() > 1, Sighting.SHARED_TURN);
@@ -216,7 +224,7 @@ final class Truth {
     }
     Saved saved = receipt.getSaved();
     tokens.use(saved.getVersion(), 1);
-    save(entity, saved.getVersion(), result, steps);
+    save(entity, saved.getVersion(), result, patch.getEventsList(), steps);
     Rule.OUTCOMES.require(
         EntityHistory.byDatabase(saved.getPartsList())
             .equals(patch.getReturnParts() ? result : Map.of()),
@@ -240,7 +248,11 @@ final class Truth {
   }
 
   private void save(
-      String entity, long token, Map<String, ByteString> changes, ArrayDeque<Step> steps) {
+      String entity,
+      long token,
+      Map<String, ByteString> changes,
+      List<Event> events,
+      ArrayDeque<Step> steps) {
     EntityHistory history = entity(entity);
     Rule.ORDER.require(token > history.version(), "%d is saved over a newer token", token);
     Rule.LOCKS.require(
@@ -251,17 +263,39 @@ final class Truth {
         token);
     Step step = steps.isEmpty() ? Step.getDefaultInstance() : steps.remove();
     Map<String, ByteString> logged = new HashMap<>();
+    Map<String, List<QueuedEvent>> loggedEvents = new HashMap<>();
     for (StepPart part : step.getPartsList()) {
       DatabaseModel database = databases.get(part.getDatabase() - 1);
-      logged.put(database.name(), part.getValue());
-      database.expected.add(entity, token, part.getValue(), logSize, logMillis);
+      if (!part.getKeepsValue()) {
+        logged.put(database.name(), part.getValue());
+      }
+      if (part.getKeepsValue() || part.getEventsCount() > 0) {
+        world.saw(part.getKeepsValue() ? Sighting.EVENTS_ALONE : Sighting.EVENTS_WITH_A_PART);
+        loggedEvents.put(database.name(), part.getEventsList());
+      }
+      database.expected.add(entity, token, part, logSize, logMillis);
     }
+    Rule.DURABLE.require(
+        loggedEvents.equals(byDatabase(events)),
+        "update %d has other events than its caller sent",
+        token);
     Rule.DURABLE.require(
         step.getToken() == token && logged.equals(changes),
         "update %d is not what its caller asked for",
         token);
     history.update(token, changes);
     world.saw(Sighting.UPDATE_SAVED);
+  }
+
+  private static Map<String, List<QueuedEvent>> byDatabase(List<Event> events) {
+    Map<String, List<QueuedEvent>> queued = new HashMap<>();
+    for (Event event : events) {
+      queued
+          .computeIfAbsent(event.getDatabase(), first -> new ArrayList<>())
+          .add(
+              QueuedEvent.newBuilder().setType(event.getType()).setValue(event.getValue()).build());
+    }
+    return queued;
   }
 
   private void take(Progress progress) {

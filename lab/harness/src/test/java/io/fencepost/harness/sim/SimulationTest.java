@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
   private static final int SEEDS = 8_000;
   private static final int GROWING_SEEDS = 3_000;
+  private static final int EVENT_SEEDS = 1_500;
 
   @Test
   void noSeedBreaksARuleAndEveryRareThingHappens() throws InterruptedException {
@@ -21,7 +22,10 @@ class SimulationTest {
     assertThat(Sighting.values())
         .allMatch(
             sighting ->
-                sighting.needsGrowth() || sighting.needsPreviews() || tally.runs(sighting) > 0);
+                sighting.needsGrowth()
+                    || sighting.needsPreviews()
+                    || sighting.needsEvents()
+                    || tally.runs(sighting) > 0);
   }
 
   @Test
@@ -40,6 +44,16 @@ class SimulationTest {
 
     assertThat(Sighting.values())
         .filteredOn(Sighting::needsPreviews)
+        .allMatch(sighting -> tally.runs(sighting) > 0);
+  }
+
+  @Test
+  void norDoesAnyWithEvents() throws InterruptedException {
+    Tally tally =
+        run(new Campaign(1, EVENT_SEEDS, new Mode(Simulation.Subject.CORE, true, true, true)));
+
+    assertThat(Sighting.values())
+        .filteredOn(Sighting::needsEvents)
         .allMatch(sighting -> tally.runs(sighting) > 0);
   }
 

@@ -1,0 +1,182 @@
+package io.fencepost.node.compare;
+
+import static io.fencepost.node.compare.PaperShards.DATABASE;
+import static io.fencepost.node.compare.RepairTest.ask;
+import static io.fencepost.node.compare.RepairTest.isListed;
+import static io.fencepost.node.compare.RepairTest.losses;
+import static io.fencepost.node.compare.RepairTest.reconcile;
+import static io.fencepost.node.compare.Run.ENTITIES;
+import static io.fencepost.node.compare.Run.json;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.Decision;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Lock;
+import io.fencepost.protocol.Loss;
+import io.fencepost.protocol.ParkedChain.Reason;
+import io.fencepost.protocol.ReconcileRequest;
+import io.fencepost.protocol.ReconcileRequest.Step;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** No later state stands for an event, so no repair goes past one without running or listing it. */
+class EventRepairTest {
+  private static final String ENTITY = ENTITIES.get(0);
+
+  static IntStream seeds() {
+    return ComparerTest.seeds();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void rivalResyncsRunEveryQueuedEventOnceAndListThoseThatTheDatabaseLost(int seed) {
+    Run run = new Run(seed);
+    run.withEvents = true;
+    PaperDatabase database = run.shards.database;
+    Map<String, HeldRow> backup = seed % 2 == 0 ? Map.copyOf(database.rows) : Map.of();
+    run.pass(1_000);
+    List<Write> undone = List.copyOf(database.history);
+    database.history.clear();
+    database.rows.clear();
+    database.rows.putAll(backup);
+    run.pass(seed % 4 < 2 ? 100 : 4_000);
+
+    Sweep rival = new Sweep(run, /* restore= */ true);
+    run.sweep(/* restore= */ true);
+    run.until(rival::isDone);
+    run.drain();
+
+    List<Loss> losses = losses(run);
+    for (String entity : ENTITIES) {
+      List<Long> arrived = eventsOf(entity, database.history);
+      List<Long> missing = new ArrayList<>(run.savedEvents.get(entity));
+      missing.removeAll(arrived);
+      assertThat(arrived).isSorted().doesNotHaveDuplicates();
+      assertThat(missing).as("Events that were dropped").isSubsetOf(eventsOf(entity, undone));
+      assertThat(missing).allMatch(it -> isListed(entity, it, losses));
+      assertThat(database.row(entity).getValue()).isEqualTo(run.partOf(entity));
+    }
+    assertThat(losses).extracting(Loss::getCause).containsOnly(Loss.Cause.WENT_BACK);
+    assertThat(run.sweep(/* restore= */ false)).containsOnly(Standing.IN_STEP);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void passingOverStopsAtAPartWhoseUpdateHasEvents(int seed) {
+    Run run = quiet(seed);
+    PaperDatabase database = run.shards.database;
+    database.rows.remove(ENTITY);
+    long passed = update(run, json(1), false);
+    long alone = update(run, null, true);
+    long withPart = update(run, json(2), true);
+    long last = update(run, json(3), false);
+
+    reconcile(run, Step.PASS_OVER, ENTITY, Reason.DATABASE_BEHIND);
+    run.drain();
+
+    assertThat(database.history).extracting(Write::getToken).containsExactly(withPart, last);
+    assertThat(eventsOf(ENTITY, database.history)).containsExactly(alone, withPart);
+    assertPassedOver(run, 1, passed, 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aDecisionRunsTheEventsAboveTheDatabasesTokenAndListsThoseBelow(int seed) {
+    Run run = quiet(seed);
+    PaperDatabase database = run.shards.database;
+    database.refusesUpdates = true;
+    update(run, null, true);
+    long foreign = run.lapsedToken(ENTITY);
+    long withPart = update(run, json(2), true);
+    long alone = update(run, null, true);
+    database.rows.put(ENTITY, database.row(ENTITY).toBuilder().setToken(foreign).build());
+    database.refusesUpdates = false;
+
+    decide(run, json(9));
+    reconcile(run, Step.FINISH, ENTITY, Reason.DATABASE_AHEAD);
+    reconcile(run, Step.FINISH, ENTITY, Reason.DATABASE_AHEAD);
+    run.drain();
+
+    assertThat(database.history).extracting(Write::getValue).containsExactly(json(9));
+    assertThat(eventsOf(ENTITY, database.history))
+        .as("Events before a decision")
+        .containsExactly(withPart, alone);
+    assertPassedOver(run, 2, withPart, 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aBridgeBeginsWithTheOldestUpdateThoughItHasOnlyEvents(int seed) {
+    Run run = quiet(seed);
+    PaperDatabase database = run.shards.database;
+    database.rows.put(
+        ENTITY, database.row(ENTITY).toBuilder().setToken(run.lapsedToken(ENTITY)).build());
+    List<Long> queued = List.of(update(run, null, true), update(run, json(2), true));
+
+    reconcile(run, Step.BRIDGE, ENTITY, Reason.DATABASE_AHEAD);
+    run.drain();
+
+    assertThat(eventsOf(ENTITY, database.history)).isEqualTo(queued);
+    assertThat(losses(run)).isEmpty();
+  }
+
+  private static Run quiet(int seed) {
+    Run run = new Run(seed);
+    run.drain();
+    run.shards.database.history.clear();
+    return run;
+  }
+
+  private static long update(Run run, @Nullable ByteString value, boolean hasEvent) {
+    int before = run.saved.get(ENTITY).size();
+    while (run.saved.get(ENTITY).size() == before) {
+      run.update(ENTITY, value, hasEvent);
+      run.pass(1_000);
+    }
+    return List.copyOf(run.saved.get(ENTITY)).get(before);
+  }
+
+  private static void decide(Run run, ByteString value) {
+    List<Response> answers = new ArrayList<>();
+    run.shards.send(
+        Run.request(ENTITY).setLock(Lock.newBuilder().setLeaseMs(60_000)), answers::add);
+    run.until(() -> !answers.isEmpty());
+    long token = answers.get(0).getGranted().getToken();
+    ReconcileRequest prepare =
+        ReconcileRequest.newBuilder()
+            .setDatabase(DATABASE)
+            .setStep(Step.PREPARE)
+            .addEntities(Decision.newBuilder().setEntity(ENTITY).setToken(token))
+            .addReasons(Reason.DATABASE_AHEAD)
+            .build();
+    ask(run, KeyHash.of(ENTITY), it -> it.reconcile(prepare));
+    run.commit(ENTITY, token, value, false);
+    run.until(() -> run.saved.containsEntry(ENTITY, token));
+  }
+
+  private static void assertPassedOver(Run run, long updates, long through, long events) {
+    assertThat(losses(run))
+        .filteredOn(it -> it.getCause() == Loss.Cause.PASSED_OVER)
+        .extracting(Loss::getUpdates, Loss::getThrough, Loss::getEvents)
+        .containsExactly(tuple(updates, through, events));
+  }
+
+  private static List<Long> eventsOf(String entity, List<Write> history) {
+    return history.stream()
+        .filter(write -> write.getEntity().equals(entity))
+        .flatMap(write -> write.getEventsList().stream())
+        .map(event -> Long.valueOf(event.getValue().toStringUtf8()))
+        .toList();
+  }
+}
