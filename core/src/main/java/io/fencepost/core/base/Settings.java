@@ -26,6 +26,8 @@ import io.fencepost.protocol.Limits;
  * @param receiptBudgetBytes what one shard's receipts of idempotency keys may hold, and likewise
  *     its other receipts that hold parts; 0 takes a share of the disk
  * @param snapshotBytes how much log is written between two snapshots
+ * @param storeMemoryBytes what a node's records and tables may take outside the heap; 0 takes a
+ *     share of the machine
  * @param lockFirst whether callers who offer to work ahead get a grant all the same. No function
  *     then runs on a preview, and slow ones gain: their p99 was 114 to 161 ms against 173 to 189.
  *     It is off because the others lose: the peak's p99 was 33 to 44 ms against 20 to 33, and a
@@ -49,6 +51,7 @@ public record Settings(
     long backlogBudgetBytes,
     long receiptBudgetBytes,
     long snapshotBytes,
+    long storeMemoryBytes,
     boolean lockFirst) {
 
   public static final Settings DEFAULTS =
@@ -69,6 +72,7 @@ public record Settings(
           /* backlogBudgetBytes= */ 0,
           /* receiptBudgetBytes= */ 0,
           /* snapshotBytes= */ 64 << 20,
+          /* storeMemoryBytes= */ 0,
           /* lockFirst= */ false);
 
   public Settings {
@@ -89,6 +93,9 @@ public record Settings(
     atLeast(0, backlogBudgetBytes, "backlog_budget_bytes");
     atLeast(0, receiptBudgetBytes, "receipt_budget_bytes");
     atLeast(1, snapshotBytes, "snapshot_bytes");
+    if (storeMemoryBytes != 0) {
+      atLeast(32 << 20, storeMemoryBytes, "store_memory_bytes");
+    }
   }
 
   private static void atLeast(long least, long value, String name) {

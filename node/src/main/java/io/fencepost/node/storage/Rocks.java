@@ -11,11 +11,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -24,10 +22,14 @@ import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
-/** One open RocksDB with a shard's tables. It has no WAL of its own: the intent log is that. */
+/**
+ * One open RocksDB with a shard's tables. It has no WAL of its own: the intent log is that. No
+ * write to it stalls. It is the writer who must pause, while {@link Flushes} has no room.
+ */
 final class Rocks implements AutoCloseable {
   private static final byte[] LOG_INDEX = {'i'};
-  private static final long POLL_NANOS = 1_000_000;
+
+  final Flushes flushes;
 
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families;
@@ -36,31 +38,31 @@ final class Rocks implements AutoCloseable {
   private final CompactRangeOptions compacting =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
 
-  private Rocks(RocksDB db, List<ColumnFamilyHandle> families) {
+  private Rocks(RocksDB db, List<ColumnFamilyHandle> families, WriteBuffers buffers) {
+    flushes = new Flushes(db, families, buffers);
     this.db = db;
     this.families = families;
   }
 
-  static Rocks open(Path folder) {
+  static Rocks open(Path folder, Stores node) {
+    RocksOptions options = node.rocksOptions;
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try {
       return new Rocks(
-          RocksDB.open(RocksOptions.DATABASE, folder.toString(), RocksOptions.FAMILIES, families),
-          families);
+          RocksDB.open(options.database, folder.toString(), options.families, families),
+          families,
+          node.writeBuffers);
     } catch (RocksDBException e) {
       throw failure(e);
     }
   }
 
   /** The latest {@link #markLogIndex} that the folder's files hold. */
-  static long logIndexIn(Path folder) throws RocksDBException {
+  static long logIndexIn(Path folder, RocksOptions options) throws RocksDBException {
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try (RocksDB db =
         RocksDB.openReadOnly(
-            RocksOptions.GLANCE,
-            folder.toString(),
-            RocksOptions.FAMILIES.subList(0, 1),
-            families)) {
+            options.glance, folder.toString(), options.families.subList(0, 1), families)) {
       byte[] index = db.get(LOG_INDEX);
       families.forEach(ColumnFamilyHandle::close);
       return index == null ? 0 : Longs.fromByteArray(index);
@@ -89,34 +91,6 @@ final class Rocks implements AutoCloseable {
     }
   }
 
-  /** Sets aside all that has been written so far, to be flushed in the background. */
-  void beginFlush() {
-    try (FlushOptions options =
-        new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
-      db.flush(options, families);
-    } catch (RocksDBException e) {
-      throw failure(e);
-    }
-  }
-
-  void awaitFlush() throws RocksDBException {
-    while (isFlushing()) {
-      LockSupport.parkNanos(POLL_NANOS);
-    }
-  }
-
-  private boolean isFlushing() throws RocksDBException {
-    if (db.getLongProperty("rocksdb.background-errors") > 0) {
-      throw new UncheckedIOException(new IOException("RocksDB could not write a file"));
-    }
-    for (ColumnFamilyHandle family : families) {
-      if (db.getLongProperty(family, "rocksdb.num-immutable-mem-table") > 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   byte @Nullable [] get(Table table, byte[] key) {
     try {
       return db.get(family(table), key);
@@ -128,6 +102,7 @@ final class Rocks implements AutoCloseable {
   void put(Table table, byte[] key, byte[] value) {
     try {
       db.put(family(table), unlogged, key, value);
+      flushes.written(key.length + value.length);
     } catch (RocksDBException e) {
       throw failure(e);
     }
@@ -136,6 +111,7 @@ final class Rocks implements AutoCloseable {
   void delete(Table table, byte[] key) {
     try {
       db.delete(family(table), unlogged, key);
+      flushes.written(key.length);
     } catch (RocksDBException e) {
       throw failure(e);
     }
@@ -144,6 +120,7 @@ final class Rocks implements AutoCloseable {
   void deleteRange(Table table, byte[] from, byte[] until) {
     try {
       db.deleteRange(family(table), unlogged, from, until);
+      flushes.written(from.length + until.length);
     } catch (RocksDBException e) {
       throw failure(e);
     }
@@ -185,6 +162,7 @@ final class Rocks implements AutoCloseable {
 
   @Override
   public void close() {
+    flushes.close();
     families.forEach(ColumnFamilyHandle::close);
     db.close();
     unlogged.close();

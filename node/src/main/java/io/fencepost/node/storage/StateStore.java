@@ -33,31 +33,58 @@ import org.rocksdb.SstFileReader;
  * last snapshot and the log.
  *
  * <p>The shard's thread owns it. Other threads read only inside {@link #whileOpen}, because loading
- * a snapshot closes the database underneath.
+ * a snapshot closes the database underneath. Opening, loading, splitting and closing wait for the
+ * disk. Writes do not, provided that replay pauses while there is no {@linkplain #hasRoom room}.
  */
 public final class StateStore implements Storage, AutoCloseable {
   private static final HashRange ALL_KEYS = HashRange.newBuilder().setUntil(KeyHash.SPACE).build();
 
   private final Path folder;
+  private final Stores node;
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
   private final List<Supplier<Boolean>> compactions = new ArrayList<>();
-  private Rocks rocks;
+  private volatile Rocks rocks;
   private volatile RecordFiles records;
   private long logIndex;
   private long unmarkedAfterIndex = Long.MAX_VALUE;
-  private boolean closed;
+  private volatile boolean closed;
+
+  private static final Supplier<Stores> OF_PROCESS =
+      com.google.common.base.Suppliers.memoize(() -> new Stores(0));
 
   public StateStore(Path folder) throws IOException {
-    this.folder = folder;
-    SnapshotFiles.makeEmpty(folder);
-    rocks = Rocks.open(folder);
-    records = new RecordFiles(folder, ALL_KEYS);
+    this(folder, OF_PROCESS.get());
   }
 
-  private StateStore(Path folder, Rocks rocks, RecordFiles records) {
+  public StateStore(Path folder, Stores node) throws IOException {
+    this.node = node;
+    this.folder = folder;
+    SnapshotFiles.makeEmpty(folder);
+    rocks = openRocks(folder, node);
+    records = new RecordFiles(folder, ALL_KEYS, node.records);
+  }
+
+  private StateStore(Path folder, Stores node, Rocks rocks, RecordFiles records) {
+    this.node = node;
     this.folder = folder;
     this.rocks = rocks;
     this.records = records;
+  }
+
+  /** Whether the next log entry may be replayed. Any thread may ask, and it costs little. */
+  public boolean hasRoom() {
+    return closed || (records.hasRoom() && rocks.flushes.hasRoom());
+  }
+
+  /** Completes once {@link #hasRoom} has been true, perhaps on a thread that all stores share. */
+  public CompletableFuture<Void> whenRoom() {
+    return hasRoom()
+        ? CompletableFuture.completedFuture(null)
+        : node.when(
+            () -> {
+              rocks.flushes.review();
+              return hasRoom();
+            });
   }
 
   /** The writes that follow are those of this log entry. */
@@ -98,15 +125,20 @@ public final class StateStore implements Storage, AutoCloseable {
   public Runnable beginSnapshot(Supplier<ShardImage> image, Path snapshot) {
     rocks.markLogIndex(logIndex);
     unmarkedAfterIndex = logIndex;
-    rocks.beginFlush();
     CompletableFuture<List<String>> recordFiles = records.snapshot(snapshot);
     Rocks source = rocks;
     long index = logIndex;
+    source.flushes.suspend();
+    source.flushes.begin();
     return () -> {
-      List<String> names = await(recordFiles);
-      if (!whileOpen(() -> rocks == source && finishSnapshot(image.get(), names, snapshot, index))
-          .orElse(false)) {
-        throw new CancellationException("The state moved on before the snapshot was taken");
+      try {
+        List<String> names = await(recordFiles);
+        if (!whileOpen(() -> rocks == source && finishSnapshot(image.get(), names, snapshot, index))
+            .orElse(false)) {
+          throw new CancellationException("The state moved on before the snapshot was taken");
+        }
+      } finally {
+        source.flushes.resume();
       }
     };
   }
@@ -119,9 +151,9 @@ public final class StateStore implements Storage, AutoCloseable {
   public Supplier<StateStore> split(long at, Path childFolder) {
     try {
       SnapshotFiles.makeEmpty(childFolder);
-      rocks.beginFlush();
+      rocks.flushes.begin();
       CompletableFuture<RecordFiles> upper = records.split(at, childFolder);
-      rocks.awaitFlush();
+      rocks.flushes.await();
       SnapshotFiles.copyTables(rocks.db(), folder, childFolder);
       return () -> openChild(childFolder, await(upper));
     } catch (IOException e) {
@@ -131,9 +163,9 @@ public final class StateStore implements Storage, AutoCloseable {
     }
   }
 
-  private static StateStore openChild(Path folder, RecordFiles records) {
+  private StateStore openChild(Path folder, RecordFiles records) {
     try {
-      return new StateStore(folder, Rocks.open(folder), records);
+      return new StateStore(folder, node, openRocks(folder, node), records);
     } catch (RuntimeException e) {
       records.close();
       throw e;
@@ -261,6 +293,7 @@ public final class StateStore implements Storage, AutoCloseable {
       if (!closed) {
         rocks.close();
         records.close();
+        node.release();
       }
       closed = true;
     } finally {
@@ -296,19 +329,30 @@ public final class StateStore implements Storage, AutoCloseable {
     }
   }
 
+  /** From now until it is closed, the store keeps what the node's stores share from being freed. */
+  private static Rocks openRocks(Path folder, Stores node) {
+    node.retain();
+    try {
+      return Rocks.open(folder, node);
+    } catch (RuntimeException e) {
+      node.release();
+      throw e;
+    }
+  }
+
   private void reopen(HashRange range) {
-    rocks = Rocks.open(folder);
-    records = new RecordFiles(folder, range);
+    rocks = openRocks(folder, node);
+    records = new RecordFiles(folder, range, node.records);
     closed = false;
   }
 
-  /** False if a memtable filled up meanwhile, so that the files hold later entries too. */
+  /** False if there was another flush meanwhile, so that the files hold later entries too. */
   private boolean finishSnapshot(
       ShardImage image, List<String> recordFiles, Path snapshot, long index) {
     try {
-      rocks.awaitFlush();
+      rocks.flushes.await();
       SnapshotFiles.save(rocks.db(), folder, image, recordFiles, snapshot);
-      return Rocks.logIndexIn(snapshot) == index;
+      return Rocks.logIndexIn(snapshot, node.rocksOptions) == index;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (RocksDBException e) {

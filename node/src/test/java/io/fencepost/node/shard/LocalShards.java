@@ -253,6 +253,7 @@ final class LocalShards implements AutoCloseable {
         usual.backlogBudgetBytes(),
         usual.receiptBudgetBytes(),
         snapshotBytes,
+        usual.storeMemoryBytes(),
         usual.lockFirst());
   }
 }

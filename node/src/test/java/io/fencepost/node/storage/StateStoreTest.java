@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,10 +31,11 @@ class StateStoreTest {
       HashRange.newBuilder().setFrom(MIDDLE).setUntil(KeyHash.SPACE).build();
 
   @TempDir Path root;
+  @AutoClose private final Stores stores = new Stores(256 << 20);
 
   @Test
   void aDroppedBacklogGivesItsDiskBackAndLeavesTheOthers() throws IOException {
-    try (StateStore store = new StateStore(root.resolve("store"))) {
+    try (StateStore store = new StateStore(root.resolve("store"), stores)) {
       byte[] value = new byte[10_000];
       store.beginEntry(1);
       store.put(Table.BACKLOG, new byte[] {2}, key(0));
@@ -88,7 +90,7 @@ class StateStoreTest {
       RocksOptions.TABLES.forEach(table -> parent.put(table, key(0), key(1)));
 
       try (StateStore child = rest.get();
-          StateStore reloaded = new StateStore(root.resolve("reloaded"))) {
+          StateStore reloaded = new StateStore(root.resolve("reloaded"), stores)) {
         reloaded.load(snapshot(child, UPPER));
         for (int key = 0; key < KEYS; key++) {
           boolean upper = KeyHash.of("patient/" + key) >= MIDDLE;
@@ -107,7 +109,7 @@ class StateStoreTest {
   @Test
   void aSnapshotOfANewerFormatIsRefusedAndNoFileOfItIsTakenForDamaged() throws IOException {
     try (StateStore store = filled("live");
-        StateStore older = new StateStore(root.resolve("older"))) {
+        StateStore older = new StateStore(root.resolve("older"), stores)) {
       Path snapshot = snapshot(store, LOWER);
       for (Path file : MoreFiles.listFiles(snapshot)) {
         Files.delete(file);
@@ -137,7 +139,7 @@ class StateStoreTest {
   }
 
   private StateStore filled(String name) throws IOException {
-    StateStore store = new StateStore(root.resolve(name));
+    StateStore store = new StateStore(root.resolve(name), stores);
     store.beginEntry(1);
     for (int key = 0; key < KEYS; key++) {
       store.amend(key(key), 0, 1, key(key), joined -> joined);

@@ -62,6 +62,7 @@ record Scenario(
         /* backlogBudgetBytes= */ world.oneOf(0, 0, 0, 2_000),
         Settings.DEFAULTS.receiptBudgetBytes(),
         Settings.DEFAULTS.snapshotBytes(),
+        Settings.DEFAULTS.storeMemoryBytes(),
         /* lockFirst= */ false);
   }
 }

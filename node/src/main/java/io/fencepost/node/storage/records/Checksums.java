@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
+import java.util.zip.Checksum;
 
 /**
  * Of whole files, taken from memory as they are written. Files are recycled, so one whose write was
@@ -33,19 +34,14 @@ final class Checksums {
   }
 
   /** Not by the rows' polynomial, under which a row and its own checksum could cancel out. */
-  static long of(byte[] rows, int bytes) {
-    CRC32 crc = new CRC32();
-    crc.update(rows, 0, bytes);
-    return crc.getValue();
+  static Checksum begin() {
+    return new CRC32();
   }
 
-  /** Returns the checksum of the rows. */
-  static long verify(Path file, byte[] rows, long expected) {
-    long actual = of(rows, rows.length);
+  static void verify(Path file, long actual, long expected) {
     if (expected != UNKNOWN && actual != expected) {
       throw new DamagedDataException(file + " does not hold what was written to it");
     }
-    return actual;
   }
 
   /** The log checks this small file itself, and notices if it is missing. */

@@ -3,6 +3,8 @@ package io.fencepost.node.storage.records;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,8 +28,6 @@ final class Cleaner {
   /** How fast inherited files shrink (journal/moving.md). */
   private static final long SHED_BYTES_PER_SECOND = 4 << 20;
 
-  private static final long SLACK_BYTES = 2L * Segment.FULL_BYTES;
-
   /** What even the smallest file counts for, so that small ones are merged too. */
   private static final int LEAST_FILE_BYTES = Segment.FULL_BYTES / 8;
 
@@ -37,7 +37,7 @@ final class Cleaner {
 
   private final Segments segments;
   private final Index index;
-  private final SegmentFiles files;
+  private final RecordCommons commons;
   private final Room room;
   private final Consumer<List<Segment>> retire;
 
@@ -60,12 +60,12 @@ final class Cleaner {
   Cleaner(
       Segments segments,
       Index index,
-      SegmentFiles files,
+      RecordCommons commons,
       Room room,
       Consumer<List<Segment>> retire) {
     this.segments = segments;
     this.index = index;
-    this.files = files;
+    this.commons = commons;
     this.room = room;
     this.retire = retire;
   }
@@ -93,7 +93,8 @@ final class Cleaner {
     if (!room.allowsCopying()) {
       return false;
     }
-    List<Segment> sources = new ArrayList<>(worthCleaning(candidates));
+    List<Candidate> worthIt = worthCleaning(candidates);
+    List<Segment> sources = new ArrayList<>(Lists.transform(worthIt, Candidate::segment));
     if (sources.isEmpty()) {
       inheritedBytes.compareAndSet(inherited, 0);
       return pruneOne();
@@ -104,15 +105,15 @@ final class Cleaner {
     if (sources.remove(unfinished)) {
       sources.add(0, unfinished);
     }
-    Copy copy = new Copy(segments, index, pruning);
+    boolean urgent =
+        exceed(candidates, URGENT_SLACK)
+            && costBytes(candidates) > inheritedBytes.get() * URGENT_GROWTH;
+    Copy copy = newCopy(liveBytes(worthIt), urgent);
     for (int next = 0; next < sources.size() && !copy.isFull(); next++) {
       copy.takeFrom(sources.get(next));
     }
     unfinished = copy.isFull() ? Iterables.getLast(copy.sources) : null;
-    finish(
-        copy,
-        exceed(candidates, URGENT_SLACK)
-            && costBytes(candidates) > inheritedBytes.get() * URGENT_GROWTH);
+    finish(copy);
     return true;
   }
 
@@ -126,20 +127,21 @@ final class Cleaner {
       }
       return false;
     }
-    Copy copy = new Copy(segments, index, pruning);
-    copy.takeFrom(source);
-    if (copy.hasPruned()) {
-      finish(copy, /* urgent= */ false);
-    } else {
-      segments.discard(copy.segment);
+    if (pruning.wouldShorten(source)) {
+      Copy copy = newCopy(source.liveBytes.get(), /* urgent= */ false);
+      copy.takeFrom(source);
+      finish(copy);
     }
     return true;
   }
 
-  private void finish(Copy copy, boolean urgent) throws IOException {
-    if (copy.segment.bytes() > 0) {
-      copy.segment.writeOut(files, () -> urgent);
-    }
+  private Copy newCopy(long expectedBytes, boolean urgent) {
+    Appender out = commons.appender(segments.create(), expectedBytes, () -> urgent);
+    return new Copy(out, segments, index, pruning);
+  }
+
+  private void finish(Copy copy) throws IOException {
+    copy.writeOut();
     synchronized (this) {
       copy.moveIndex();
       segments.replace(copy.sources, copy.emptied(), copy.segment);
@@ -175,7 +177,6 @@ final class Cleaner {
 
   private List<Candidate> emptiestFirst() {
     return segments.sealed().stream()
-        .filter(Segment::isOnDisk)
         .map(it -> new Candidate(it, it.liveBytes.get(), costBytes(it)))
         .sorted(Comparator.comparingDouble(it -> (double) it.liveBytes() / it.costBytes()))
         .toList();
@@ -185,17 +186,22 @@ final class Cleaner {
     return candidates.stream().mapToLong(Candidate::liveBytes).sum();
   }
 
-  private static boolean exceed(List<Candidate> candidates, double slack) {
-    return costBytes(candidates) > liveBytes(candidates) * (1 + slack) + SLACK_BYTES;
+  private boolean exceed(List<Candidate> candidates, double slack) {
+    return costBytes(candidates) > liveBytes(candidates) * (1 + slack) + fixedSlackBytes();
   }
 
-  private static List<Segment> worthCleaning(List<Candidate> candidates) {
+  /** It keeps a small store from being copied again and again. Many stores each get less. */
+  private long fixedSlackBytes() {
+    long share = 32L * Segment.FULL_BYTES / commons.stores();
+    return Longs.constrainToRange(share, 4L * LEAST_FILE_BYTES, 2L * Segment.FULL_BYTES);
+  }
+
+  private List<Candidate> worthCleaning(List<Candidate> candidates) {
     if (!exceed(candidates, RecordFiles.SLACK)) {
       return List.of();
     }
     return candidates.stream()
         .takeWhile(it -> it.liveBytes() * (1 + RecordFiles.SLACK) < it.costBytes())
-        .map(Candidate::segment)
         .toList();
   }
 }

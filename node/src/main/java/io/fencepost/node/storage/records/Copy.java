@@ -22,17 +22,19 @@ final class Copy {
   final List<Segment> sources = new ArrayList<>();
 
   private final List<Move> moves = new ArrayList<>();
+  private final Appender out;
   private final Segments segments;
   private final Index index;
   private final Pruning pruning;
   private int firstLeftBehind = -1;
   private boolean hasPruned;
 
-  Copy(Segments segments, Index index, Pruning pruning) {
+  Copy(Appender out, Segments segments, Index index, Pruning pruning) {
     this.segments = segments;
     this.index = index;
     this.pruning = pruning;
-    segment = segments.create();
+    this.out = out;
+    segment = out.segment;
   }
 
   /** Then some of the last source's live rows did not fit. */
@@ -52,20 +54,22 @@ final class Copy {
   void takeFrom(Segment source) throws IOException {
     sources.add(source);
     boolean prunes = pruning.take(source);
-    byte[] rows = source.readFile();
-    Rows.forEach(
-        rows,
-        (offset, length) -> {
+    source.readFile(
+        (rows, offset, length, offsetInFile) -> {
           hasPruned |= prunes && pruning.pruned(Rows.read(rows, offset)).length() < length;
           if (!isFull()
-              && offset >= source.cleanedUntil
-              && !take(rows, offset, Place.of(source.handle, offset, length), prunes)) {
-            firstLeftBehind = offset;
+              && offsetInFile >= source.cleanedUntil
+              && !take(rows, offset, Place.of(source.handle, offsetInFile, length), prunes)) {
+            firstLeftBehind = offsetInFile;
           }
         });
     if (isFull() && prunes) {
       pruning.putBack(source);
     }
+  }
+
+  void writeOut() throws IOException {
+    out.finish();
   }
 
   /** Once the segment is written out. */
@@ -79,14 +83,14 @@ final class Copy {
   }
 
   /** False if the row is live, and there is no room for it. */
-  private boolean take(byte[] rows, int offset, long place, boolean prunes) {
+  private boolean take(byte[] rows, int offset, long place, boolean prunes) throws IOException {
     Fingerprint key = Rows.fingerprint(rows, offset);
     Chain chain = index.get(key);
     int depth = Longs.indexOf(chain.places, place);
     if (depth < 0) {
       return true;
     }
-    if (!segment.hasRoomFor(Place.length(place))) {
+    if (!out.hasRoomFor(Place.length(place))) {
       return false;
     }
     boolean hasReplaced = chain.replacedBytes(depth) > 0;
@@ -94,9 +98,9 @@ final class Copy {
     if (prunes || hasReplaced) {
       Row row = Rows.read(rows, offset);
       row = hasReplaced ? withoutReplacedValues(row, chain) : row;
-      to = segment.append(prunes ? pruning.pruned(row) : row);
+      to = out.append(prunes ? pruning.pruned(row) : row);
     } else {
-      to = segment.appendCopy(rows, offset, Place.length(place));
+      to = out.appendCopy(rows, offset, Place.length(place));
     }
     moves.add(new Move(key, depth, place, to, chain.unreplacedParts(depth)));
     return true;

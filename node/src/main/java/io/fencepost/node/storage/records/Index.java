@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import io.fencepost.protocol.HashRange;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -18,7 +19,10 @@ import java.util.concurrent.locks.ReentrantLock;
  * ever removed, because an entity's tokens must outlive its data.
  */
 final class Index {
-  private static final int TABLE_BITS = 12;
+  /** So a node that holds every shard has 4,096 tables, however many shards there are. */
+  private static final int WIDEST_SLICE_BITS = 20;
+
+  private static final int LEAST_TABLE_BITS = 5;
 
   private final IndexTable[] tables;
   private final long firstTableFrom;
@@ -40,7 +44,8 @@ final class Index {
     from = range.getFrom();
     until = range.getUntil();
     firstTableFrom = from;
-    sliceBits = Math.max(0, LongMath.log2(until - from, RoundingMode.CEILING) - TABLE_BITS);
+    int rangeBits = LongMath.log2(until - from, RoundingMode.CEILING);
+    sliceBits = Ints.constrainToRange(rangeBits - LEAST_TABLE_BITS, 0, WIDEST_SLICE_BITS);
     tables = new IndexTable[tableNumber(until - 1) + 1];
     Arrays.setAll(tables, unused -> new IndexTable(segments));
     countedTables = tables.length;

@@ -57,31 +57,25 @@ final class Loader {
 
   /** Files from before a split hold the other half's rows too. */
   private List<List<Found>> rowsByLane(Segment segment) {
-    byte[] rows;
+    List<List<Found>> lanes =
+        IntStream.range(0, LANES).<List<Found>>mapToObj(lane -> new ArrayList<>()).toList();
     try {
-      rows = segment.readFile();
+      segment.readFile(
+          (rows, offset, length, offsetInFile) -> {
+            Fingerprint key = Rows.fingerprint(rows, offset);
+            if (index.covers(key)) {
+              long place = Place.of(segment.handle, offsetInFile, length);
+              lanes.get(index.tableNumber(key) % LANES).add(found(key, place, rows, offset));
+            }
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    List<List<Found>> lanes =
-        IntStream.range(0, LANES).<List<Found>>mapToObj(lane -> new ArrayList<>()).toList();
-    Rows.forEach(
-        rows,
-        (offset, length) -> {
-          Fingerprint key = Rows.fingerprint(rows, offset);
-          if (index.covers(key)) {
-            long place = Place.of(segment.handle, offset, length);
-            lanes
-                .get(index.tableNumber(key) % LANES)
-                .add(
-                    new Found(
-                        key,
-                        Rows.version(rows, offset),
-                        Rows.depth(rows, offset),
-                        place,
-                        Rows.parts(rows, offset)));
-          }
-        });
     return lanes;
+  }
+
+  private Found found(Fingerprint key, long place, byte[] rows, int offset) {
+    int parts = Rows.parts(rows, offset);
+    return new Found(key, Rows.version(rows, offset), Rows.depth(rows, offset), place, parts);
   }
 }

@@ -2,7 +2,6 @@ package io.fencepost.node.storage.records;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -13,29 +12,36 @@ import org.jspecify.annotations.Nullable;
 final class Memtable {
   private static final int FULL_BYTES = 4 << 20;
   private static final int HEAP_BYTES_PER_CHANGE = 150;
-  private static final int USUAL_CHANGES = 5_000;
 
   record Change(byte[] key, long follows, long version, byte[] value, UnaryOperator<byte[]> fold) {
     private Change then(Change later) {
       return new Change(key, follows, later.version, Parts.merge(value, later.value), later.fold);
     }
 
-    private int bytes() {
+    int bytes() {
       return HEAP_BYTES_PER_CHANGE + key.length + value.length;
     }
   }
 
-  private final Map<Fingerprint, Change> changes = new ConcurrentHashMap<>(USUAL_CHANGES);
+  private final Map<Fingerprint, Change> changes;
 
   /** Of all that was added. A busy entity's changes merge, but must reach the disk all the same. */
   private int bytes;
 
-  boolean isEmpty() {
-    return bytes == 0;
+  Memtable(int expectedKeys) {
+    changes = new ConcurrentHashMap<>(expectedKeys);
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  int keys() {
+    return changes.size();
   }
 
   boolean hasRoomFor(Change change) {
-    return isEmpty() || bytes + change.bytes() <= FULL_BYTES;
+    return bytes == 0 || bytes + change.bytes() <= FULL_BYTES;
   }
 
   void add(Fingerprint key, Change change) {
@@ -47,7 +53,7 @@ final class Memtable {
     return changes.get(key);
   }
 
-  void forEach(BiConsumer<Fingerprint, Change> action) {
-    changes.forEach(action);
+  Iterable<Map.Entry<Fingerprint, Change>> changes() {
+    return changes.entrySet();
   }
 }

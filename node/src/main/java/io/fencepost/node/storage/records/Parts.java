@@ -29,7 +29,7 @@ final class Parts {
     @Override
     public void visit(int database, boolean hasValue) {
       held |= hasValue ? 1 << database % Integer.SIZE : 0;
-      deletes |= !hasValue;
+      deletes |= !hasValue && database >= 0; // A negative id holds only a token.
     }
   }
 

@@ -1,6 +1,7 @@
 package io.fencepost.node.storage.records;
 
 import io.fencepost.node.storage.records.Rows.Row;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,10 +25,10 @@ final class Pruning {
     return !due.isEmpty();
   }
 
-  /** One that is due and written out. Those that are no longer in use are forgotten. */
+  /** One that is due and sealed. Those that are no longer in use are forgotten. */
   Optional<Segment> next(Segments segments) {
     due.removeIf(segment -> !segments.has(segment));
-    return due.stream().filter(Segment::isOnDisk).findAny();
+    return segments.sealed().stream().filter(due::contains).findAny();
   }
 
   /** Whether it was due. Call it before reading its rows, so that a later pruning is not lost. */
@@ -38,6 +39,18 @@ final class Pruning {
   /** For one that was taken, but that still has live rows. */
   void putBack(Segment segment) {
     due.add(segment);
+  }
+
+  /** Reads the file. If nothing in it can be shortened, it is no longer due. */
+  boolean wouldShorten(Segment segment) throws IOException {
+    take(segment);
+    segment.readFile(
+        (rows, offset, length, offsetInFile) -> {
+          if (!due.contains(segment) && pruned(Rows.read(rows, offset)).length() < length) {
+            putBack(segment);
+          }
+        });
+    return due.contains(segment);
   }
 
   Row pruned(Row row) {

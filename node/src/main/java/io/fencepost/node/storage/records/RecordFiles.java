@@ -2,8 +2,6 @@ package io.fencepost.node.storage.records;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.core.port.Storage.Visitor;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.storage.records.Memtable.Change;
@@ -15,13 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -42,28 +36,34 @@ public final class RecordFiles implements AutoCloseable {
   /** Dead bytes for each live one. More would mean less copying, and more disk. */
   public static final double SLACK = 0.4;
 
-  private static final int MAX_FROZEN_MEMTABLES = 6;
-  private static final int UNHURRIED_MEMTABLES = 2;
-  private static final long TRIM_MILLIS = 250;
+  /** Far more than the changes of one log entry. */
+  private static final long OVERDRAFT_BYTES = 64 << 20;
+
+  private static final long SHED_EVERY_MILLIS = 1_000;
+
+  /** Up to this many stores each reckon with all the free disk, and more of them divide that. */
+  private static final int FEW_STORES = 3;
 
   private record Half(Index index, List<Segment> sealed) {}
 
   private final Index index;
   private final Segments segments;
-  private final SegmentFiles files = new SegmentFiles(System::nanoTime);
+  private final RecordCommons commons;
   private final Room room;
   private final Cleaner cleaner;
-  private final Memtables memtables = new Memtables();
+  private final Memtables memtables;
   private final RecordReader reader;
   private final RecordWriter writer;
 
   /**
    * Writes, links, splits and retires in the order asked, so that each finds all before it done.
    */
-  private final ScheduledExecutorService writing = thread("record-writer");
+  private final SerialTasks writing;
 
-  private final ScheduledExecutorService cleaning = thread("record-cleaner");
-  private final Semaphore roomInMemory = new Semaphore(MAX_FROZEN_MEMTABLES);
+  private final SerialTasks cleaning;
+  private final AtomicBoolean isCleaningDue = new AtomicBoolean();
+  private final AtomicBoolean isSheddingDue = new AtomicBoolean();
+  private final AtomicLong frozenBytes = new AtomicLong();
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
   private final AtomicInteger splitsUnderWay = new AtomicInteger();
 
@@ -73,29 +73,33 @@ public final class RecordFiles implements AutoCloseable {
   private volatile boolean closing;
 
   /** Starts empty, for the keys of that range. */
-  public RecordFiles(Path folder, HashRange range) {
-    this(folder, range, folder.toFile()::getUsableSpace);
+  public RecordFiles(Path folder, HashRange range, RecordCommons commons) {
+    this(folder, range, commons, folder.toFile()::getUsableSpace);
   }
 
-  RecordFiles(Path folder, HashRange range, LongSupplier freeBytes) {
-    this(new Segments(folder), range, freeBytes);
+  RecordFiles(Path folder, HashRange range, RecordCommons commons, LongSupplier freeBytes) {
+    this(new Segments(folder), range, commons, freeBytes);
   }
 
-  private RecordFiles(Segments segments, HashRange range, LongSupplier freeBytes) {
-    this(segments, new Index(range, segments), freeBytes);
+  private RecordFiles(
+      Segments segments, HashRange range, RecordCommons commons, LongSupplier freeBytes) {
+    this(segments, new Index(range, segments), commons, freeBytes);
   }
 
-  private RecordFiles(Segments segments, Index index, LongSupplier freeBytes) {
+  private RecordFiles(
+      Segments segments, Index index, RecordCommons commons, LongSupplier freeBytes) {
     this.segments = segments;
     this.index = index;
+    this.commons = commons;
     range = index.range();
+    writing = new SerialTasks(commons.writers);
+    cleaning = new SerialTasks(commons.cleaners);
+    memtables = new Memtables(commons.memtables, this::writeSoon);
     reader = new RecordReader(index, segments, memtables);
-    writer = new RecordWriter(index, segments, reader, this::writeOut);
-    room = new Room(freeBytes);
-    cleaner = new Cleaner(segments, index, files, room, this::retire);
-    writing.scheduleWithFixedDelay(
-        () -> attempt(files::trim), TRIM_MILLIS, TRIM_MILLIS, TimeUnit.MILLISECONDS);
-    cleaning.scheduleWithFixedDelay(this::goOnShedding, 1, 1, TimeUnit.SECONDS);
+    writer = new RecordWriter(index, segments, reader, commons, this::isUrgent, this::cleanSoon);
+    room =
+        new Room(() -> freeBytes.getAsLong() / Math.max(FEW_STORES, commons.stores()) * FEW_STORES);
+    cleaner = new Cleaner(segments, index, commons, room, this::retire);
   }
 
   /** Reads a snapshot's files against their checksums, on any thread. */
@@ -107,7 +111,7 @@ public final class RecordFiles implements AutoCloseable {
   public void scrub() {
     try {
       for (Segment segment : segments.sealed()) {
-        if (segment.isOnDisk() && !closing) {
+        if (!closing) {
           Scrub.segment(segment);
         }
       }
@@ -130,7 +134,10 @@ public final class RecordFiles implements AutoCloseable {
     return reader.scan(fromHash, Math.min(untilHash, range.getUntil()), visitor);
   }
 
-  /** As {@link io.fencepost.core.port.Storage#amend}. Waits only if the disk has fallen behind. */
+  /**
+   * As {@link io.fencepost.core.port.Storage#amend}. It waits only if the caller has long ignored
+   * {@link #hasRoom}.
+   */
   public boolean amend(
       byte[] key, long baseVersion, long version, byte[] change, UnaryOperator<byte[]> fold) {
     checkArgument(version > baseVersion, "Version %s cannot follow %s", version, baseVersion);
@@ -143,21 +150,26 @@ public final class RecordFiles implements AutoCloseable {
     if (baseVersion == 0) {
       index.reserve(fingerprint);
     }
-    Change amendment = new Change(key, baseVersion, version, change, fold);
-    if (!memtables.filling().hasRoomFor(amendment)) {
-      handOver();
+    memtables.add(fingerprint, new Change(key, baseVersion, version, change, fold));
+    if (frozenBytes.get() > commons.memtables.bytes() + OVERDRAFT_BYTES) {
+      writing.await();
     }
-    memtables.filling().add(fingerprint, amendment);
     return true;
+  }
+
+  /** False while the node's writers are so far behind that no more should be amended. */
+  public boolean hasRoom() {
+    return commons.memtables.hasRoom();
   }
 
   /** As {@link io.fencepost.core.port.Storage#prune}. The cleaner does it, a file at a time. */
   public void prune(UnaryOperator<byte[]> shorten) {
-    handOver();
+    memtables.freeze();
     writing.execute(
         () -> {
-          writer.sealFilling();
+          unlessFailed(writer::sealFilling);
           cleaner.pruning.begin(segments, shorten);
+          cleanSoon();
         });
   }
 
@@ -221,7 +233,7 @@ public final class RecordFiles implements AutoCloseable {
   /** Forgets the records from that key hash on. */
   public void dropFrom(long at) {
     giveUpFrom(at);
-    handOver();
+    memtables.freeze();
     writing.execute(
         () -> {
           attempt(() -> cleaner.betweenMoves(() -> index.split(at, segments)));
@@ -232,10 +244,10 @@ public final class RecordFiles implements AutoCloseable {
   @Override
   public void close() {
     closing = true;
-    for (ExecutorService thread : List.of(cleaning, writing)) {
-      thread.shutdown();
-      Uninterruptibles.awaitTerminationUninterruptibly(thread);
-    }
+    memtables.close();
+    cleaning.await();
+    writing.await();
+    commons.files.forget(segments.folder);
     segments.all().forEach(segment -> attempt(segment::close));
   }
 
@@ -259,7 +271,8 @@ public final class RecordFiles implements AutoCloseable {
     }
     checkHealth();
     cleanSoon();
-    RecordFiles child = new RecordFiles(ofChild, upper.index(), folder.toFile()::getUsableSpace);
+    RecordFiles child =
+        new RecordFiles(ofChild, upper.index(), commons, folder.toFile()::getUsableSpace);
     child.beginShedding();
     return child;
   }
@@ -278,69 +291,57 @@ public final class RecordFiles implements AutoCloseable {
     cleanSoon();
   }
 
-  /** Not at any other time: during a load, rows that are not indexed yet would pass for dead. */
-  private void goOnShedding() {
-    if (isShedding() || isPruning()) {
-      attempt(this::clean);
-    }
-  }
-
   /** The writer does that work when the files hold every change so far, and no later one. */
   private <T> CompletableFuture<T> afterAllChanges(Supplier<T> work) {
-    handOver();
+    memtables.freeze();
     return CompletableFuture.supplyAsync(
         () -> {
-          writer.sealFilling();
+          unlessFailed(writer::sealFilling);
           return work.get();
         },
         writing);
   }
 
-  private void handOver() {
-    if (memtables.filling().isEmpty()) {
-      return;
-    }
-    roomInMemory.acquireUninterruptibly();
-    Memtable frozen = memtables.freeze();
+  private void writeSoon(Memtable frozen) {
+    frozenBytes.addAndGet(frozen.bytes());
     writing.execute(
         () -> {
-          attempt(() -> write(frozen));
-          roomInMemory.release();
+          unlessFailed(() -> write(frozen));
+          frozenBytes.addAndGet(-frozen.bytes());
+          commons.memtables.written(frozen.bytes());
         });
-    checkHealth();
   }
 
   /** After a failure the memtables stay, so that no reader is given an older record. */
-  private void write(Memtable oldest) {
-    checkHealth();
-    oldest.forEach(writer::write);
+  private void write(Memtable oldest) throws IOException {
+    writer.write(oldest);
     memtables.dropOldest();
   }
 
-  private void writeOut(Segment full) {
-    attempt(() -> full.writeOut(files, this::isWriterBehind));
-    cleanSoon();
+  private boolean isUrgent() {
+    return closing || splitsUnderWay.get() > 0 || commons.memtables.areWritersBehind();
   }
 
-  private boolean isWriterBehind() {
-    return closing
-        || splitsUnderWay.get() > 0
-        || roomInMemory.availablePermits() < MAX_FROZEN_MEMTABLES - UNHURRIED_MEMTABLES;
-  }
-
+  /** Never during a load, when rows that are not indexed yet would pass for dead. */
   private void cleanSoon() {
-    try {
-      cleaning.execute(() -> attempt(this::clean));
-    } catch (RejectedExecutionException closed) {
-      // The writer finishes its work after the cleaner has stopped.
+    if (!closing && isCleaningDue.compareAndSet(false, true)) {
+      cleaning.execute(() -> unlessFailed(this::clean));
     }
   }
 
+  /** One file at a time, so that other stores get their turns. */
   private void clean() throws IOException {
-    boolean more = true;
-    while (more && !closing) {
-      more = cleaner.cleanSome();
+    isCleaningDue.set(false);
+    if (!closing && cleaner.cleanSome()) {
+      cleanSoon();
+    } else if ((isShedding() || isPruning()) && isSheddingDue.compareAndSet(false, true)) {
+      commons.after(this::goOnShedding, SHED_EVERY_MILLIS);
     }
+  }
+
+  private void goOnShedding() {
+    isSheddingDue.set(false);
+    cleanSoon();
   }
 
   private void retire(List<Segment> retired) {
@@ -348,8 +349,14 @@ public final class RecordFiles implements AutoCloseable {
       writing.execute(
           () -> {
             attempt(segment::close);
-            attempt(() -> files.retire(segment.file));
+            attempt(() -> commons.files.retire(segment.file));
           });
+    }
+  }
+
+  private void unlessFailed(DiskWork work) {
+    if (failure.get() == null) {
+      attempt(work);
     }
   }
 
@@ -372,10 +379,5 @@ public final class RecordFiles implements AutoCloseable {
       Files.createLink(folder.resolve(segment.file.getFileName()), segment.file);
     }
     Checksums.save(sealed, folder);
-  }
-
-  private static ScheduledExecutorService thread(String name) {
-    return Executors.newSingleThreadScheduledExecutor(
-        new ThreadFactoryBuilder().setNameFormat(name).setDaemon(true).build());
   }
 }

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * that depends on the free disk: a snapshot comes sooner, and no more is written for it.
  */
 final class Room {
-  /** Small, because every shard that shares the disk takes as much, and as much again for log. */
+  /** Small, because up to three shards each take as much, and as much again for log. */
   private static final double HELD_SHARE_OF_FREE = 0.02;
 
   private static final long LEAST_HELD_BYTES = 8L * Segment.FULL_BYTES;

@@ -34,27 +34,24 @@ final class Rows {
     }
   }
 
-  interface Visitor {
-    void visit(int offset, int length);
-  }
-
   private Rows() {}
 
-  /** Into bytes that are still zero. */
   static void write(byte[] rows, int offset, Row row) {
     ByteBuffer buffer = ByteBuffer.wrap(rows).position(offset + KEY_LENGTH_AT);
     buffer.putShort((short) row.key().length).putInt(row.value().length).put((byte) row.depth());
     buffer.putLong(row.follows()).putLong(row.version()).put(row.key()).put(row.value());
+    Arrays.fill(rows, buffer.position(), offset + row.length(), (byte) 0);
     buffer.putInt(offset, checksum(rows, offset, row.length()));
   }
 
-  /** Checks every row, and visits them in order. */
-  static void forEach(byte[] rows, Visitor visitor) {
-    for (int offset = 0; offset < rows.length; ) {
-      int length = checkedLength(rows, offset);
-      visitor.visit(offset, length);
-      offset += length;
-    }
+  /** Whether the bytes before that end are enough to check the row, going by its header. */
+  static boolean isWholeBefore(int end, byte[] rows, int offset) {
+    return end - offset >= HEADER_BYTES
+        && end - offset >= length(keyLength(rows, offset), valueLength(rows, offset));
+  }
+
+  private static int keyLength(byte[] rows, int offset) {
+    return ByteBuffer.wrap(rows).getShort(offset + KEY_LENGTH_AT);
   }
 
   static Fingerprint fingerprint(byte[] rows, int offset) {
@@ -132,6 +129,10 @@ final class Rows {
     return Arrays.copyOf(rows, joined);
   }
 
+  static DamagedDataException damaged() {
+    return new DamagedDataException("a record does not match its checksum");
+  }
+
   static DamagedDataException misplaced() {
     return new DamagedDataException("a record is not where it was written");
   }
@@ -140,7 +141,7 @@ final class Rows {
     return HEADER_BYTES + keyBytes + valueBytes + ALIGNMENT - 1 & -ALIGNMENT;
   }
 
-  private static int checkedLength(byte[] rows, int offset) {
+  static int checkedLength(byte[] rows, int offset) {
     int room = rows.length - offset;
     if (room >= HEADER_BYTES) {
       ByteBuffer buffer = ByteBuffer.wrap(rows);
@@ -154,7 +155,7 @@ final class Rows {
         return length;
       }
     }
-    throw new DamagedDataException("a record does not match its checksum");
+    throw damaged();
   }
 
   private static int checksum(byte[] rows, int offset, int length) {

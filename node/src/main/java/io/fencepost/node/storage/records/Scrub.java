@@ -30,13 +30,7 @@ final class Scrub {
   }
 
   private static void rows(Path file, long checksum) {
-    run(
-        file,
-        () -> {
-          byte[] rows = Files.readAllBytes(file);
-          Rows.forEach(rows, (offset, length) -> {});
-          Checksums.verify(file, rows, checksum);
-        });
+    run(file, () -> RowFile.read(file, checksum, (rows, offset, length, offsetInFile) -> {}));
   }
 
   private static void run(Path file, DiskWork check) {

@@ -12,13 +12,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run of rows: filled in memory by one thread, then written once to a file that does not change
- * while the segment or a snapshot has it. Any thread may read a row whose place it has from the
- * {@link Index}.
+ * A run of rows in a file. Once an {@link Appender} has finished it, the file does not change while
+ * the segment or a snapshot has it. Any thread may read a row whose place it has from the {@link
+ * Index}.
  */
 final class Segment {
   static final int FULL_BYTES = 8 << 20;
@@ -32,7 +31,6 @@ final class Segment {
   /** The cleaner's own: it has moved every live row that lies before this offset. */
   int cleanedUntil;
 
-  private volatile byte @Nullable [] memory;
   private volatile @Nullable FileChannel channel;
   private volatile int bytes;
   private volatile long checksum = Checksums.UNKNOWN;
@@ -42,6 +40,7 @@ final class Segment {
     this.file = file;
   }
 
+  /** 0 until it is finished. */
   int bytes() {
     return bytes;
   }
@@ -50,33 +49,9 @@ final class Segment {
     return checksum;
   }
 
-  boolean isOnDisk() {
-    return channel != null;
-  }
-
-  /** An empty one takes a row of any size. */
-  boolean hasRoomFor(int length) {
-    return bytes == 0 || bytes + length <= FULL_BYTES;
-  }
-
-  long append(Rows.Row row) {
-    Rows.write(roomFor(row.length()), bytes, row);
-    return advance(row.length());
-  }
-
-  long appendCopy(byte[] rows, int offset, int length) {
-    System.arraycopy(rows, offset, roomFor(length), bytes, length);
-    return advance(length);
-  }
-
   /** False if the segment has been retired, which means that the row has a new place. */
   boolean read(long place, byte[] into, int at) {
     int offset = Place.offset(place);
-    byte[] inMemory = memory;
-    if (inMemory != null) {
-      System.arraycopy(inMemory, offset, into, at, Place.length(place));
-      return true;
-    }
     ByteBuffer row = ByteBuffer.wrap(into, at, Place.length(place));
     try {
       while (row.hasRemaining()) {
@@ -92,30 +67,26 @@ final class Segment {
     }
   }
 
-  void writeOut(SegmentFiles files, BooleanSupplier urgent) throws IOException {
-    checksum = Checksums.of(requireNonNull(memory), bytes);
-    files.write(file, requireNonNull(memory), bytes, urgent);
-    openFile();
-    memory = null;
+  void readFrom(FileChannel open) {
+    channel = open;
+  }
+
+  void finished(int itsBytes, long itsChecksum) {
+    bytes = itsBytes;
+    checksum = itsChecksum;
   }
 
   /** Makes this a second name of a file that has been written. */
   void linkTo(Path written, long itsChecksum) throws IOException {
     checksum = itsChecksum;
     Files.createLink(file, written);
-    openFile();
-  }
-
-  private void openFile() throws IOException {
     bytes = (int) Files.size(file);
     channel = FileChannel.open(file, READ);
   }
 
   /** All of the file, which must be what was written. */
-  byte[] readFile() throws IOException {
-    byte[] rows = Files.readAllBytes(file);
-    checksum = Checksums.verify(file, rows, checksum);
-    return rows;
+  void readFile(RowFile.Visitor visitor) throws IOException {
+    checksum = RowFile.read(file, checksum, visitor);
   }
 
   /** Finds a file that has lost whole rows, without reading it. */
@@ -130,20 +101,5 @@ final class Segment {
     if (open != null) {
       open.close();
     }
-  }
-
-  private byte[] roomFor(int length) {
-    byte[] rows = memory;
-    if (rows == null) {
-      rows = new byte[Math.max(FULL_BYTES, length)];
-      memory = rows;
-    }
-    return rows;
-  }
-
-  private long advance(int length) {
-    long place = Place.of(handle, bytes, length);
-    bytes = Place.offset(place) + length;
-    return place;
   }
 }

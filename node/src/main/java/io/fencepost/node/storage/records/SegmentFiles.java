@@ -1,30 +1,28 @@
 package io.fencepost.node.storage.records;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ObjLongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Writes and retires segments' files so that the intent log, which shares the disk, hardly notices:
- * in small steps with pauses, and over retired files, because freeing blocks and finding new ones
- * both stall a disk (journal/quiet-disk.md). Any thread may use it.
+ * Lets a node's new segments be written over the files that any of its stores has retired, because
+ * freeing blocks and finding new ones both stall the disk of the intent log
+ * (journal/quiet-disk.md). Any thread may use it.
  */
 final class SegmentFiles {
-  private static final int STEP_BYTES = 256 << 10;
-  private static final long PAUSE_NANOS = 8_000_000;
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
 
   /** At the peak, what one snapshot sets free is used up by the next, some seven seconds later. */
   private static final long KEPT_NANOS = 20_000_000_000L;
@@ -35,90 +33,109 @@ final class SegmentFiles {
    */
   private static final long SHARED_NANOS = 45_000_000_000L;
 
+  private static final long LOOK_MILLIS = 1_000;
+  private static final long DELETE_MILLIS = 100;
+
   private static final class Spare {
     final Path file;
     final long bytes;
-    final long retiredNanos;
-    long lastHeldNanos;
+
+    /** When it was retired, and later when it was found to be free. */
+    long sinceNanos;
+
+    boolean isFree;
 
     Spare(Path file, long nowNanos) throws IOException {
-      retiredNanos = nowNanos;
-      lastHeldNanos = nowNanos;
       this.file = file;
       bytes = Files.size(file);
+      sinceNanos = nowNanos;
     }
   }
 
   private final List<Spare> spares = new ArrayList<>();
   private final LongSupplier nanoClock;
+  private final ObjLongConsumer<Runnable> afterMillis;
+  private boolean isTrimDue;
 
-  SegmentFiles(LongSupplier nanoClock) {
+  SegmentFiles(LongSupplier nanoClock, ObjLongConsumer<Runnable> afterMillis) {
     this.nanoClock = nanoClock;
+    this.afterMillis = afterMillis;
   }
 
-  /** Returns once the file is durable. It makes no pauses while {@code urgent}. */
-  void write(Path file, byte[] content, int bytes, BooleanSupplier urgent) throws IOException {
-    try (FileChannel out = open(file, bytes)) {
-      out.truncate(bytes);
-      for (int done = 0; done < bytes; out.force(false)) {
-        if (done > 0 && !urgent.getAsBoolean()) {
-          LockSupport.parkNanos(PAUSE_NANOS);
-        }
-        done += out.write(ByteBuffer.wrap(content, done, Math.min(STEP_BYTES, bytes - done)));
-      }
+  /** The file may hold anything, and must be cut to its length once it is written. */
+  synchronized FileChannel open(Path file, long expectedBytes) throws IOException {
+    findFree();
+    Spare nearest =
+        spares.stream()
+            .filter(spare -> spare.isFree)
+            .min(Comparator.comparingLong(spare -> Math.abs(spare.bytes - expectedBytes)))
+            .orElse(null);
+    if (nearest == null) {
+      return FileChannel.open(file, CREATE_NEW, READ, WRITE);
     }
+    spares.remove(nearest);
+    return FileChannel.open(Files.move(nearest.file, file), READ, WRITE);
   }
 
   /** Its name goes at once, which tells a scrub that the content no longer counts. */
   synchronized void retire(Path file) throws IOException {
     Path renamed = Files.move(file, file.resolveSibling(file.getFileName() + ".spare"));
     spares.add(new Spare(renamed, nanoClock.getAsLong()));
+    trimAfter(LOOK_MILLIS);
   }
 
-  /** Deletes one spare that there has been no use for, if there is any. */
-  void trim() throws IOException {
-    Spare unused = takeUnused();
-    if (unused != null) {
-      Files.delete(unused.file);
-    }
+  /** Afterwards it touches nothing in that store's folder. */
+  synchronized void forget(Path folder) {
+    spares.removeIf(spare -> spare.file.startsWith(folder));
   }
 
-  private synchronized @Nullable Spare takeUnused() throws IOException {
-    Set<Spare> free = Set.copyOf(free());
+  /** Deletes one spare that there has been no use for. False if there is none. */
+  private boolean trim() {
+    findFree();
     long nowNanos = nanoClock.getAsLong();
     for (Spare spare : spares) {
-      if (free.contains(spare)
-          ? nowNanos - spare.lastHeldNanos > KEPT_NANOS
-          : nowNanos - spare.retiredNanos > SHARED_NANOS) {
+      if (nowNanos - spare.sinceNanos > (spare.isFree ? KEPT_NANOS : SHARED_NANOS)) {
         spares.remove(spare);
-        return spare;
+        orGiveUp(spare, () -> Files.delete(spare.file));
+        return true;
       }
     }
-    return null;
+    return false;
   }
 
-  private synchronized FileChannel open(Path file, int bytes) throws IOException {
-    Spare nearest =
-        free().stream()
-            .min(Comparator.comparingLong(spare -> Math.abs(spare.bytes - bytes)))
-            .orElse(null);
-    if (nearest == null) {
-      return FileChannel.open(file, CREATE_NEW, WRITE);
+  private void trimAfter(long millis) {
+    if (!isTrimDue && !spares.isEmpty()) {
+      isTrimDue = true;
+      afterMillis.accept(this::trimAndGoOn, millis);
     }
-    spares.remove(nearest);
-    return FileChannel.open(Files.move(nearest.file, file), WRITE);
+  }
+
+  private synchronized void trimAndGoOn() {
+    isTrimDue = false;
+    trimAfter(trim() ? DELETE_MILLIS : LOOK_MILLIS);
   }
 
   /** A spare with a second name is still part of a snapshot, or of another shard. */
-  private List<Spare> free() throws IOException {
-    List<Spare> free = new ArrayList<>();
-    for (Spare spare : spares) {
-      if (Files.getAttribute(spare.file, "unix:nlink").equals(1)) {
-        free.add(spare);
-      } else {
-        spare.lastHeldNanos = nanoClock.getAsLong();
-      }
+  private void findFree() {
+    for (Spare spare : spares.stream().filter(it -> !it.isFree).toList()) {
+      orGiveUp(
+          spare,
+          () -> {
+            if (Files.getAttribute(spare.file, "unix:nlink").equals(1)) {
+              spare.isFree = true;
+              spare.sinceNanos = nanoClock.getAsLong();
+            }
+          });
     }
-    return free;
+  }
+
+  /** No store needs the file, so none fails for it. Its folder is emptied at the next start. */
+  private void orGiveUp(Spare spare, DiskWork work) {
+    try {
+      work.run();
+    } catch (IOException e) {
+      spares.remove(spare);
+      LOG.warn("The spare file {} cannot be used or deleted: {}", spare.file, e.toString());
+    }
   }
 }

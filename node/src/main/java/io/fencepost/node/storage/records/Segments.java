@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Segments {
   static final String SUFFIX = ".blob";
 
-  private final Path folder;
+  final Path folder;
+
   private final Map<Integer, Segment> byHandle = new ConcurrentHashMap<>();
   private final List<Segment> sealed = new ArrayList<>();
   private int lastHandle;
@@ -85,11 +86,6 @@ final class Segments {
       sealed.remove(copy);
       byHandle.remove(copy.handle);
     }
-  }
-
-  /** For one that was never written out, and that nothing points to. */
-  void discard(Segment unused) {
-    byHandle.remove(unused.handle);
   }
 
   boolean has(Segment segment) {

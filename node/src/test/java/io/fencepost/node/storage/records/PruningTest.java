@@ -23,7 +23,7 @@ class PruningTest {
 
   @Test
   void idleRecordsShrinkAndKeepTheirChainsWhileOthersAreWritten() throws IOException {
-    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL, Commons.SHARED)) {
       append(records, 1, "a" + "x".repeat(20_000));
       append(records, 2, "b");
 
@@ -35,7 +35,7 @@ class PruningTest {
           .until(() -> records.wantsSnapshot() && records.bytes() < 1_000_000);
       Path snapshot = folder("snapshot");
       List<String> names = records.snapshot(snapshot).join();
-      try (RecordFiles loaded = new RecordFiles(folder("loaded"), Ranges.ALL)) {
+      try (RecordFiles loaded = new RecordFiles(folder("loaded"), Ranges.ALL, Commons.SHARED)) {
         loaded.load(names.stream().map(snapshot::resolve).toList());
         for (int key = 0; key < KEYS; key++) {
           assertThat(records.get(key(key))).asString(UTF_8).isEqualTo("abc");

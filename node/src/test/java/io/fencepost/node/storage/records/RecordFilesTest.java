@@ -37,7 +37,7 @@ class RecordFilesTest {
   @Test
   void snapshotsTakenWhileRowsAreCleanedAwayHoldExactlyWhatWasWrittenByThen() throws IOException {
     List<Snapshot> snapshots = new ArrayList<>();
-    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL, Commons.SHARED)) {
       Random random = new Random(1);
       for (int write = 1; write <= WRITES; write++) {
         writeSome(records, random);
@@ -62,7 +62,7 @@ class RecordFilesTest {
   @Test
   void aReaderNeverSeesLessThanWasWrittenWhileRowsMove() throws IOException {
     Path folder = folder("live");
-    try (RecordFiles records = new RecordFiles(folder, Ranges.ALL)) {
+    try (RecordFiles records = new RecordFiles(folder, Ranges.ALL, Commons.SHARED)) {
       AtomicBoolean writing = new AtomicBoolean(true);
       CompletableFuture<Void> reader = CompletableFuture.runAsync(() -> read(records, writing));
       Random random = new Random(2);
@@ -82,7 +82,7 @@ class RecordFilesTest {
   void aRecordLargerThanASegmentIsKept() throws IOException {
     byte[] large = new byte[Segment.FULL_BYTES + 5_000];
     new Random(3).nextBytes(large);
-    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL, Commons.SHARED)) {
       write(records, 1, 1);
       records.amend(key(2), 0, 1, large, joined -> joined);
       write(records, 3, 1);
@@ -96,7 +96,7 @@ class RecordFilesTest {
 
   @Test
   void everyFlippedBitIsNoticed() throws IOException {
-    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL, Commons.SHARED)) {
       records.amend(key(1), 0, 1, new byte[] {1, 2, 3}, joined -> joined);
       records.amend(key(1), 1, 2, new byte[] {4}, joined -> joined);
       Snapshot snapshot = snapshot(records, "snapshot");
@@ -116,7 +116,7 @@ class RecordFilesTest {
 
   @Test
   void damageInAnyFileFailsALoadAsDamage() throws IOException {
-    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL, Commons.SHARED)) {
       for (int key = 0; key < 12; key++) {
         write(records, key, 1);
         snapshot(records, "one-file-for-key-" + key);
@@ -128,7 +128,7 @@ class RecordFilesTest {
         byte[] good = Files.readAllBytes(file);
         Files.write(file, new byte[good.length]);
         try (RecordFiles loaded =
-            new RecordFiles(folder("without-" + file.getFileName()), Ranges.ALL)) {
+            new RecordFiles(folder("without-" + file.getFileName()), Ranges.ALL, Commons.SHARED)) {
           assertThatThrownBy(() -> loaded.load(files)).isInstanceOf(DamagedDataException.class);
         }
         Files.write(file, good);
@@ -138,7 +138,7 @@ class RecordFilesTest {
 
   @Test
   void aChainThatHasLostARowIsCalledDamaged() throws IOException {
-    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL)) {
+    try (RecordFiles records = new RecordFiles(folder("live"), Ranges.ALL, Commons.SHARED)) {
       for (int version = 1; version <= Chain.MAX_ROWS + 2; version++) {
         write(records, 1, version);
         snapshot(records, "one-file-for-version-" + version);
@@ -147,7 +147,7 @@ class RecordFilesTest {
       List<String> names = new ArrayList<>(whole.names().join());
       names.remove(names.size() - 2);
 
-      try (RecordFiles loaded = new RecordFiles(folder("loaded"), Ranges.ALL)) {
+      try (RecordFiles loaded = new RecordFiles(folder("loaded"), Ranges.ALL, Commons.SHARED)) {
         loaded.load(names.stream().map(whole.folder()::resolve).toList());
         assertThatThrownBy(() -> loaded.get(key(1))).isInstanceOf(DamagedDataException.class);
       }
@@ -157,7 +157,7 @@ class RecordFilesTest {
   @Test
   void aScrubThatIsOvertakenByALoadDoesNotCallTheNewFilesDamaged() throws Exception {
     Path folder = folder("live");
-    RecordFiles replaced = new RecordFiles(folder, Ranges.ALL);
+    RecordFiles replaced = new RecordFiles(folder, Ranges.ALL, Commons.SHARED);
     write(replaced, 1, 1);
     Path file = folder.resolve(snapshot(replaced, "snapshot").names().join().get(0));
     byte[] rows = Files.readAllBytes(file);
@@ -230,7 +230,8 @@ class RecordFilesTest {
 
   private RecordFiles load(Snapshot snapshot) throws IOException {
     RecordFiles loaded =
-        new RecordFiles(folder("from-" + snapshot.folder().getFileName()), Ranges.ALL);
+        new RecordFiles(
+            folder("from-" + snapshot.folder().getFileName()), Ranges.ALL, Commons.SHARED);
     loaded.load(snapshot.names().join().stream().map(snapshot.folder()::resolve).toList());
     return loaded;
   }

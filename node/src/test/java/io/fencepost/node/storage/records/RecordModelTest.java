@@ -64,7 +64,7 @@ class RecordModelTest {
   @MethodSource("seeds")
   void everyReadAndEverySnapshotAgreesWithAMap(long seed) throws IOException {
     Random random = new Random(new Random(seed).nextLong());
-    records = new RecordFiles(newFolder(), range);
+    records = new RecordFiles(newFolder(), range, Commons.SHARED);
     try {
       for (int round = 0; round < ROUNDS; round++) {
         writeWhileAnotherReads(random);
@@ -188,7 +188,7 @@ class RecordModelTest {
   }
 
   private RecordFiles load(Snapshot snapshot, Path folder) throws IOException {
-    RecordFiles loaded = new RecordFiles(folder, range);
+    RecordFiles loaded = new RecordFiles(folder, range, Commons.SHARED);
     loaded.load(snapshot.names().join().stream().map(snapshot.folder()::resolve).toList());
     return loaded;
   }

@@ -56,7 +56,8 @@ class RecordScanTest {
   }
 
   private RecordFiles filled() throws IOException {
-    RecordFiles records = new RecordFiles(Files.createDirectory(root.resolve("all")), Ranges.ALL);
+    RecordFiles records =
+        new RecordFiles(Files.createDirectory(root.resolve("all")), Ranges.ALL, Commons.SHARED);
     write(records, 0);
     return records;
   }

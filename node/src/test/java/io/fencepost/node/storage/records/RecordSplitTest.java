@@ -91,7 +91,7 @@ class RecordSplitTest {
     parts.forEach(this::check);
     System.arraycopy(before, 0, versions, 0, KEYS);
     Path folder = newFolder();
-    try (RecordFiles loaded = new RecordFiles(folder, Ranges.ALL)) {
+    try (RecordFiles loaded = new RecordFiles(folder, Ranges.ALL, Commons.SHARED)) {
       loaded.load(names.stream().map(snapshot::resolve).toList());
       check(new Part(Ranges.ALL, loaded, folder));
     }
@@ -131,7 +131,7 @@ class RecordSplitTest {
             });
 
     Path folder = newFolder();
-    try (RecordFiles loaded = new RecordFiles(folder, Ranges.ALL)) {
+    try (RecordFiles loaded = new RecordFiles(folder, Ranges.ALL, Commons.SHARED)) {
       loaded.load(slowFiles);
       check(new Part(Ranges.ALL, loaded, folder));
     }
@@ -168,7 +168,7 @@ class RecordSplitTest {
 
   private void begin() throws IOException {
     Path folder = newFolder();
-    parts.add(new Part(Ranges.ALL, new RecordFiles(folder, Ranges.ALL), folder));
+    parts.add(new Part(Ranges.ALL, new RecordFiles(folder, Ranges.ALL, Commons.SHARED), folder));
   }
 
   private void split(Part parent, long at) throws IOException {
@@ -223,7 +223,7 @@ class RecordSplitTest {
         part.records().snapshot(snapshot).join().stream().map(snapshot::resolve).toList();
     long bytes = files.stream().mapToLong(file -> file.toFile().length()).sum();
     Path folder = newFolder();
-    try (RecordFiles loaded = new RecordFiles(folder, part.range())) {
+    try (RecordFiles loaded = new RecordFiles(folder, part.range(), Commons.SHARED)) {
       loaded.load(files);
       check(new Part(part.range(), loaded, folder));
     }

@@ -49,7 +49,7 @@ class ReplacedPartsTest {
 
   @BeforeEach
   void open() throws IOException {
-    records = new RecordFiles(newFolder(), Ranges.ALL, () -> 0);
+    records = new RecordFiles(newFolder(), Ranges.ALL, Commons.SHARED, () -> 0);
   }
 
   @AfterEach
@@ -314,7 +314,7 @@ class ReplacedPartsTest {
   }
 
   private void checkReloaded(Snapshot snapshot) throws IOException {
-    try (RecordFiles loaded = new RecordFiles(newFolder(), Ranges.ALL)) {
+    try (RecordFiles loaded = new RecordFiles(newFolder(), Ranges.ALL, Commons.SHARED)) {
       loaded.load(snapshot.names().join().stream().map(snapshot.folder()::resolve).toList());
       snapshot
           .expected()

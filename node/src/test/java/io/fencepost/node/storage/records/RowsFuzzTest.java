@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.common.primitives.Bytes;
 import io.fencepost.node.base.DamagedDataException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,19 +30,19 @@ class RowsFuzzTest {
 
   @MethodSource("seeds")
   @FuzzTest
-  void aFileIsWholeRowsOrIsCalledDamaged(byte[] file) {
+  void aFileIsWholeRowsOrIsCalledDamaged(byte[] file) throws IOException {
     readThrough(file);
     readThrough(withGoodChecksum(file));
   }
 
-  private static void readThrough(byte[] file) {
+  private static void readThrough(byte[] file) throws IOException {
     AtomicInteger end = new AtomicInteger();
     try {
-      Rows.forEach(
-          file,
-          (offset, length) -> {
-            assertThat(offset).isEqualTo(end.getAndAdd(length));
-            checkRow(Arrays.copyOfRange(file, offset, offset + length));
+      RowFile.read(
+          new ByteArrayInputStream(file),
+          (rows, offset, length, offsetInFile) -> {
+            assertThat(offsetInFile).isEqualTo(end.getAndAdd(length));
+            checkRow(Arrays.copyOfRange(rows, offset, offset + length));
           });
       assertThat(end).hasValue(file.length);
     } catch (DamagedDataException damaged) {

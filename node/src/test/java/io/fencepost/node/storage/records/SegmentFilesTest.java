@@ -6,14 +6,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentFilesTest {
   @TempDir Path folder;
   private long nowNanos;
-  private final SegmentFiles files = new SegmentFiles(() -> nowNanos);
+  private final Queue<Runnable> timers = new ArrayDeque<>();
+  private final SegmentFiles files =
+      new SegmentFiles(() -> nowNanos, (task, millis) -> timers.add(task));
 
   @Test
   void aRetiredFileIsWrittenAnewOnlyOnceNoSnapshotHasIt() throws IOException {
@@ -33,23 +37,25 @@ class SegmentFilesTest {
 
   @Test
   void aFileThatBothHalvesOfASplitHaveRetiredGoesInTheEnd() throws IOException {
-    SegmentFiles ofChild = new SegmentFiles(() -> nowNanos);
     Path shared = write("shared", 1_000);
-    ofChild.retire(Files.createLink(folder.resolve("inherited"), shared));
+    files.retire(Files.createLink(folder.resolve("inherited"), shared));
     files.retire(shared);
 
-    for (int minute = 0; minute < 2; minute++) {
+    for (int minute = 0; minute < 3; minute++) {
       nowNanos += Duration.ofMinutes(1).toNanos();
-      files.trim();
-      ofChild.trim();
+      timers.remove().run();
     }
 
     assertThat(folder).isEmptyDirectory();
+    assertThat(timers).as("timers while there is no spare").isEmpty();
   }
 
   private Path write(String name, int bytes) throws IOException {
     Path file = folder.resolve(name);
-    files.write(file, content(bytes), bytes, () -> false);
+    Appender out = new Appender(new Segment(1, file), files, new Pace(), bytes, () -> false);
+    out.appendCopy(content(bytes), 0, bytes);
+    out.finish();
+    out.segment.close();
     return file;
   }
 

@@ -22,7 +22,7 @@ class ShortFileTest {
 
   @BeforeEach
   void emptyTheFileOfOneRecord() throws IOException {
-    records = new RecordFiles(folder("live"), Ranges.ALL);
+    records = new RecordFiles(folder("live"), Ranges.ALL, Commons.SHARED);
     records.amend("quiet".getBytes(UTF_8), 0, 1, new byte[10], joined -> joined);
     String name = records.snapshot(folder("first")).join().get(0);
     Files.write(root.resolve("live").resolve(name), new byte[0]);

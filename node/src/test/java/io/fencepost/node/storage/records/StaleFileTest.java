@@ -29,7 +29,7 @@ class StaleFileTest {
 
   @BeforeEach
   void writeTwoFilesOfOneLength() throws IOException {
-    records = new RecordFiles(folder("live"), Ranges.ALL);
+    records = new RecordFiles(folder("live"), Ranges.ALL, Commons.SHARED);
     records.amend(KEY, 0, 1, new byte[10], joined -> joined);
     records.snapshot(folder("first")).join();
     records.amend(KEY, 1, 2, new byte[10], joined -> joined);
@@ -46,7 +46,7 @@ class StaleFileTest {
   @Test
   void itIsNotLoaded() throws IOException {
     loseTheSecondWrite();
-    try (RecordFiles loaded = new RecordFiles(folder("loaded"), Ranges.ALL)) {
+    try (RecordFiles loaded = new RecordFiles(folder("loaded"), Ranges.ALL, Commons.SHARED)) {
       assertThatThrownBy(() -> loaded.load(files))
           .as("loading a stale file")
           .isInstanceOf(DamagedDataException.class);
@@ -78,7 +78,7 @@ class StaleFileTest {
   void anEarlierVersionsSnapshotLoadsAndIsCheckedFromThenOn() throws IOException {
     Files.delete(snapshot.resolve("record-checksums"));
     RecordFiles.scrubSnapshot(snapshot);
-    try (RecordFiles loaded = new RecordFiles(folder("loaded"), Ranges.ALL)) {
+    try (RecordFiles loaded = new RecordFiles(folder("loaded"), Ranges.ALL, Commons.SHARED)) {
       loaded.load(files);
       Path next = folder("next");
       loaded.snapshot(next).join();

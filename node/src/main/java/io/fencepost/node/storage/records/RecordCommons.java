@@ -1,0 +1,59 @@
+package io.fencepost.node.storage.records;
+
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What the {@link RecordFiles} of one node share, so that no thread or buffer belongs to a store
+ * (journal/shared-stores.md). Close it after them.
+ */
+public final class RecordCommons implements AutoCloseable {
+  private static final int THREADS =
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+
+  final ExecutorService writers = Executors.newFixedThreadPool(THREADS, daemons("record-writer"));
+  final ExecutorService cleaners = Executors.newFixedThreadPool(THREADS, daemons("record-cleaner"));
+  final SegmentFiles files = new SegmentFiles(System::nanoTime, this::after);
+  final MemtableBudget memtables;
+
+  private final Pace pace = new Pace();
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(
+          1, daemons("record-timer"), new ThreadPoolExecutor.DiscardPolicy());
+
+  public RecordCommons(long memtableBytes) {
+    memtables = new MemtableBudget(memtableBytes);
+    timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+  }
+
+  /** How many are open, and at least one. */
+  int stores() {
+    return Math.max(1, memtables.stores());
+  }
+
+  Appender appender(Segment segment, long expectedBytes, BooleanSupplier urgent) {
+    return new Appender(segment, files, pace, expectedBytes, urgent);
+  }
+
+  void after(Runnable task, long millis) {
+    timer.schedule(task, millis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdown();
+    cleaners.shutdown();
+    writers.shutdown();
+  }
+
+  private static ThreadFactory daemons(String name) {
+    return new ThreadFactoryBuilder().setNameFormat(name + "-%d").setDaemon(true).build();
+  }
+}
