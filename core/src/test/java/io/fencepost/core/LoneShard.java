@@ -296,6 +296,19 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     }
   }
 
+  /** Ticks only when the shard asks for it, as a node does. Returns how often that was. */
+  int sleepThrough(Duration time) {
+    long endNanos = nowNanos + time.toNanos();
+    int wakings = 0;
+    for (long nanos = shard.tick(); nowNanos + nanos <= endNanos; nanos = shard.tick()) {
+      nowNanos += nanos;
+      wakings++;
+      settle();
+    }
+    nowNanos = endNanos;
+    return wakings;
+  }
+
   /** The time passes without the shard getting to run. */
   void freeze(Duration time) {
     nowNanos += time.toNanos();

@@ -29,18 +29,21 @@ final class MarkGatherer {
   }
 
   private final Transaction transaction;
+  private final Executor soon;
   private final Executor later;
   private Round next = new Round();
   private boolean underWay;
 
   MarkGatherer(Transaction transaction) {
-    this(transaction, AFTER_A_BEAT);
+    this(transaction, Gatherer.IN_A_MOMENT, AFTER_A_BEAT);
   }
 
   /**
-   * @param later runs a task once the other shards have had time to join
+   * @param soon runs a task once the other shards that deliver have had time to join
+   * @param later the same, when nothing waits for the marks
    */
-  MarkGatherer(Transaction transaction, Executor later) {
+  MarkGatherer(Transaction transaction, Executor soon, Executor later) {
+    this.soon = soon;
     this.transaction = transaction;
     this.later = later;
   }
@@ -53,11 +56,7 @@ final class MarkGatherer {
       round.changes.add(change);
       round.beforeDelivery |= beforeDelivery;
     }
-    if (beforeDelivery) {
-      fallDue(round);
-    } else {
-      later.execute(() -> fallDue(round));
-    }
+    (beforeDelivery ? soon : later).execute(() -> fallDue(round));
     return round.held.copy();
   }
 

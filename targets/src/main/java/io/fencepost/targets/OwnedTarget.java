@@ -69,6 +69,11 @@ public final class OwnedTarget implements Target {
   private final FenceOwner owner;
   private final FenceStamp own;
   private final OwnedMarks marks;
+  private final Gatherer<Write, Answer> batches =
+      Gatherer.ofWrites(this::apply, Gatherer.IN_A_MOMENT);
+  private final Gatherer<String, HeldRow> reads =
+      Gatherer.ofReads(
+          (entities, wanted) -> read(entities, /* withValues= */ false), Gatherer.IN_A_MOMENT);
 
   /** By whether it is for an empty batch. Calls that need one at the same time share it. */
   private final Map<Boolean, CompletableFuture<Boolean>> claims = new HashMap<>();
@@ -111,6 +116,22 @@ public final class OwnedTarget implements Target {
   @Override
   public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
     return asOwner(() -> fence.page(after, mostRows, withValues));
+  }
+
+  @Override
+  public CompletableFuture<List<Answer>> applyWithOthers(
+      List<Write> writes, BooleanSupplier mayLead) {
+    return batches.add(writes, mayLead);
+  }
+
+  @Override
+  public CompletableFuture<List<HeldRow>> readTokensWithOthers(List<String> entities) {
+    return reads.add(entities, () -> true);
+  }
+
+  @Override
+  public double gatheredPerSecond() {
+    return batches.perSecond();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.fencepost.targets;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
@@ -36,6 +37,22 @@ public interface Target extends RowSource, AutoCloseable {
    */
   default CompletableFuture<List<Answer>> apply(List<Write> writes, BooleanSupplier mayLead) {
     return apply(writes);
+  }
+
+  /** The same, but it may wait a moment for other shards' writes, and then shares their fate. */
+  default CompletableFuture<List<Answer>> applyWithOthers(
+      List<Write> writes, BooleanSupplier mayLead) {
+    return apply(writes, mayLead);
+  }
+
+  /** Likewise, for a read without values. */
+  default CompletableFuture<List<HeldRow>> readTokensWithOthers(List<String> entities) {
+    return read(entities, /* withValues= */ false);
+  }
+
+  /** How many writes {@link #applyWithOthers} has lately gathered. */
+  default double gatheredPerSecond() {
+    return 0;
   }
 
   /**

@@ -23,6 +23,7 @@ class MarkGathererTest {
             sent.add(new Sent(changes.size(), beforeDelivery, new CompletableFuture<>()));
             return sent.get(sent.size() - 1).end();
           },
+          Runnable::run,
           later::add);
 
   @Test

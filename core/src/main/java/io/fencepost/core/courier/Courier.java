@@ -2,6 +2,7 @@ package io.fencepost.core.courier;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import io.fencepost.core.base.Beat;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
@@ -41,8 +42,11 @@ public final class Courier {
   /** Progress that writes to disk is logged in small pieces, so that no replay of it takes long. */
   private static final long BACKLOG_PROGRESS_NANOS = 10_000_000;
 
-  /** Its multiples spread evenly, however many there are. */
-  private static final double GOLDEN_RATIO = 0.618_034;
+  /** The progress of queues this short is logged together, since each entry costs a round. */
+  private static final int FEW_ENTRIES = 64;
+
+  /** So few that each may have a transaction to itself. */
+  private static final int QUIET_WRITES_PER_SECOND = 20;
 
   /** What looks like an outage may be about the very entities that are in hand. */
   private static final int LEAST_CHAINS_TO_PROBE_WITH = 256;
@@ -67,6 +71,7 @@ public final class Courier {
   private final Merger orderMerger;
   private final Merger conflictMerger;
   private final SplitTrimmer splitTrimmer;
+  private final Beat deliveries;
   private final Rate arrivals;
   private final Rate departures = new Rate(0);
   private final Multiset<Batch.Kind> inFlight = EnumMultiset.create(Batch.Kind.class);
@@ -76,6 +81,8 @@ public final class Courier {
   private long latencyNanos;
   private long confirmed;
   private long peakPending;
+  private long seenEnd;
+  private boolean wasEmpty;
 
   public Courier(
       ApplyQueue queue,
@@ -112,6 +119,7 @@ public final class Courier {
     conflictMerger =
         new Merger(MergeCall.Stream.CONFLICTS, lender.apply(conflicts), queue, ports, periodNanos);
     splitTrimmer = new SplitTrimmer(queue, ports.fetchers(), log);
+    deliveries = Beat.ofDatabase(queue.database().getId(), periodNanos);
     arrivals = new Rate(queue.line().end());
   }
 
@@ -147,7 +155,16 @@ public final class Courier {
     sentTokens.allowThrough(token);
   }
 
-  /** To be called every few milliseconds. */
+  public boolean hasWork() {
+    return queue.count() > 0
+        || queue.isPaused()
+        || queue.isShedding()
+        || isOffering()
+        || orderMerger.hasWork()
+        || conflictMerger.hasWork();
+  }
+
+  /** To be called every few milliseconds while it has work, and otherwise every second. */
   public void tick() {
     long nowNanos = ports.nanoClock().getAsLong();
     arrivals.observe(queue.line().end(), nowNanos);
@@ -162,7 +179,7 @@ public final class Courier {
     }
     // A paused database may be in the middle of a restore, and is left in peace.
     if (nowNanos >= nextLookNanos && !queue.isPaused()) {
-      nextLookNanos = nextBeat(nowNanos, LOOK_NANOS);
+      nextLookNanos = next(Beat.ofDatabase(queue.database().getId(), LOOK_NANOS));
       restoreDetector.look();
     }
     if (!isDelivering()) {
@@ -174,6 +191,7 @@ public final class Courier {
     orderMerger.tick(nowNanos);
     conflictMerger.tick(nowNanos);
     if (queue.count() == 0) {
+      wasEmpty = true;
       return;
     }
     if (!queue.isPaused() && !fenceSetup.isOver()) {
@@ -236,12 +254,26 @@ public final class Courier {
   /** Fresh updates gather for a moment, since each batch costs the database a sync. */
   private void deliver(long nowNanos) {
     chains.takeUpMissed();
+    if (queue.line().end() > seenEnd) {
+      seenEnd = queue.line().end();
+      if (isQuiet()) {
+        nextDeliveryNanos = nowNanos;
+      } else if (wasEmpty) {
+        nextDeliveryNanos = next(deliveries);
+      }
+      wasEmpty = false;
+    }
     if (nowNanos >= nextDeliveryNanos && inFlight.size() < MAX_BATCHES_IN_FLIGHT) {
-      nextDeliveryNanos = nextBeat(nowNanos, settings.deliveryMillis() * 1_000_000L);
+      nextDeliveryNanos = next(deliveries);
       chains.takeUpLine();
       sendIfUp();
     }
     catchUp.fetchIfDue(nowNanos, mayBeDown());
+  }
+
+  private boolean isQuiet() {
+    return arrivals.perSecond() < QUIET_WRITES_PER_SECOND
+        && ports.otherShards().writesPerSecondHere(queue.database()) < QUIET_WRITES_PER_SECOND;
   }
 
   /**
@@ -307,13 +339,13 @@ public final class Courier {
     if (batch.kind != Batch.Kind.RETRY && log.mayLog(Formats.CONFLICTS)) {
       writes.set(0, writes.get(0).toBuilder().setCouldBeOrdered(true).build());
     }
-    ports
-        .databases()
-        .offer(
-            queue.database(),
-            writes,
-            answers -> answered(batch, answers, sentNanos),
-            why -> failed(batch, why, sentNanos));
+    Consumer<List<Answer>> answered = answers -> answered(batch, answers, sentNanos);
+    Consumer<String> failed = why -> failed(batch, why, sentNanos);
+    if (batch.kind == Batch.Kind.USUAL && !health.isDown()) {
+      ports.databases().offerWithOthers(queue.database(), writes, answered, failed);
+    } else {
+      ports.databases().offer(queue.database(), writes, answered, failed);
+    }
   }
 
   private void answered(Batch batch, List<Answer> answers, long sentNanos) {
@@ -373,21 +405,18 @@ public final class Courier {
     }
   }
 
-  /**
-   * Each courier keeps a beat of its own. Left to themselves they would all fall due together, and
-   * hold up the shard's thread, and the disk if databases share one, for the sum of their work.
-   */
-  private long nextBeat(long nowNanos, long periodNanos) {
-    if (periodNanos == 0) {
-      return nowNanos;
-    }
-    long offsetNanos = (long) (queue.database().getId() * GOLDEN_RATIO % 1 * periodNanos);
-    return nowNanos + periodNanos - Math.floorMod(nowNanos - offsetNanos, periodNanos);
+  private long next(Beat beat) {
+    return ports.nanoClock().getAsLong() + beat.nanosAfter(ports.otherShards().wallMicros());
   }
 
   private void logProgress(long nowNanos) {
     boolean onDisk = queue.backlogCount() > 0;
-    nextProgressNanos = nextBeat(nowNanos, onDisk ? BACKLOG_PROGRESS_NANOS : PROGRESS_NANOS);
+    Beat beat =
+        Beat.ofDatabase(
+            queue.count() < FEW_ENTRIES ? 0 : queue.database().getId(),
+            onDisk ? BACKLOG_PROGRESS_NANOS : PROGRESS_NANOS);
+    // By the reign's own clock, so that the shards of one thread do not all do this at once.
+    nextProgressNanos = nowNanos + beat.nanosAfter(nowNanos / 1_000);
     deliveryProgress.flush(log.queueTimeMillis() - settings.shelveMillis(), catchUp.sweptTo());
   }
 

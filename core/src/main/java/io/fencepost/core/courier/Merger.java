@@ -110,6 +110,10 @@ final class Merger {
     return own.isLending() || round != null && round.offered;
   }
 
+  boolean hasWork() {
+    return round != null || goesOn || own.isLending() || own.hasWork();
+  }
+
   void handle(MergeCall call, Consumer<MergeReply> reply) {
     own.handle(call, reply);
   }

@@ -78,6 +78,10 @@ final class Marker {
     }
   }
 
+  boolean hasWork() {
+    return due || underWay || !waiting.isEmpty();
+  }
+
   void advance() {
     if (queue.isPaused()) {
       fallBehind(0); // It may come back from a backup.

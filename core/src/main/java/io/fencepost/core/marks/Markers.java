@@ -67,7 +67,11 @@ public final class Markers implements Databases {
     return suspectsLoss ? Optional.of(Failures.NOT_LEADER) : Optional.empty();
   }
 
-  /** To be called every few milliseconds. */
+  public boolean haveWork() {
+    return markers.values().stream().anyMatch(Marker::hasWork);
+  }
+
+  /** To be called every few milliseconds while they have work, and otherwise every second. */
   public void tick() {
     if (!naming && !markers.isEmpty() && log.mayLog(Formats.MARKS)) {
       naming = true;
@@ -107,6 +111,16 @@ public final class Markers implements Databases {
       Consumer<List<Answer>> answered,
       Consumer<String> failed) {
     Runnable offer = () -> ports.databases().offer(database, writes, answered, failed);
+    onceCovered(database.getId(), writes, offer, failed);
+  }
+
+  @Override
+  public void offerWithOthers(
+      Database database,
+      List<Write> writes,
+      Consumer<List<Answer>> answered,
+      Consumer<String> failed) {
+    Runnable offer = () -> ports.databases().offerWithOthers(database, writes, answered, failed);
     onceCovered(database.getId(), writes, offer, failed);
   }
 

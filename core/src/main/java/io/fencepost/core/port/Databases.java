@@ -19,6 +19,15 @@ public interface Databases {
       Consumer<List<Answer>> answered,
       Consumer<String> failed);
 
+  /** The same for writes that have had no trouble, and so may share a call with other shards'. */
+  default void offerWithOthers(
+      Database database,
+      List<Write> writes,
+      Consumer<List<Answer>> answered,
+      Consumer<String> failed) {
+    offer(database, writes, answered, failed);
+  }
+
   /** Likewise, with what the database has committed for each entity, in order. */
   void read(
       Database database,

@@ -1,5 +1,6 @@
 package io.fencepost.core.port;
 
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import java.util.List;
@@ -19,6 +20,11 @@ public interface OtherShards {
 
   /** Of the shards that this node has heard of. */
   List<Long> firstHashes();
+
+  /** What all of this node's shards have lately offered that database, if the node counts it. */
+  default double writesPerSecondHere(Database database) {
+    return 0;
+  }
 
   /** Exactly one reply follows. */
   void call(MergeCall call, Consumer<MergeReply> replied);

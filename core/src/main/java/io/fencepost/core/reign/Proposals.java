@@ -210,7 +210,9 @@ final class Proposals implements ProgressLog, MarkLog {
     while (nowNanos >= dueNanos()) {
       propose(waiting.removeFirst(), nowNanos);
     }
-    return dueNanos();
+    return inFlight.isEmpty()
+        ? Math.min(dueNanos(), lastProposedNanos + IDLE_ENTRY_NANOS)
+        : dueNanos();
   }
 
   void replayed(long sequence) {

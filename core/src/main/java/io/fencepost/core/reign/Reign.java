@@ -37,7 +37,6 @@ import java.util.stream.LongStream;
  * when it ends.
  */
 public final class Reign {
-  private static final long COURIER_TICK_MILLIS = 5;
   private static final long HOUSEKEEPING_MILLIS = 1_000;
 
   /** Receipts are let go in this many steps over the time that they last. */
@@ -57,6 +56,7 @@ public final class Reign {
   private final Expectations expectations;
   private final List<Courier> couriers = new ArrayList<>();
   private final Optional<Markers> markers;
+  private final Pulse pulse;
   private boolean movingHorizon;
 
   /**
@@ -104,7 +104,6 @@ public final class Reign {
     intake = new Intake(ports.nanoClock(), settings.maxWaiters(), this::begun, this::begin);
     imports = new Imports(context, intake::offer, patches::patch);
     markers = marking.map(it -> new Markers(state, term, ports, it, proposals));
-    markers.ifPresent(it -> every(COURIER_TICK_MILLIS, it::tick));
     Ports marked = markers.map(ports::with).orElse(ports);
     FetchBudget fetchBudget = new FetchBudget();
     for (ApplyQueue queue : state.queues().all()) {
@@ -118,8 +117,7 @@ public final class Reign {
               proposals,
               fetchBudget));
     }
-    every(COURIER_TICK_MILLIS, () -> couriers.forEach(Courier::tick));
-    every(COURIER_TICK_MILLIS, controls::answerPauses);
+    pulse = new Pulse(ports.otherShards()::wallMicros, this::hasWork, this::runCouriers);
     every(HOUSEKEEPING_MILLIS, context.locks()::dropGone);
     every(HOUSEKEEPING_MILLIS, patches::dropGoneCopies);
     every(HOUSEKEEPING_MILLIS, this::moveHorizon);
@@ -194,9 +192,10 @@ public final class Reign {
     patches.retryCopies();
     patches.resumeTurns();
     previews.flush();
+    long nextTimer = Math.min(pulse.advance(nowNanos), context.timers().nextNanos());
     long nextRound =
         Math.min(context.confirmations().flush(nowNanos), context.proposals().flush(nowNanos));
-    return intake.wantsTick() ? 0 : Math.min(nextRound, context.timers().nextNanos()) - nowNanos;
+    return intake.wantsTick() ? 0 : Math.min(nextRound, nextTimer) - nowNanos;
   }
 
   public void end() {
@@ -228,6 +227,19 @@ public final class Reign {
           courier.report().setBudgetBytes(context.budgets().bytesFor(courier.queue())));
     }
     return report.build();
+  }
+
+  private void runCouriers() {
+    markers.ifPresent(Markers::tick);
+    couriers.forEach(Courier::tick);
+    controls.answerPauses();
+  }
+
+  private boolean hasWork() {
+    return context.locks().lockedEntities() > 0
+        || imports.areUnderWay()
+        || markers.filter(Markers::haveWork).isPresent()
+        || couriers.stream().anyMatch(Courier::hasWork);
   }
 
   private void begin(Call call) {

@@ -57,6 +57,11 @@ final class ReignPorts {
       }
 
       @Override
+      public double writesPerSecondHere(Database database) {
+        return others.writesPerSecondHere(database);
+      }
+
+      @Override
       public void call(MergeCall call, Consumer<MergeReply> replied) {
         others.call(call, unlessEnded(replied));
       }
@@ -92,6 +97,15 @@ final class ReignPorts {
           Consumer<List<Answer>> answered,
           Consumer<String> failed) {
         databases.offer(database, writes, unlessEnded(answered), unlessEnded(failed));
+      }
+
+      @Override
+      public void offerWithOthers(
+          Database database,
+          List<Write> writes,
+          Consumer<List<Answer>> answered,
+          Consumer<String> failed) {
+        databases.offerWithOthers(database, writes, unlessEnded(answered), unlessEnded(failed));
       }
 
       @Override

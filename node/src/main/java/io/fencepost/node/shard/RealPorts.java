@@ -16,6 +16,7 @@ import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.Target;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -81,6 +83,11 @@ final class RealPorts {
       }
 
       @Override
+      public double writesPerSecondHere(Database database) {
+        return node.target(database).gatheredPerSecond();
+      }
+
+      @Override
       public void call(MergeCall call, Consumer<MergeReply> replied) {
         MergeReply none = MergeReply.getDefaultInstance();
         node.leaders
@@ -130,6 +137,27 @@ final class RealPorts {
           List<Write> writes,
           Consumer<List<Answer>> answered,
           Consumer<String> failed) {
+        apply(database, (target, mayLead) -> target.apply(writes, mayLead), answered, failed);
+      }
+
+      @Override
+      public void offerWithOthers(
+          Database database,
+          List<Write> writes,
+          Consumer<List<Answer>> answered,
+          Consumer<String> failed) {
+        apply(
+            database,
+            (target, mayLead) -> target.applyWithOthers(writes, mayLead),
+            answered,
+            failed);
+      }
+
+      private void apply(
+          Database database,
+          BiFunction<Target, BooleanSupplier, CompletableFuture<List<Answer>>> call,
+          Consumer<List<Answer>> answered,
+          Consumer<String> failed) {
         if (!mayDeliver.test(database)) {
           // It has waited for a round, and a pause or the end of its reign has overtaken it.
           shardThread.execute(() -> failed.accept("The batch was held back."));
@@ -137,7 +165,7 @@ final class RealPorts {
         }
         BooleanSupplier mayLead = WaryDatabases.mayLeadFromNow(isInTouch, System::nanoTime);
         bringBack(
-            node.call(database, target -> target.apply(writes, mayLead)),
+            node.call(database, target -> call.apply(target, mayLead)),
             shardThread,
             answered,
             failed);
@@ -151,7 +179,12 @@ final class RealPorts {
           Consumer<List<HeldRow>> answered,
           Consumer<String> failed) {
         bringBack(
-            node.call(database, target -> target.read(entities, withValues)),
+            node.call(
+                database,
+                target ->
+                    withValues
+                        ? target.read(entities, withValues)
+                        : target.readTokensWithOthers(entities)),
             shardThread,
             answered,
             failed);

@@ -35,6 +35,15 @@ record WaryDatabases(Databases real, BooleanSupplier isInTouch, Consumer<Runnabl
     send(() -> real.offer(database, writes, answered, failed));
   }
 
+  @Override
+  public void offerWithOthers(
+      Database database,
+      List<Write> writes,
+      Consumer<List<Answer>> answered,
+      Consumer<String> failed) {
+    send(() -> real.offerWithOthers(database, writes, answered, failed));
+  }
+
   /** A read may stamp a fence. */
   @Override
   public void read(
