@@ -1,6 +1,8 @@
 package io.fencepost.node.api;
 
 import io.fencepost.core.request.Caller;
+import io.fencepost.node.loop.Loop;
+import io.fencepost.node.loop.Stage;
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.LoopLag;
 import io.fencepost.protocol.Request;
@@ -71,6 +73,7 @@ final class Exchange implements Caller {
   private final ScheduledExecutorService loop;
   private final Outbox outbox;
   private final Runnable writer = this::write;
+  private final Runnable wakeWriter;
   private final AtomicBoolean watchedForStall = new AtomicBoolean();
   private volatile boolean gone;
   private volatile Carrier carrier;
@@ -88,6 +91,10 @@ final class Exchange implements Caller {
     this.name = name;
     this.loop = loop;
     this.carrier = carrier;
+    wakeWriter =
+        Loop.current()
+            .<Runnable>map(own -> own.duty(Stage.CLIENTS, this::writeOrDrop)::wake)
+            .orElse(() -> loop.execute(writer));
     outbox = exchanges.newOutbox();
     unanswered = exchanges.newUnanswered(() -> LoopLag.nanosOf(loop));
   }
@@ -110,7 +117,7 @@ final class Exchange implements Caller {
   /** Any thread may call. */
   void send(Frame frame) {
     if (outbox.add(frame)) {
-      loop.execute(writer);
+      wakeWriter.run();
     }
     if (outbox.heldBytes() > PAUSE_BYTES && !watchedForStall.getAndSet(true)) {
       loop.execute(this::watchForStall);
@@ -210,6 +217,16 @@ final class Exchange implements Caller {
     return frame.body() instanceof Response response && !response.hasLeaderChanged()
         ? Frame.message(unanswered.settle(response))
         : frame;
+  }
+
+  /** What goes wrong with one stream must not stop the loop. */
+  private void writeOrDrop() {
+    try {
+      write();
+    } catch (RuntimeException thrown) {
+      LOG.warn("Closing the stream of {}", name, thrown);
+      drop();
+    }
   }
 
   private void write() {

@@ -1,6 +1,7 @@
 package io.fencepost.node.api;
 
 import io.fencepost.core.request.Caller;
+import io.fencepost.node.loop.Loop;
 import io.fencepost.node.routing.Router;
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.DescribeRequest;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -26,6 +28,7 @@ final class Exchanges {
   private final long bufferBudgetBytes;
   private final Set<Exchange> streams = ConcurrentHashMap.newKeySet();
   private final AtomicLong heldBytes = new AtomicLong();
+  private final AtomicInteger placed = new AtomicInteger();
   private final LongAdder requests = new LongAdder();
 
   /** The budget is for unwritten responses and half-read requests, of all streams together. */
@@ -33,6 +36,11 @@ final class Exchanges {
     this.host = host;
     this.admission = admission;
     this.bufferBudgetBytes = bufferBudgetBytes;
+  }
+
+  /** Where a new connection in plain frames is to live, unless it stays where it was accepted. */
+  Optional<Loop> nextLoop() {
+    return host.loops().map(all -> all.at(Math.floorMod(placed.getAndIncrement(), all.count())));
   }
 
   Outbox newOutbox() {

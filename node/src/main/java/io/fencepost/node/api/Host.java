@@ -1,5 +1,6 @@
 package io.fencepost.node.api;
 
+import io.fencepost.node.loop.Loops;
 import io.fencepost.node.placement.Placement;
 import io.fencepost.node.routing.Router;
 import io.fencepost.node.traffic.Sampler;
@@ -41,6 +42,11 @@ public interface Host {
 
   /** Blocks for a few seconds at most. */
   FenceOwner ownerOf(Database database);
+
+  /** Those on which its shards run, if they share any. */
+  default Optional<Loops> loops() {
+    return Optional.empty();
+  }
 
   /** Why callers had better go to another node, if they had. */
   default Optional<String> sickness() {

@@ -3,10 +3,12 @@ package io.fencepost.node.api;
 import io.fencepost.protocol.tls.Access;
 import io.fencepost.protocol.wire.Frame;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
 
 /**
  * Looks at a connection's first byte, and takes the connection from Armeria if it speaks plain
@@ -48,6 +50,11 @@ final class Sniffer extends ChannelInboundHandlerAdapter {
         ApiServer.callerName(
             (InetSocketAddress) context.channel().remoteAddress(),
             TlsGate.callerOn(context.channel()));
-    pipeline.addLast(new WireExchange(exchanges, name, context.channel()));
+    Supplier<ChannelHandler> wire = () -> new WireExchange(exchanges, name, context.channel());
+    pipeline.addLast(
+        exchanges
+            .nextLoop()
+            .<ChannelHandler>map(loop -> new Relocation(loop, wire))
+            .orElseGet(wire));
   }
 }

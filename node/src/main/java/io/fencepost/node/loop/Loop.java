@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -98,9 +99,16 @@ public final class Loop implements Executor {
     thread.start();
   }
 
+  /** The one that runs on the calling thread. */
+  public static Optional<Loop> current() {
+    return Thread.currentThread() instanceof LoopThread own
+        ? Optional.of(own.loop)
+        : Optional.empty();
+  }
+
   /** For code that is about to wait, which would stall every shard of a loop. */
   public static void checkMayBlock() {
-    checkState(!(Thread.currentThread() instanceof LoopThread), "A loop must not wait.");
+    checkState(current().isEmpty(), "A loop must not wait.");
   }
 
   public int index() {

@@ -82,11 +82,13 @@ public final class Loops implements AutoCloseable {
   }
 
   /**
-   * Where a node with so many loops has that group. A node often leads every third shard, and a
-   * remainder would put them all on one of three loops. Golden steps spread every such series.
+   * Where a node with so many loops has that group. A node may lead a run of shards, or every
+   * third. So each run of that many has one on each loop, and where it begins moves by golden
+   * steps.
    */
   public static int indexOf(int group, int count) {
-    return (int) ((Integer.toUnsignedLong(group * GOLDEN_STEP) * count) >>> Integer.SIZE);
+    long shift = (Integer.toUnsignedLong(group / count * GOLDEN_STEP) * count) >>> Integer.SIZE;
+    return (int) ((group + shift) % count);
   }
 
   /** A new lane on the group's loop. */

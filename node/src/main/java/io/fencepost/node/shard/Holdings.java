@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -21,6 +22,31 @@ final class Holdings {
 
   /** Where the charter's shards begin, in order. */
   private volatile long[] firstHashes = {};
+
+  private volatile ByRange byRange = new ByRange(List.of());
+
+  /**
+   * The replicas in the order of their first hashes. Of two that begin alike, the older is last.
+   */
+  private static final class ByRange {
+    final long[] firstHashes;
+    final Replica[] replicas;
+
+    ByRange(List<Replica> youngestFirst) {
+      List<Map.Entry<Long, Replica>> sorted =
+          youngestFirst.stream()
+              .map(it -> Map.entry(it.range().getFrom(), it))
+              .sorted(Map.Entry.comparingByKey())
+              .toList();
+      firstHashes = sorted.stream().mapToLong(Map.Entry::getKey).toArray();
+      replicas = sorted.stream().map(Map.Entry::getValue).toArray(Replica[]::new);
+    }
+  }
+
+  /** Call it when a replica has learnt that it begins elsewhere than it had thought. */
+  synchronized void reorder() {
+    byRange = new ByRange(replicas.reverse());
+  }
 
   void heed(Charter charter) {
     firstHashes =
@@ -48,10 +74,12 @@ final class Holdings {
         ImmutableList.sortedCopyOf(
             Comparator.comparingInt(Replica::id),
             Stream.concat(replicas.stream(), Stream.of(replica)).toList());
+    reorder();
   }
 
   synchronized void remove(Replica replica) {
     replicas = ImmutableList.copyOf(replicas.stream().filter(it -> it != replica).toList());
+    reorder();
   }
 
   List<Replica> all() {
@@ -67,20 +95,27 @@ final class Holdings {
    * log lost the split in an override. The child wins, even if only the charter knows of it.
    */
   @Nullable Replica ownerOf(long keyHash) {
-    Replica owner = null;
-    for (Replica replica : replicas) {
-      if (KeyHash.contains(replica.range(), keyHash)
-          && (owner == null || replica.range().getFrom() > owner.range().getFrom())) {
-        owner = replica;
+    long[] borders = firstHashes;
+    int border = lastUpTo(keyHash, borders);
+    long lowest = border < 0 ? 0 : borders[border];
+    ByRange index = byRange;
+    for (int i = lastUpTo(keyHash, index.firstHashes);
+        i >= 0 && index.firstHashes[i] >= lowest;
+        i--) {
+      if (KeyHash.contains(index.replicas[i].range(), keyHash)) {
+        return index.replicas[i];
       }
     }
-    return owner == null || owner.range().getFrom() < firstHashOfShardAt(keyHash) ? null : owner;
+    return null;
   }
 
-  private long firstHashOfShardAt(long keyHash) {
-    long[] hashes = firstHashes;
-    int found = Arrays.binarySearch(hashes, keyHash);
+  /** -1 if all are above it. */
+  private static int lastUpTo(long keyHash, long[] sorted) {
+    int found = Arrays.binarySearch(sorted, keyHash);
     int place = found >= 0 ? found : -found - 2;
-    return place < 0 ? 0 : hashes[place];
+    while (place + 1 < sorted.length && sorted[place + 1] == keyHash) {
+      place++;
+    }
+    return place;
   }
 }

@@ -82,7 +82,7 @@ final class Housekeeping {
   }
 
   void freeDiskOfDroppedRows() {
-    store.takeCompaction().ifPresent(work -> node.disk.execute(() -> freeDisk(work)));
+    store.takeCompaction().ifPresent(work -> node.compactors.execute(() -> freeDisk(work)));
   }
 
   /** Any thread may call it. */
@@ -94,10 +94,15 @@ final class Housekeeping {
       CompletableFuture<Void> founded, Runnable rest, CompletableFuture<Void> saved) {
     try {
       rest.run();
-      if (founded.handle((done, failure) -> failure != null).join()) {
-        throw new CancellationException("A split's child has not been founded");
-      }
-      saved.complete(null);
+      // The child's first snapshot needs a thread of this pool, so none may wait for it.
+      founded.whenComplete(
+          (done, failure) -> {
+            if (failure == null) {
+              saved.complete(null);
+            } else {
+              saved.cancel(false);
+            }
+          });
     } catch (CancellationException overtaken) {
       saved.completeExceptionally(overtaken);
     } catch (RuntimeException | Error thrown) {

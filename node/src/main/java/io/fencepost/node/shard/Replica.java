@@ -9,6 +9,7 @@ import io.fencepost.core.request.Call;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.node.loop.Lane;
+import io.fencepost.node.loop.Loop;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Charter;
@@ -158,6 +159,14 @@ final class Replica implements LogListener {
     return System.nanoTime() / 1_000_000 + logAheadMillis;
   }
 
+  private void noteRange() {
+    long formerFrom = range.getFrom();
+    range = shard.range();
+    if (range.getFrom() != formerFrom) {
+      node.holdings.reorder();
+    }
+  }
+
   private void noteLogTime() {
     logAheadMillis = shard.timeMillis() - System.nanoTime() / 1_000_000;
   }
@@ -199,15 +208,20 @@ final class Replica implements LogListener {
   /** Returns once it serves no key beyond the node's {@link Borders}. */
   void heedBorders() {
     if (leading) {
-      CompletableFuture.runAsync(claims::heedBorders, lane).join();
+      runAndWait(claims::heedBorders);
     }
   }
 
   /** Returns once it gives no more tokens from before the leap, if it is the only voter. */
   void skipTokensIfAlone() {
     if (leading && log().report().getVotersCount() == 1) {
-      CompletableFuture.runAsync(claims::skipTokensNow, lane).join();
+      runAndWait(claims::skipTokensNow);
     }
+  }
+
+  private void runAndWait(Runnable task) {
+    Loop.checkMayBlock();
+    CompletableFuture.runAsync(task, lane).join();
   }
 
   void adoptDatabases(Charter charter) {
@@ -276,6 +290,7 @@ final class Replica implements LogListener {
 
   /** Once the log has been closed. */
   void close() {
+    Loop.checkMayBlock();
     housekeeping.close();
     inbox.close();
     lane.execute(shard::stoppedLeading);
@@ -423,7 +438,7 @@ final class Replica implements LogListener {
     shard.restore(image);
     markCheck.replayed(shard.lineage().outline());
     noteLogTime();
-    range = shard.range();
+    noteRange();
     hasState = image.getReign() > 0;
   }
 
@@ -444,7 +459,7 @@ final class Replica implements LogListener {
     replayedIndex = index;
     replayedBytes.add(bytes);
     if (entry.hasBeginReign()) {
-      range = shard.range();
+      noteRange();
       hasState = true;
       databases = shard.databases();
       housekeeping.freeDiskOfDroppedRows();

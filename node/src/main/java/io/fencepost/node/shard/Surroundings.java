@@ -36,6 +36,8 @@ import java.util.stream.Stream;
 final class Surroundings implements AutoCloseable {
   private static final int WORKERS = 4;
   private static final int PATCHERS = 2;
+  private static final int DISK_THREADS = 4;
+  private static final int COMPACTORS = 3;
   private static final int DRILL_CALLS = 1_000;
   private static final long DRILL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -65,15 +67,21 @@ final class Surroundings implements AutoCloseable {
    */
   final ThreadPoolExecutor fetchers;
 
-  /** Grows as needed, but a shard has one snapshot under way at most. */
-  final ExecutorService disk = Executors.newCachedThreadPool(daemons("disk"));
+  /** For the replicas' snapshots and notes. None of its tasks waits for another. */
+  final ExecutorService disk = Executors.newFixedThreadPool(DISK_THREADS, daemons("disk"));
 
-  final WarmUp warmUp = new WarmUp(disk);
+  /** Apart, since a compaction may take minutes. */
+  final ExecutorService compactors = Executors.newFixedThreadPool(COMPACTORS, daemons("compactor"));
+
+  /** It grows with the databases that hang, and not with the shards. */
+  private final ExecutorService errands = Executors.newCachedThreadPool(daemons("errand"));
+
+  final WarmUp warmUp = new WarmUp(errands);
 
   final ScheduledExecutorService scrubber =
       Executors.newSingleThreadScheduledExecutor(daemons("scrubber"));
 
-  final MarkSurvey marks = new MarkSurvey(database -> target(database).marks(), disk);
+  final MarkSurvey marks = new MarkSurvey(database -> target(database).marks(), errands);
 
   private final Connections connections;
   private final Multiset<Integer> openCalls = ConcurrentHashMultiset.create();
@@ -95,7 +103,7 @@ final class Surroundings implements AutoCloseable {
     latch = health.latch();
     this.onServing = onServing;
     backlogRoom = new BacklogRoom(data, health.room());
-    connections = new Connections(policy, owners, disk);
+    connections = new Connections(policy, owners, errands);
     borders = new Borders(data);
     fetchers =
         new ThreadPoolExecutor(
@@ -226,6 +234,8 @@ final class Surroundings implements AutoCloseable {
     patchers.shutdown();
     fetchers.shutdown();
     disk.shutdown();
+    compactors.shutdown();
+    errands.shutdown();
     scrubber.shutdownNow();
     connections.close();
   }

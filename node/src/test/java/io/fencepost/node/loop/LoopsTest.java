@@ -134,6 +134,12 @@ class LoopsTest {
     assertThat(IntStream.of(leaders)).allMatch(count -> count >= 4 && count <= 6);
   }
 
+  @Test
+  void aRunOfShardsSpreadsEvenly() {
+    assertThat(IntStream.range(8, 16).map(group -> Loops.indexOf(group, 4)))
+        .containsExactlyInAnyOrder(0, 0, 1, 1, 2, 2, 3, 3);
+  }
+
   private static void flood(Lane lane) {
     lane.execute(() -> flood(lane));
   }
