@@ -26,6 +26,11 @@ public record Call(
     return new Call(request, caller, Digest.of(request), flaw, List.of());
   }
 
+  /** The same, without parsing again what the check has parsed. */
+  public static Call of(Request request, Caller caller, RequestCheck.Verdict passed) {
+    return new Call(request, caller, Digest.of(request), passed.flaw(), List.of());
+  }
+
   public Call without(List<Database> databases) {
     return new Call(request, caller, digest, flaw, databases);
   }

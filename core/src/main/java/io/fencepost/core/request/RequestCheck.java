@@ -50,22 +50,39 @@ public final class RequestCheck {
 
   private RequestCheck() {}
 
+  /**
+   * @param problem why the request must not reach a shard
+   * @param flaw for {@link Call#of(Request, Caller, Verdict)}
+   */
+  public record Verdict(Optional<Failure> problem, @Nullable Failure flaw) {}
+
   public static Optional<Failure> problemWith(Request request) {
+    return verdictOn(request).problem();
+  }
+
+  /** It parses each part of a commit once, unless something is wrong with one. */
+  public static Verdict verdictOn(Request request) {
     try {
       check(request);
-      return Optional.empty();
+      Failure flaw = repeatedNameIn(request.getCommit());
+      if (flaw != null) {
+        checkJson(request.getCommit());
+      }
+      return new Verdict(Optional.empty(), flaw);
     } catch (Problem problem) {
       String detail = String.valueOf(problem.getMessage());
-      return Optional.of(
+      Failure failure =
           problem.settled
               ? Failures.forGood(problem.code, detail)
-              : Failures.ofThisCopy(problem.code, detail));
+              : Failures.ofThisCopy(problem.code, detail);
+      return new Verdict(Optional.of(failure), null);
     }
   }
 
   /**
-   * Of a commit that has passed the check. An older leader takes a repeated name and may have saved
-   * an earlier copy, so only the shard may refuse this, and only while the grant is open.
+   * It says the same of a part that is not JSON at all. An older leader takes a repeated name and
+   * may have saved an earlier copy, so only the shard may refuse this, and only while the grant is
+   * open.
    */
   static @Nullable Failure repeatedNameIn(Commit commit) {
     for (Update update : commit.getUpdatesList()) {
@@ -131,6 +148,9 @@ public final class RequestCheck {
       bytes += checkUpdate(update.getPartsList(), update.getEventsList());
     }
     checkTotal(bytes);
+  }
+
+  private static void checkJson(Commit commit) throws Problem {
     for (Update update : commit.getUpdatesList()) {
       for (Part part : update.getPartsList()) {
         if (!part.getValue().isEmpty() && !Json.isValid(part.getValue())) {

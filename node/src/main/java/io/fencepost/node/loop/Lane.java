@@ -1,5 +1,6 @@
 package io.fencepost.node.loop;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -10,6 +11,15 @@ import java.util.function.LongSupplier;
  * doing so. Its users bound what they put in.
  */
 public interface Lane extends Executor {
+  /**
+   * A task that would block unless it waits for something first. Meanwhile its lane does nothing
+   * else, and after some seconds the watchdog calls it stuck.
+   */
+  interface Gated extends Runnable {
+    /** It is asked on the lane, perhaps several times. */
+    CompletableFuture<Void> whenReady();
+  }
+
   /**
    * Tasks that were handed in before wait for this.
    *

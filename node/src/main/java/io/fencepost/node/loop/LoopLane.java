@@ -21,7 +21,7 @@ final class LoopLane implements Lane {
   static final int LEAST_NEW_REQUESTS = 4;
 
   /** A task for which the lane leaves its loop. */
-  private record Detour(Executor pool, Runnable task) implements Runnable {
+  private record Detour(Runnable task, boolean atLength) implements Runnable {
     @Override
     public void run() {
       task.run();
@@ -84,12 +84,12 @@ final class LoopLane implements Lane {
 
   @Override
   public void executeBlocking(Runnable task) {
-    execute(new Detour(briefWaits, () -> runWatched(task)));
+    execute(new Detour(task, false));
   }
 
   @Override
   public void executeAtLength(Runnable task) {
-    execute(new Detour(longWaits, task));
+    execute(new Detour(task, true));
   }
 
   @Override
@@ -143,11 +143,15 @@ final class LoopLane implements Lane {
   private void runTasks(boolean urgent) {
     int ran = 0;
     Runnable task;
-    while (!held && ran < MAX_TASKS_BETWEEN_TICKS && (task = inbox.poll()) != null) {
+    while (!held && ran < MAX_TASKS_BETWEEN_TICKS && (task = inbox.peek()) != null) {
+      if (task instanceof Gated gated && holdsFor(gated.whenReady())) {
+        break;
+      }
+      inbox.remove();
       ran++;
       if (task instanceof Detour detour) {
         held = true;
-        detour.pool().execute(() -> runApart(detour));
+        (detour.atLength() ? longWaits : briefWaits).execute(() -> runApart(detour));
       } else {
         task.run();
         loop.activity.begin();
@@ -159,8 +163,11 @@ final class LoopLane implements Lane {
     behind = ran == MAX_TASKS_BETWEEN_TICKS;
   }
 
-  private void runApart(Runnable task) {
+  private void runApart(Detour task) {
     try {
+      if (!task.atLength()) {
+        startWatch();
+      }
       task.run();
       loop.execute(this::resume);
     } catch (RuntimeException | Error thrown) {
@@ -169,22 +176,37 @@ final class LoopLane implements Lane {
     }
   }
 
-  private void runWatched(Runnable task) {
-    try (Watchdog.Watch watch = watchdog.watchThread(name, () -> 1)) {
-      waiting = watch;
-      task.run();
-    } finally {
+  private boolean holdsFor(CompletableFuture<Void> ready) {
+    if (ready.isDone()) {
+      return false;
+    }
+    held = true;
+    startWatch();
+    var unused = ready.whenComplete((done, failure) -> loop.execute(this::resume));
+    return true;
+  }
+
+  private void startWatch() {
+    waiting = watchdog.watchThread(name, () -> 1);
+  }
+
+  private void stopWatch() {
+    Watchdog.Watch watch = waiting;
+    if (watch != null) {
+      watch.close();
       waiting = null;
     }
   }
 
   private void resume() {
+    stopWatch();
     held = false;
     wake();
   }
 
   private void end() {
     held = true;
+    stopWatch();
     asLeader.wakeIn(Long.MAX_VALUE);
     ended.complete(null);
     inbox.clear();

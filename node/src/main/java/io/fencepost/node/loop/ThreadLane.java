@@ -98,6 +98,9 @@ public final class ThreadLane implements Lane {
       int ran = 0;
       for (; ran < LoopLane.MAX_TASKS_BETWEEN_TICKS && (task = inbox.poll()) != null; ran++) {
         activity.begin();
+        if (task instanceof Gated gated) {
+          gated.whenReady().join();
+        }
         task.run();
       }
       behind = ran == LoopLane.MAX_TASKS_BETWEEN_TICKS;

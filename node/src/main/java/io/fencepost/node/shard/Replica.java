@@ -318,9 +318,17 @@ final class Replica implements LogListener {
     checkState(!node.latch.isTripped(), "The disk has failed.");
     unreplayed.add(size);
     Runnable replay =
-        () -> {
-          replay(index, entry, size, overtaken);
-          unreplayed.remove(size);
+        new Lane.Gated() {
+          @Override
+          public CompletableFuture<Void> whenReady() {
+            return store.whenRoom();
+          }
+
+          @Override
+          public void run() {
+            replay(index, entry, size, overtaken);
+            unreplayed.remove(size);
+          }
         };
     if (touchesFiles(entry.getBeginReign())) {
       lane.executeBlocking(replay);

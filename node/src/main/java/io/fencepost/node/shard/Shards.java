@@ -5,6 +5,7 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.request.Caller;
 import io.fencepost.core.request.RequestCheck;
+import io.fencepost.core.request.RequestCheck.Verdict;
 import io.fencepost.node.compare.Leader;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.log.Logs;
@@ -193,16 +194,16 @@ public final class Shards implements AutoCloseable {
 
   /** The caller gets exactly one answer, except to a Cancel, which has none of its own. */
   public void submit(Request request, Caller caller) {
-    Optional<Failure> problem = RequestCheck.problemWith(request);
-    if (problem.isPresent()) {
-      refuse(request, caller, problem.get());
+    Verdict verdict = RequestCheck.verdictOn(request);
+    if (verdict.problem().isPresent()) {
+      refuse(request, caller, verdict.problem().get());
       return;
     }
     Caller charged = kept.tryKeep(request, caller);
     if (charged == null) {
       refuse(request, caller, KeptRequests.FULL);
     } else {
-      route(request, charged, KeyHash.of(request.getEntity()));
+      route(request, verdict, charged, KeyHash.of(request.getEntity()));
     }
   }
 
@@ -310,16 +311,16 @@ public final class Shards implements AutoCloseable {
     node.close();
   }
 
-  private void route(Request request, Caller caller, long keyHash) {
+  private void route(Request request, Verdict verdict, Caller caller, long keyHash) {
     if (node.gaps.hold(
-        keyHash, KeptRequests.costOf(request), () -> route(request, caller, keyHash))) {
+        keyHash, KeptRequests.costOf(request), () -> route(request, verdict, caller, keyHash))) {
       return;
     }
     Replica replica = holdings.ownerOf(keyHash);
     if (replica == null || replica.standsAside()) {
       refuse(request, caller, Failures.NOT_LEADER);
     } else {
-      replica.submit(Call.of(request, new Redirected(caller, holdings, keyHash)));
+      replica.submit(Call.of(request, new Redirected(caller, holdings, keyHash), verdict));
     }
   }
 

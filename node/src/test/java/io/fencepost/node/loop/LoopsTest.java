@@ -101,6 +101,31 @@ class LoopsTest {
   }
 
   @Test
+  void aTaskThatIsNotReadyHoldsUpItsOwnLaneAlone() {
+    List<String> ran = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> room = new CompletableFuture<>();
+    Lane held = startLane(IDLE);
+    held.execute(
+        new Lane.Gated() {
+          @Override
+          public CompletableFuture<Void> whenReady() {
+            return room;
+          }
+
+          @Override
+          public void run() {
+            ran.add("gated");
+          }
+        });
+    held.execute(() -> ran.add("later"));
+    passTurns(3);
+    CompletableFuture.runAsync(() -> ran.add("neighbour"), startLane(IDLE)).join();
+    room.complete(null);
+    held.stop();
+    assertThat(ran).containsExactly("neighbour", "gated", "later");
+  }
+
+  @Test
   void aCrashEndsItsOwnLaneAlone() {
     AtomicInteger laterRuns = new AtomicInteger();
     CompletableFuture<Throwable> crash = new CompletableFuture<>();
