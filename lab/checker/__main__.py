@@ -47,6 +47,8 @@ def parse_options():
     everything.add_argument("--dir", type=Path, required=True, help="a new folder for everything")
     everything.add_argument("--seed", type=int, default=1)
     everything.add_argument("--port", type=int, default=7400)
+    for command in (record, local):
+        command.add_argument("--events", action="store_true", help="give half of the writes events")
     for command in (record, follow):
         for name in ("--nodes", "--databases"):
             command.add_argument(name, type=addresses, required=True, metavar="NAME=HOST:PORT,...")

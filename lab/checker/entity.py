@@ -8,6 +8,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
+from . import departments
 from .outcomes import is_final_refusal, outcome_of
 
 
@@ -40,7 +41,10 @@ class Entity:
         self.grants = self.answered("lock")
         self.updates = defaultdict(dict)
         for row in rows:
-            self.updates[row["token"]][row["database"]] = row["value"]
+            parts = self.updates[row["token"]]
+            if "value" in row:
+                parts[row["database"]] = row["value"]
+        self.events = departments.events_applied(rows)
         self.versions = [0, *sorted(self.updates)]
         self.records = {0: {}}
         self.write_at, self.token_of = {}, {}
@@ -74,7 +78,8 @@ class Entity:
         for previous, token in zip(self.versions, self.versions[1:]):
             update, before = self.updates[token], self.records[previous]
             self.records[token] = {k: v for k, v in {**before, **update}.items() if v is not None}
-            write = commits.get(token) or (next(iter(update.values())) or {}).get("by")
+            events = self.events.get(token, {})
+            write = commits.get(token) or departments.signer(update, events)
             if write not in self.copies:
                 self.report("applied but never sent", token, update)
                 continue
@@ -84,6 +89,8 @@ class Entity:
             self.write_at[token], self.token_of[write] = first, token
             if update != expected_update(first, before):
                 self.report("wrong value, or not in all of its databases", token, update, first)
+            if events != departments.events_sent(first):
+                self.report("an event was lost, repeated, changed or moved", token, events, first)
             if "shown" in first and first["shown"] != {"version": previous, "parts": before}:
                 self.report("saved on a record that was not the one before it", previous, first)
             if first.get("headers", {}).get("If-Match", f'"{previous}"') != f'"{previous}"':

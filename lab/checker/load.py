@@ -5,6 +5,7 @@ import multiprocessing
 import random
 from urllib.parse import quote
 
+from . import departments
 from .connection import Connection
 from .outcomes import is_settled
 from .record import Recorder
@@ -29,6 +30,7 @@ class Client:
         self.connections = {node: Connection(address) for node, address in options.nodes.items()}
         self.random = random.Random(f"{options.seed}/{name}")
         self.writes = 0
+        self.has_events = getattr(options, "events", False)
         self.earlier_writes = []
 
     async def run(self, until):
@@ -54,6 +56,11 @@ class Client:
     def new_write(self):
         self.writes += 1
         return f"{self.name}.{self.writes}"
+
+    def with_extras(self, body: departments.Json, write: str) -> departments.Json:
+        if not self.has_events:
+            return body
+        return departments.with_events(body, write, self.databases, self.random)
 
     async def send(self, request, node=None):
         kind, node = request["kind"], node or self.home
@@ -121,7 +128,7 @@ class Client:
         parts.update({database: None for database in others if self.random.random() < 0.05})
         if self.random.random() < 0.01:
             parts[first] = None
-        body = {"token": grant["token"], "parts": parts}
+        body = self.with_extras({"token": grant["token"], "parts": parts}, write)
         return {"kind": "commit", "entity": entity, "write": write, "body": body}
 
     async def patch(self, entity, headers=None):
@@ -131,6 +138,7 @@ class Client:
             {"op": "add", "path": "/by", "value": write},
         ]
         body = {"parts": {database: operations for database in self.draw_databases()}}
+        body = self.with_extras(body, write)
         headers = headers or {}
         request = dict(kind="patch", entity=entity, write=write, body=body, headers=headers)
         if self.random.random() < 0.6:

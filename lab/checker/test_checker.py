@@ -77,6 +77,31 @@ class EntityTest(Checks):
         self.read.update(allows_unknown=True, answer={"unknown_parts": ["lab"]})
         self.assertEqual(3, violations())
 
+    def add_events(self) -> list[dict]:
+        """A patch that has nothing but two events. Returns them as the database shows them."""
+        shown = [{"type": "charge", "value": {"by": "d", "number": n}} for n in range(2)]
+        body = {"parts": {}, "events": [{"database": "billing", **event} for event in shown]}
+        saved = {"version": 4, "parts": {}}
+        self.requests.append(request("patch", 60, saved, write="d", body=body, headers={}))
+        self.requests.append(request("read", 70, {**self.read["answer"], "version": 4}))
+        self.rows.append({"database": "billing", "token": 4, "events": shown})
+        return shown
+
+    def test_accepts_events_that_leave_the_record_as_it_is(self) -> None:
+        self.add_events()
+        self.assertEqual([], self.violations())
+
+    def test_rejects_events_that_are_lost_repeated_or_moved(self) -> None:
+        for spoil in (
+            list.pop,
+            list.reverse,
+            lambda events: events.append(events[0]),
+            lambda events: self.rows[0].update(events=events),
+        ):
+            self.setUp()
+            spoil(self.add_events())
+            self.assertEqual(["an event was lost, repeated, changed or moved"], self.violations())
+
     def test_rejects_a_lost_write(self):
         self.rows.pop()
         self.assertIn("acknowledged but lost", self.violations())

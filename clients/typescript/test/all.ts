@@ -2,7 +2,16 @@
 // Static imports would not keep this order, since some of the modules await.
 import "./support/contract.js";
 
-const harmless = ["json", "calls", "outcomes", "abandoned", "frozen", "package", "overload"];
+const harmless = [
+  "json",
+  "calls",
+  "departments",
+  "outcomes",
+  "abandoned",
+  "frozen",
+  "package",
+  "overload",
+];
 for (const suite of [...harmless, "openapi", "node-faults", "outage"]) {
   await import(`./${suite}.js`);
 }
