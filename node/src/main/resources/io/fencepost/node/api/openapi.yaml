@@ -302,7 +302,7 @@ components:
     PartsOrEvents:
       description: An update has at least one part or event.
       anyOf:
-        - { type: object, required: [parts], properties: { parts: { type: object, minProperties: 1 } }, additionalProperties: true }
+        - { type: object, required: [parts], properties: { parts: { type: object, minProperties: 1, additionalProperties: true } }, additionalProperties: true }
         - { type: object, required: [events], properties: { events: { type: array, minItems: 1 } }, additionalProperties: true }
     Events:
       type: array

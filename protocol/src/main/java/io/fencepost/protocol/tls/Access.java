@@ -58,6 +58,7 @@ public final class Access {
         "/fencepost.v1.Comparison/ListLosses",
         "/fencepost.v1.Parking/ListParked",
         "/fencepost.v1.Store/Apply",
+        "/fencepost.v1.Store/ApplyWithEvents",
         "/fencepost.v1.Store/Get",
         "/fencepost.v1.Store/Read",
         "/fencepost.v1.Store/Page",
