@@ -43,18 +43,24 @@ final class Copy {
   private final Order order;
   private final Source source;
   private final List<LentFile> files;
-  private final Set<String> names = new HashSet<>();
+  private final Set<String> names;
   private long lackingBytes;
 
   Copy(Order order, Source source, List<LentFile> files) throws CopyException {
     this.order = order;
     this.source = source;
     this.files = files;
+    names = namesOf(files);
+  }
+
+  static Set<String> namesOf(List<LentFile> files) throws CopyException {
+    Set<String> names = new HashSet<>();
     for (LentFile file : files) {
       if (!Parts.isPlain(file.getName()) || file.getBytes() < 0 || !names.add(file.getName())) {
         throw new CopyException("the list of its files is malformed");
       }
     }
+    return names;
   }
 
   long bytes() {

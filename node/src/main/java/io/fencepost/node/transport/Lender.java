@@ -53,7 +53,7 @@ final class Lender implements AutoCloseable {
   /**
    * @throws IllegalArgumentException if no node would ask that
    */
-  void serve(Peer peer, CopyRequest request) {
+  static void check(CopyRequest request) {
     checkArgument(request.getGroup() >= 0 && request.getIndex() >= 0, "a request is malformed");
     checkArgument(
         !request.hasFile()
@@ -63,6 +63,10 @@ final class Lender implements AutoCloseable {
                 && 0 <= request.getBytes()
                 && request.getBytes() <= Parts.BYTES),
         "it asks for what is no part of a snapshot");
+  }
+
+  void serve(Peer peer, CopyRequest request) {
+    check(request);
     if (waiting.size() < MOST_WAITING && waiting.add(request.getId())) {
       thread.execute(() -> Sockets.runOrStop(() -> answer(peer, request)));
     }
