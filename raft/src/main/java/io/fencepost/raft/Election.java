@@ -9,6 +9,7 @@ import io.fencepost.raft.Message.Voted;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's votes, for others and for itself, and the timer that makes it stand. */
 final class Election {
@@ -19,8 +20,13 @@ final class Election {
   private final Guard guard;
   private final Patience patience;
   private final Timer timer = new Timer();
+  private final Timer repeat = new Timer();
   private final Set<NodeId> supporters = new HashSet<>();
+  private List<NodeId> succession = List.of();
   private boolean standsAside;
+
+  /** Its leader is gone, and it gives those before it in the succession their chance. */
+  private boolean waitsInLine;
 
   Election(Store store, Guard guard, Patience patience) {
     this.store = store;
@@ -32,10 +38,18 @@ final class Election {
     standsAside = aside;
   }
 
+  void lineUp(List<NodeId> next) {
+    succession = List.copyOf(next);
+  }
+
   /** Rule pre_vote_for_strangers: its own configuration may be out of date, so it is not asked. */
   void answer(NodeId from, PreVote request, boolean hasLeader) {
     boolean granted = !hasLeader && request.term() == store.term() && mayElect(request.last());
     store.send(from, new PreVoted(store.term(), granted));
+    if (waitsInLine && request.last().isBehind(store.last())) {
+      waitsInLine = false;
+      timer.start(0);
+    }
   }
 
   void answer(NodeId from, VoteRequest request) {
@@ -51,9 +65,25 @@ final class Election {
   void beginPreVote() {
     supporters.clear();
     supporters.add(store.self);
-    PreVote request = new PreVote(store.term(), store.last());
-    otherVoters().forEach(voter -> store.send(voter, request));
+    askForPreVotes();
+    repeat.stop();
     startTimeOut();
+  }
+
+  /** A voter that has refused may since have missed the leader too. */
+  void repeatPreVote(boolean isPreCandidate, long nowNanos) {
+    if (repeat.fires(isPreCandidate && mayStand(), store.settings.retryNanos(), nowNanos)) {
+      askForPreVotes();
+    }
+  }
+
+  private void askForPreVotes() {
+    PreVote request = new PreVote(store.term(), store.last());
+    for (NodeId voter : otherVoters()) {
+      if (!supporters.contains(voter)) {
+        store.send(voter, request);
+      }
+    }
   }
 
   /**
@@ -91,14 +121,23 @@ final class Election {
   }
 
   /** The wait for a silent leader is already over, so only a short and random one is added. */
-  void leaderIsGone() {
-    timer.start(randomUpTo(timeOutNanos() / 2) + (standsAside ? timeOutNanos() : 0));
+  void leaderIsGone(@Nullable NodeId leader) {
+    int place = succession.indexOf(store.self);
+    long before =
+        succession.subList(0, Math.max(0, place)).stream()
+            .filter(node -> !node.equals(leader) && store.members().isVoter(node))
+            .filter(store.host::isAlive)
+            .count();
+    waitsInLine = before > 0 && !standsAside;
+    long turns = before + (standsAside ? 1 : 0);
+    timer.start(turns * timeOutNanos() + randomUpTo(timeOutNanos() / (place < 0 ? 2 : 8)));
   }
 
   /** Whether it is time to stand. The timer runs only while that could lead anywhere. */
   boolean isDue(long nowNanos, boolean hasLeader) {
     if (hasLeader || !mayStand()) {
       timer.stop();
+      waitsInLine = false;
     } else if (timer.isStopped()) {
       startTimeOut();
     }
@@ -125,6 +164,7 @@ final class Election {
   }
 
   private void startTimeOut() {
+    waitsInLine = false;
     timer.start(timeOutNanos() + randomUpTo(timeOutNanos()));
   }
 

@@ -9,6 +9,7 @@ import io.fencepost.raft.Message.Accepted;
 import io.fencepost.raft.Message.Checked;
 import io.fencepost.raft.Message.Rejected;
 import io.fencepost.raft.Message.TakeOver;
+import io.fencepost.raft.Message.WantsLead;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -102,7 +103,16 @@ final class Leader {
       progress.take(rejected);
     } else if (reply instanceof Checked checked) {
       confirmations.take(from, checked);
+    } else if (reply instanceof WantsLead && isAtRest()) {
+      handOverTo(from);
     }
+  }
+
+  /** In mid-move, the one who asks may be the one that leaves. A copy would have to begin anew. */
+  private boolean isAtRest() {
+    return store.members().learners().isEmpty()
+        && !store.members().isJoint()
+        && followers.values().stream().noneMatch(Progress::isCopying);
   }
 
   void nudge(NodeId peer) {

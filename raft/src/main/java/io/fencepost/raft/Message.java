@@ -46,6 +46,9 @@ public sealed interface Message {
   /** The leader has stepped down for the receiver, which should stand at once. */
   record TakeOver(long term) implements InTerm {}
 
+  /** A follower asks its leader to hand over. Asking proves that messages pass both ways. */
+  record WantsLead(long term) implements InTerm {}
+
   record Append(long term, long attempt, Position previous, List<Entry> entries, long commitIndex)
       implements Replication {}
 

@@ -76,6 +76,10 @@ final class Progress {
         && store.host.isAlive(peer);
   }
 
+  boolean isCopying() {
+    return state == State.OFFERING && store.host.isAlive(peer);
+  }
+
   /** The follower may have lost its leader, or its log. A message will show it. */
   void nudge() {
     nudged = true;

@@ -17,6 +17,7 @@ import io.fencepost.raft.Message.Rejected;
 import io.fencepost.raft.Message.TakeOver;
 import io.fencepost.raft.Message.VoteRequest;
 import io.fencepost.raft.Message.Voted;
+import io.fencepost.raft.Message.WantsLead;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -275,6 +276,18 @@ public final class RaftReplica {
     }
   }
 
+  /** A follower asks for that, once. Its leader ignores it during a move or a copy. */
+  public void askForLead() {
+    if (followed != null) {
+      store.send(followed, new WantsLead(store.term()));
+    }
+  }
+
+  /** When a leader is lost, those stand in that order, so that its shards spread as planned. */
+  public void lineUp(List<NodeId> succession) {
+    election.lineUp(succession);
+  }
+
   /** While it stands aside, it lets the others stand first. It still accepts a transfer. */
   public void standAside(boolean aside) {
     election.standAside(aside);
@@ -409,6 +422,7 @@ public final class RaftReplica {
       become(Role.CANDIDATE);
       election.beginVote();
     }
+    election.repeatPreVote(role == Role.PRE_CANDIDATE, nowNanos);
   }
 
   private void learn(Restarts heard) {
@@ -449,8 +463,8 @@ public final class RaftReplica {
   }
 
   private void loseLeader() {
+    election.leaderIsGone(followed);
     followed = null;
-    election.leaderIsGone();
   }
 
   private void recover() {

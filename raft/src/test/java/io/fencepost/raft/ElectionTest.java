@@ -14,6 +14,7 @@ import io.fencepost.raft.Message.Voted;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ElectionTest extends Scene {
@@ -42,6 +43,65 @@ class ElectionTest extends Scene {
 
     assertThat(a.ledTerm).isZero();
     assertThat(c.ledTerm).isPositive();
+  }
+
+  @Test
+  void theHeirIsElectedThoughTheOtherVoterMissesTheLeaderSoonerOrLater() {
+    for (int scene = 0; scene < 4; scene++) {
+      begin(3, RaftSettings.DEFAULTS);
+      Actor heir = scene < 2 ? b : c;
+      Actor other = scene < 2 ? c : b;
+      lineUp(a, heir, other);
+
+      stage.cut(a, scene % 2 == 0 ? heir : other);
+      stage.pass(10);
+      stage.lose(of(PreVote.class));
+      stage.pass(60);
+      stage.lose(envelope -> false);
+      stage.isolate(a);
+      stage.pass(60);
+
+      assertThat(heir.ledTerm).as("the heir's term in scene %d", scene).isPositive();
+    }
+  }
+
+  @Test
+  void nobodyWaitsForAnHeirThatCannotWin() {
+    begin(3, RaftSettings.DEFAULTS);
+    lineUp(a, b, c);
+    stage.lose(to(b));
+    stage.commit(a, "x");
+    stage.lose(envelope -> false);
+
+    stage.isolate(a);
+    stage.pass(50);
+
+    assertThat(c.ledTerm).isPositive();
+  }
+
+  private void lineUp(Actor... succession) {
+    for (Actor actor : succession) {
+      actor.replica.lineUp(Stream.of(succession).map(it -> it.id).toList());
+    }
+  }
+
+  @Test
+  void aFollowerThatAsksGetsTheLeadButNotWhileAnotherCopiesASnapshot() {
+    stage.isolate(c);
+    stage.commit(a, "x", "y");
+    a.takeSnapshot();
+    c.fetchesStall = true;
+    stage.heal();
+    b.replica.askForLead();
+    stage.pass(100);
+    assertThat(a.ledTerm).isPositive();
+
+    c.fetchesStall = false;
+    stage.pass(100);
+    b.replica.askForLead();
+    stage.pass(100);
+
+    assertThat(b.ledTerm).isPositive();
   }
 
   @Test

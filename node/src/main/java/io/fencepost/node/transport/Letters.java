@@ -27,6 +27,7 @@ import io.fencepost.raft.Message.Rejected;
 import io.fencepost.raft.Message.TakeOver;
 import io.fencepost.raft.Message.VoteRequest;
 import io.fencepost.raft.Message.Voted;
+import io.fencepost.raft.Message.WantsLead;
 import io.fencepost.raft.NodeId;
 import io.fencepost.raft.Position;
 import io.fencepost.raft.ReplicaState.Loss;
@@ -103,6 +104,8 @@ final class Letters {
       letter.setVoted(reply.granted());
     } else if (message instanceof TakeOver) {
       letter.setTakeOver(true);
+    } else if (message instanceof WantsLead) {
+      letter.setWantsLead(true);
     } else if (message instanceof Question question) {
       letter.getQuestionBuilder().setRound(question.round()).setAwaited(question.awaited());
     } else {
@@ -135,6 +138,7 @@ final class Letters {
       case PRE_VOTED -> new PreVoted(term, letter.getPreVoted());
       case VOTED -> new Voted(term, letter.getVoted());
       case TAKE_OVER -> new TakeOver(term);
+      case WANTS_LEAD -> new WantsLead(term);
       case QUESTION ->
           new Question(letter.getQuestion().getRound(), letter.getQuestion().getAwaited());
       case ANSWER -> read(term, letter.getAnswer());

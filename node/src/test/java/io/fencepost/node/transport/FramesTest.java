@@ -57,6 +57,7 @@ class FramesTest {
               new Message.Voted(TERM, true),
               new Message.Voted(TERM, false),
               new Message.TakeOver(TERM),
+              new Message.WantsLead(TERM),
               new Message.Question(-5, true),
               new Message.Question(5, false),
               new Message.Answer(-5, TERM, LATE, EARLY, SETTLED, List.of(LATER), null, null, true),

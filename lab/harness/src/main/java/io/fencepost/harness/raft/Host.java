@@ -52,6 +52,9 @@ public final class Host implements RaftHost {
     last = stored.last();
     timeline.tell(() -> this + " opens, " + start + ", with " + stored);
     replica = new RaftReplica(machine.id, stored, start, site.conditions.raft(), this);
+    if (timeline.chance(0.5)) {
+      replica.lineUp(history.first.configuration().members().voters().asList());
+    }
     role = replica.role();
     stateMachine = site.stateMachines.apply(this);
   }

@@ -67,7 +67,12 @@ final class Placement {
   void transfer() {
     History history = anyShard();
     NodeId successor = timeline.pick(history.goal.voters().asList());
-    forLeaders(history, host -> host.replica.transferTo(successor));
+    Host asker = site.machine(successor).host(history.shard);
+    if (asker != null && timeline.chance(0.5)) {
+      asker.later(1, asker.replica::askForLead);
+    } else {
+      forLeaders(history, host -> host.replica.transferTo(successor));
+    }
   }
 
   /** Switches a machine off for good, once every replica knows that it holds nothing. */
