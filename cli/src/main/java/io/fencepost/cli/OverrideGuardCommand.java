@@ -1,11 +1,14 @@
 package io.fencepost.cli;
 
 import com.google.common.collect.Maps;
+import io.fencepost.node.charter.Histories;
 import io.fencepost.node.placement.Placement;
 import io.fencepost.node.placement.Upgrade;
 import io.fencepost.node.replication.Overrides;
 import io.fencepost.node.shard.OverrideSurvey;
 import io.fencepost.protocol.AdminGrpc.AdminBlockingStub;
+import io.fencepost.protocol.BeginHistoryRequest;
+import io.fencepost.protocol.BeginHistoryResponse;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.HighestToken;
 import io.fencepost.protocol.IdentifyRequest;
@@ -22,13 +25,13 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -75,6 +78,9 @@ final class OverrideGuardCommand implements Callable<Integer> {
   /** A node may open a child's replica only once the parent has gone on. */
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
+  /** Each node replays and saves every shard that waits. */
+  private static final long LONGEST_MINUTES = 60;
+
   @Mixin private Endpoints endpoints;
 
   // It lets shards serve without a silent node. It is off because updates that only that node holds
@@ -110,18 +116,14 @@ final class OverrideGuardCommand implements Callable<Integer> {
         System.err.println("Nothing was changed. To accept the risk, run this again with --yes.");
         return ExitCode.SOFTWARE;
       }
-      Upgrade.checkOverride(reports(links, answering));
+      List<NodeReport> reports = reports(links, answering);
+      Upgrade.checkOverride(reports);
       HighestToken highest = DatabaseTokens.highest(links, answering, withoutDatabases);
-      long highestToken = highest.getToken();
-      prepare(links, answering, highestToken);
-      record(links, answering, silent, highest.getHistory());
-      long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
       Map<Member, Set<Integer>> goneOn = new LinkedHashMap<>();
-      Set<String> unheard;
-      do {
-        prepare(links, answering, highestToken);
-        unheard = goOn(links, answering, silent, goneOn);
-      } while (!unheard.isEmpty() && System.nanoTime() - deadlineNanos < 0);
+      Set<String> unheard =
+          reports.stream().anyMatch(NodeReport::getBeginsHistories)
+              ? beginHistory(links, answering, highest, goneOn)
+              : overrideEach(links, answering, silent, highest, goneOn);
       goneOn.forEach((member, groups) -> System.out.println(member.getName() + outcome(groups)));
       System.err.println(AFTERWARDS);
       if (!unheard.isEmpty()) {
@@ -129,6 +131,57 @@ final class OverrideGuardCommand implements Callable<Integer> {
       }
       return unheard.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
+  }
+
+  /** On our own engine, one node does it all. It answers as {@link #goOn} does. */
+  private static Set<String> beginHistory(
+      NodeLinks links,
+      List<Member> answering,
+      HighestToken highest,
+      Map<Member, Set<Integer>> goneOn) {
+    Charter newest = newestCharter(links, answering);
+    Member conductor = answering.get(0);
+    ask(links, conductor, node -> node.share(newest));
+    BeginHistoryRequest request =
+        BeginHistoryRequest.newBuilder()
+            .addAllAnswering(answering.stream().map(Member::getName).toList())
+            .setHighestToken(highest.getToken())
+            .setMarkedHistory(highest.getHistory())
+            .build();
+    BeginHistoryResponse response = ask(links, conductor, node -> conduct(node, request));
+    for (Member member : answering) {
+      goneOn.put(
+          member, new TreeSet<>(response.getGoneOnOrThrow(member.getName()).getGroupsList()));
+    }
+    return new TreeSet<>(response.getUnheardList());
+  }
+
+  private static BeginHistoryResponse conduct(AdminBlockingStub node, BeginHistoryRequest request) {
+    try {
+      return node.withDeadlineAfter(LONGEST_MINUTES, TimeUnit.MINUTES).beginHistory(request);
+    } catch (StatusRuntimeException failed) {
+      throw NodeLinks.isRefusal(failed)
+          ? new IllegalStateException(failed.getStatus().getDescription(), failed)
+          : failed;
+    }
+  }
+
+  private static Set<String> overrideEach(
+      NodeLinks links,
+      List<Member> answering,
+      List<Member> silent,
+      HighestToken highest,
+      Map<Member, Set<Integer>> goneOn) {
+    long highestToken = highest.getToken();
+    prepare(links, answering, highestToken);
+    record(links, answering, silent, highest.getHistory());
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    Set<String> unheard;
+    do {
+      prepare(links, answering, highestToken);
+      unheard = goOn(links, answering, silent, goneOn);
+    } while (!unheard.isEmpty() && System.nanoTime() - deadlineNanos < 0);
+    return unheard;
   }
 
   /** Notes the groups in which each goes on. Returns the nodes that some replica still needs. */
@@ -207,12 +260,8 @@ final class OverrideGuardCommand implements Callable<Integer> {
           ask(links, member, node -> node.identify(IdentifyRequest.getDefaultInstance()))
               .getCharter());
     }
-    Charter newest =
-        Collections.max(
-            charters.values(),
-            Comparator.comparingInt(Charter::getOverridesCount)
-                .thenComparingLong(Charter::getVersion));
-    Set<Member> others = Maps.filterValues(charters, it -> Overrides.conflict(it, newest)).keySet();
+    Charter newest = Collections.max(charters.values(), Histories.AGE);
+    Set<Member> others = Maps.filterValues(charters, it -> Histories.conflict(it, newest)).keySet();
     if (!others.isEmpty()) {
       List<Member> rest = answering.stream().filter(it -> !others.contains(it)).toList();
       throw new IllegalStateException(CONFLICT.formatted(names(List.copyOf(others)), names(rest)));

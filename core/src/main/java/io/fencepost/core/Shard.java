@@ -360,11 +360,19 @@ public final class Shard {
     return true;
   }
 
-  /** A shard that has never made a mark takes its history with its first name. */
+  /**
+   * A shard that has never made a mark takes its history with its first name, unless it owes a
+   * leap.
+   */
   private boolean isHistoryDue() {
     return marking.isPresent()
-        && !state.lineage().isBlank()
-        && marking.get().history().getAsLong() > state.lineage().history();
+        && marking.get().history().getAsLong() > state.lineage().history()
+        && (!state.lineage().isBlank() || owesLeap(marking.get()));
+  }
+
+  private boolean owesLeap(Marking way) {
+    return allowedFormat() >= Formats.MARKS
+        && way.leapAbove().applyAsLong(state.tokenCeiling()) > 0;
   }
 
   private void claim(BeginReign.Builder begin) {

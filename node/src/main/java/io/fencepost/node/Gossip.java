@@ -1,7 +1,7 @@
 package io.fencepost.node;
 
 import com.google.common.util.concurrent.RateLimiter;
-import io.fencepost.node.replication.Overrides;
+import io.fencepost.node.charter.Histories;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;
@@ -63,7 +63,7 @@ final class Gossip {
   }
 
   private void hear(String address, Charter own, Charter theirs) {
-    if (!Overrides.conflict(own, theirs)) {
+    if (!Histories.conflict(own, theirs)) {
       onHeard.accept(theirs);
       return;
     }

@@ -3,7 +3,7 @@ package io.fencepost.node;
 import com.google.common.util.concurrent.RateLimiter;
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Charters;
-import io.fencepost.node.replication.Overrides;
+import io.fencepost.node.charter.Histories;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
@@ -139,9 +139,7 @@ final class Membership {
     }
     return known.getFounded()
         && Charters.isSameFounding(charter, known.getCharter())
-        && !Overrides.conflict(charter, known.getCharter())
-        && charter.getOverridesCount() >= known.getCharter().getOverridesCount()
-        && charter.getVersion() > known.getCharter().getVersion();
+        && Histories.follows(charter, known.getCharter());
   }
 
   /**
@@ -181,7 +179,7 @@ final class Membership {
    */
   synchronized void yieldTo(Charter confirmed) {
     if (Charters.isSameFounding(confirmed, identity.getCharter())
-        && Overrides.conflict(confirmed, identity.getCharter())
+        && Histories.conflict(confirmed, identity.getCharter())
         && confirmed.getShutOutCount() == 0) {
       folder.removeStamp();
       throw new StartException(

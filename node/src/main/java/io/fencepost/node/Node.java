@@ -389,6 +389,8 @@ public final class Node implements Host, AutoCloseable {
             .setShortOfDisk(room.isShort())
             .setTraffic(sampler.report())
             .setSickness(sickness().orElse(""));
+    router()
+        .ifPresent(it -> report.setBeginsHistories(it.shards().replication().beginsHistories()));
     placement().flatMap(Placement::report).ifPresent(report::setPlacement);
     return replicas.thenApplyAsync(all -> report.addAllReplicas(all).build(), Reporting.THREAD);
   }

@@ -1,10 +1,17 @@
 package io.fencepost.node.api;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Charters;
+import io.fencepost.node.history.Conductor;
+import io.fencepost.node.log.Logs;
+import io.fencepost.node.routing.Router;
 import io.fencepost.node.shard.Shards;
 import io.fencepost.protocol.AdminGrpc;
+import io.fencepost.protocol.BeginHistoryRequest;
+import io.fencepost.protocol.BeginHistoryResponse;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ControlRequest;
 import io.fencepost.protocol.ControlResponse;
@@ -17,17 +24,22 @@ import io.fencepost.protocol.OverrideGuardResponse;
 import io.fencepost.protocol.ReportRequest;
 import io.fencepost.protocol.ReshapeRequest;
 import io.fencepost.protocol.ReshapeResponse;
+import io.fencepost.protocol.SealRequest;
+import io.fencepost.protocol.SealResponse;
 import io.fencepost.protocol.Split;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** What operators, and other nodes, ask of this node. */
 final class AdminService extends AdminGrpc.AdminImplBase {
   private final Host host;
+  private final Semaphore conducting = new Semaphore(1);
 
   AdminService(Host host) {
     this.host = host;
@@ -92,12 +104,47 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   public void overrideGuard(
       OverrideGuardRequest request, StreamObserver<OverrideGuardResponse> observer) {
     request.getBordersList().forEach(AdminService::check);
+    if (host.router().filter(it -> it.shards().replication().beginsHistories()).isPresent()) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("Use the command of this node's version.")
+          .asRuntimeException();
+    }
     if (request.getUnpreparedCount() > 0 && host.identity().getCharter().getOverridesCount() == 0) {
       throw Status.FAILED_PRECONDITION
           .withDescription("The charter lists no override. Use the command of this node's version.")
           .asRuntimeException();
     }
     reply(observer, offTheEventLoop(() -> shards().overrideGuard(request)));
+  }
+
+  @Override
+  public void beginHistory(
+      BeginHistoryRequest request, StreamObserver<BeginHistoryResponse> observer) {
+    Conductor conductor = new Conductor(router(), request);
+    reply(observer, offTheEventLoop(() -> orRefuse(() -> alone(conductor))));
+  }
+
+  private BeginHistoryResponse alone(Conductor conductor) {
+    checkState(conducting.tryAcquire(), "An override is under way already.");
+    try {
+      return conductor.run();
+    } finally {
+      conducting.release();
+    }
+  }
+
+  @Override
+  public void seal(SealRequest request, StreamObserver<SealResponse> observer) {
+    Logs logs = shards().replication();
+    reply(observer, offTheEventLoop(() -> orRefuse(() -> logs.seal(request))));
+  }
+
+  private static <T> T orRefuse(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (IllegalStateException | IllegalArgumentException | UncheckedIOException refused) {
+      throw Status.FAILED_PRECONDITION.withDescription(refused.getMessage()).asRuntimeException();
+    }
   }
 
   private static void check(Split split) {
@@ -109,9 +156,12 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   }
 
   private Shards shards() {
+    return router().shards();
+  }
+
+  private Router router() {
     return host.router()
-        .orElseThrow(Status.UNAVAILABLE.withDescription(Host.NOT_A_MEMBER)::asRuntimeException)
-        .shards();
+        .orElseThrow(Status.UNAVAILABLE.withDescription(Host.NOT_A_MEMBER)::asRuntimeException);
   }
 
   /** UNAVAILABLE is what another node, or a later try, may do better. */

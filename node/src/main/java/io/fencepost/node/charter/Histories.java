@@ -4,6 +4,7 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Origin;
 import io.fencepost.protocol.PlacementStep;
 import io.fencepost.protocol.ShardLayout;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,6 +15,10 @@ import java.util.Optional;
  * numbers are random, and each is higher than all that its charter listed before.
  */
 public final class Histories {
+  /** Orders charters that do not {@link #conflict}. */
+  public static final Comparator<Charter> AGE =
+      Comparator.comparingInt(Charter::getOverridesCount).thenComparingLong(Charter::getVersion);
+
   private Histories() {}
 
   /** The history that a replica of that group should be of. For an unknown group it is a guess. */

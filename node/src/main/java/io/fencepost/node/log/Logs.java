@@ -3,6 +3,8 @@ package io.fencepost.node.log;
 import io.fencepost.node.loop.Lane;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.OverrideGuardResponse;
+import io.fencepost.protocol.SealRequest;
+import io.fencepost.protocol.SealResponse;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.Split;
 import java.io.IOException;
@@ -67,6 +69,20 @@ public interface Logs extends AutoCloseable {
    * @param unprepared the silent nodes, which have not been told to skip tokens
    */
   OverrideGuardResponse overrideGuard(List<String> unprepared);
+
+  /** Whether an override takes {@link #seal} and a charter, in place of {@link #overrideGuard}. */
+  default boolean beginsHistories() {
+    return false;
+  }
+
+  /**
+   * Begins to stop and copy those replicas, and says how far it is.
+   *
+   * @throws IllegalStateException if it cannot, with the reason in words for an operator
+   */
+  default SealResponse seal(SealRequest request) {
+    throw new IllegalStateException("This node runs another engine");
+  }
 
   /** Before a planned stop: hands all leadership to other nodes, and waits briefly for them. */
   void handOver();

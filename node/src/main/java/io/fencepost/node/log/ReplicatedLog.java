@@ -58,6 +58,11 @@ public interface ReplicatedLog {
   /** Whether the node's health lets this replica take part, and on what terms. */
   Participation participation();
 
+  /** A later history has a higher id, and its terms begin anew. */
+  default long history() {
+    return 0;
+  }
+
   /** The leader, as far as this replica knows. Only ever a hint. */
   Optional<ShardLeader> leader();
 

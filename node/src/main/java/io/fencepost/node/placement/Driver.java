@@ -153,7 +153,12 @@ final class Driver implements AutoCloseable {
    * or has lost entries and was overridden. Either way, that charter is where the group starts.
    */
   private Charter latest(PlacementReplica voter) {
-    Charter heard = Overrides.merge(voter.charter(), newestHeard.get());
+    Charter heard = newestHeard.get();
+    if (!heard.getPlacement().hasHistory()) {
+      heard = Overrides.merge(voter.charter(), heard);
+    } else if (heard.getPlacement().getHistory() != voter.log().history()) {
+      throw PlacementReplica.notLeading();
+    }
     if (heard.getVersion() > voter.charter().getVersion()) {
       voter.commit(heard);
     }

@@ -1,5 +1,6 @@
 package io.fencepost.node.placement;
 
+import io.fencepost.node.charter.CharterState;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.Logs;
 import io.fencepost.node.log.ReplicatedLog;

@@ -3,6 +3,7 @@ package io.fencepost.node.routing;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.node.charter.Charters;
+import io.fencepost.node.charter.Histories;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.CoordinatorGrpc;
@@ -99,7 +100,7 @@ final class Directory implements AutoCloseable {
   /** Returns whether it was news. */
   synchronized boolean adopt(Charter newer) {
     Charter older = charter;
-    if (newer.getVersion() <= older.getVersion()) {
+    if (!Histories.follows(newer, older)) {
       return false;
     }
     peers.expect(newer);

@@ -80,7 +80,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
       if (held.contains(shard)) {
         continue;
       }
-      if (Charters.hasForgotten(charter, shard)) {
+      if (isOursToForget(shard)) {
         LOG.warn(
             "An override gave up the split that made shard {}. Its files are now in {}",
             shard,
@@ -219,13 +219,18 @@ final class Keeper implements Replica.Owner, AutoCloseable {
   /** Its replica would claim keys that its parent has served since. */
   private void stopIfAShardIsForgotten() {
     for (Replica replica : holdings.all()) {
-      if (Charters.hasForgotten(charter, replica.id())) {
+      if (isOursToForget(replica.id())) {
         throw Fatal.stop(
             "an override gave up the split that made shard %d. Start the node again, and it sets that shard aside."
                 .formatted(replica.id()),
             null);
       }
     }
+  }
+
+  /** An engine that knows of histories sets such a shard aside by itself, and while it runs. */
+  private boolean isOursToForget(int shard) {
+    return !replication.beginsHistories() && Charters.hasForgotten(charter, shard);
   }
 
   private boolean claimToFound(Split split, ShardFolder folder) {

@@ -8,7 +8,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.fencepost.core.marks.MarkReadings.Question;
-import io.fencepost.node.replication.Overrides;
+import io.fencepost.node.charter.Histories;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.LineageImage;
@@ -47,6 +47,10 @@ final class MarkCheck {
   private volatile LineageImage known;
   private volatile List<Database> databases = List.of();
   private volatile long history;
+
+  /** Marks from before it name places in another log, even if no reign has forgiven them yet. */
+  private volatile long historyOfLog;
+
   private Optional<MarksReport> objection = Optional.empty();
   private long sinceNanos;
   private long askedNanos;
@@ -62,7 +66,8 @@ final class MarkCheck {
   /** For each charter. It must have the first before the replica's log is opened. */
   void adopt(Charter charter) {
     databases = charter.getDatabasesList();
-    history = Overrides.lastTerm(charter);
+    history = Histories.lastOverride(charter);
+    historyOfLog = charter.hasHighestToken() ? Histories.of(charter, shard) : 0;
   }
 
   /** That of the charter, which the shard may not have begun yet. */
@@ -77,8 +82,10 @@ final class MarkCheck {
       sinceNanos = nowNanos;
     }
     askedNanos = nowNanos;
+    LineageImage asked =
+        known.toBuilder().setHistory(Math.max(known.getHistory(), historyOfLog)).build();
     objection =
-        survey.objection(new Question(shard, known, sinceNanos, logTerm, logIndex), databases);
+        survey.objection(new Question(shard, asked, sinceNanos, logTerm, logIndex), databases);
     return objection.isEmpty();
   }
 

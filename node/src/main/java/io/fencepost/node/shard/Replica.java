@@ -118,7 +118,7 @@ final class Replica implements LogListener {
         new Marking(
             new RealMarks(id, () -> replayingIndex, log::join, node, this::mayDeliverTo, lane),
             markCheck::history,
-            tokenSkip::tokensAbove));
+            tokenSkip::tokensForNewHistory));
     claims = new Claims(shard, tokenSkip, node.borders, node.gaps, () -> log().votersForSplit());
     inbox = new Inbox(lane, shard::handle);
     housekeeping = new Housekeeping(store, node, log, this::crash);
@@ -225,6 +225,7 @@ final class Replica implements LogListener {
   }
 
   void adoptDatabases(Charter charter) {
+    tokenSkip.adopt(charter);
     markCheck.adopt(charter);
     lane.execute(() -> claims.adoptDatabases(charter));
   }
@@ -278,8 +279,20 @@ final class Replica implements LogListener {
   Optional<ShardLeader> leader() {
     HashRange known = range;
     return isOpen() && known.getUntil() > 0
-        ? log().leader().map(leader -> leader.toBuilder().setFrom(known.getFrom()).build())
+        ? log()
+            .leader()
+            .map(
+                leader ->
+                    leader.toBuilder()
+                        .setFrom(known.getFrom())
+                        .setTerm(shownTerm(leader.getTerm()))
+                        .build())
         : Optional.empty();
+  }
+
+  /** Clients follow only a higher term, and must follow the first leader of a new history. */
+  private long shownTerm(long term) {
+    return log().history() + term;
   }
 
   /** Even without a leader it names the shard, which may be a child that is news to the caller. */
@@ -498,7 +511,7 @@ final class Replica implements LogListener {
             .setShard(id)
             .setFrom(range.getFrom())
             .setNode(node.nodeName)
-            .setTerm(term)
+            .setTerm(shownTerm(term))
             .build());
   }
 

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.primitives.Longs;
 import io.fencepost.core.Shard;
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,7 @@ final class TokenSkip {
   private final Path note;
   private volatile boolean owed;
   private volatile long highestToken;
+  private volatile Charter charter = Charter.getDefaultInstance();
 
   TokenSkip(ShardFolder folder) {
     this.folder = folder.root();
@@ -46,6 +48,20 @@ final class TokenSkip {
 
   long highestToken() {
     return highestToken;
+  }
+
+  void adopt(Charter newer) {
+    charter = newer;
+  }
+
+  /**
+   * For the first reign after an override. One that has left its token in the charter needs no
+   * note.
+   */
+  long tokensForNewHistory(long ceiling) {
+    return charter.hasHighestToken()
+        ? Math.max(0, Longs.constrainToRange(charter.getHighestToken(), 0, MOST) - ceiling) + leap()
+        : tokensAbove(ceiling);
   }
 
   /** How many to skip above that ceiling. */

@@ -1,5 +1,6 @@
 package io.fencepost.node.status;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
 import io.fencepost.core.state.Formats;
@@ -109,6 +110,15 @@ final class StatusAdvice {
       warnings.add(
           "An override is unfinished. Until every shard has served, the others do without %s. If that lasts, start every node that you can, and run `fencepost nodes override-guard` again."
               .formatted(String.join(" and ", shutOut)));
+    }
+  }
+
+  void checkSeals(NodeReport node) {
+    if (node.getPlacement().getSealed()
+        || node.getReplicasList().stream().anyMatch(ReplicaReport::getSealed)) {
+      alarms.add(
+          "An override is unfinished, and has stopped replicas of %s. If the command has ended, start every node that you can, and run `fencepost nodes override-guard` again."
+              .formatted(node.getName()));
     }
   }
 

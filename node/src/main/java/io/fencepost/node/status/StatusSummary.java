@@ -46,6 +46,7 @@ final class StatusSummary {
     answers.forEach(node -> findings.checkPlacementReplica(node.getName(), node.getPlacement()));
     findings.alarms().addAll(0, MarkAdvice.alarms(answers, shards));
     answers.forEach(findings::checkHealth);
+    answers.forEach(findings::checkSeals);
     answers.stream()
         .filter(summary::onlySeemsUp)
         .map(NodeReport::getName)

@@ -134,11 +134,21 @@ public final class Operator {
         .collect(Collectors.toSet());
   }
 
+  /** Whether an override was cut short, so that status asks for another. */
+  public boolean seesASealedReplica() {
+    return addresses.get().stream()
+        .flatMap(address -> Probes.replicasAt(address).stream().flatMap(List::stream))
+        .anyMatch(ReplicaReport::getSealed);
+  }
+
   /**
    * Overrides the restart guard, but gives up no node: a replica goes on only once it has heard all
    * the others. So with one bad disk it loses nothing, whatever else fails meanwhile.
    */
   public void overrideGivingUpNobody() {
+    if (Probes.tryToBeginHistory(addresses.get().iterator().next())) {
+      return;
+    }
     for (boolean prepareOnly : List.of(true, false)) {
       OverrideGuardRequest request =
           OverrideGuardRequest.newBuilder().setPrepareOnly(prepareOnly).build();

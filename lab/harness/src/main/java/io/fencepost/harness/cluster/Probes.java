@@ -3,10 +3,15 @@ package io.fencepost.harness.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fencepost.protocol.AdminGrpc;
+import io.fencepost.protocol.BeginHistoryRequest;
+import io.fencepost.protocol.BeginHistoryResponse;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.CoordinatorGrpc;
 import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.IdentifyRequest;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.NodeReport;
+import io.fencepost.protocol.NodeStanding;
 import io.fencepost.protocol.OverrideGuardRequest;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReplicaReport.Role;
@@ -105,6 +110,33 @@ final class Probes {
 
   static void tryOverride(String address, OverrideGuardRequest request) {
     call(address, channel -> admin(channel).overrideGuard(request));
+  }
+
+  /** Has that node conduct an override with all members. False if its engine has no such thing. */
+  static boolean tryToBeginHistory(String address) {
+    boolean able =
+        call(address, channel -> admin(channel).report(ReportRequest.getDefaultInstance()))
+            .filter(NodeReport::getBeginsHistories)
+            .isPresent();
+    if (able) {
+      call(address, Probes::beginHistory);
+    }
+    return able;
+  }
+
+  private static BeginHistoryResponse beginHistory(Channel channel) {
+    Charter charter = admin(channel).identify(IdentifyRequest.getDefaultInstance()).getCharter();
+    BeginHistoryRequest.Builder request = BeginHistoryRequest.newBuilder();
+    List<String> gone =
+        charter.getStandingsList().stream()
+            .filter(it -> it.getState() == NodeStanding.State.GONE)
+            .map(NodeStanding::getName)
+            .toList();
+    charter.getMembersList().stream()
+        .map(Member::getName)
+        .filter(name -> !gone.contains(name))
+        .forEach(request::addAnswering);
+    return admin(channel).withDeadlineAfter(1, TimeUnit.MINUTES).beginHistory(request.build());
   }
 
   /** Also of a node that is no member yet. */

@@ -24,11 +24,15 @@ public final class OnCall implements AutoCloseable {
   private Set<String> watch(Operator operator, Consumer<Set<String>> beforeOverride)
       throws InterruptedException {
     Set<String> before = Set.of();
+    boolean hasOverridden = false;
     while (timeline.pass(POLL_SECONDS)) {
       Set<String> now = operator.disksLostBesideARestart();
       // A wait may end by itself, with answers that were already on their way.
       if (!Sets.intersection(before, now).isEmpty()) {
         beforeOverride.accept(now);
+        operator.overrideGivingUpNobody();
+        hasOverridden = true;
+      } else if (hasOverridden && operator.seesASealedReplica()) {
         operator.overrideGivingUpNobody();
       }
       before = now;

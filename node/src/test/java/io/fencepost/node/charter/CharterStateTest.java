@@ -1,4 +1,4 @@
-package io.fencepost.node.placement;
+package io.fencepost.node.charter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.fencepost.node.placement;
+package io.fencepost.node.charter;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -20,30 +20,30 @@ import java.nio.file.Path;
  * The placement group's state: the latest committed charter. It changes only by replay, on the
  * log's thread. Any thread may read it.
  */
-final class CharterState {
+public final class CharterState {
   private static final int FORMAT = 1;
   private static final String FILE = "charter";
 
   private volatile Charter charter = Charter.getDefaultInstance();
 
   /** Its version is 0 until the first leader has logged the founding charter. */
-  Charter charter() {
+  public Charter charter() {
     return charter;
   }
 
-  static byte[] entryOf(Charter charter) {
+  public static byte[] entryOf(Charter charter) {
     return PlacementState.newBuilder().setFormat(FORMAT).setCharter(charter).build().toByteArray();
   }
 
   /** Of two entries that were made from the same charter, only the first counts. */
-  void replay(ByteBuffer entry) {
+  public void replay(ByteBuffer entry) {
     Charter proposed = decode(entry);
     if (proposed.getVersion() > charter.getVersion()) {
       charter = proposed;
     }
   }
 
-  static void save(Charter charter, Path folder) {
+  public static void save(Charter charter, Path folder) {
     try {
       Files.write(folder.resolve(FILE), entryOf(charter), CREATE, WRITE, SYNC);
     } catch (IOException failed) {
@@ -51,7 +51,7 @@ final class CharterState {
     }
   }
 
-  void load(Path folder) {
+  public void load(Path folder) {
     try {
       charter = decode(ByteBuffer.wrap(Files.readAllBytes(folder.resolve(FILE))));
     } catch (IOException unreadable) {

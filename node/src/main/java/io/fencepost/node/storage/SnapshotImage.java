@@ -1,0 +1,43 @@
+package io.fencepost.node.storage;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.CodedInputStream;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.wire.Messages;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** The image in a snapshot's folder, whose range decides which of the records a store loads. */
+public final class SnapshotImage {
+  static final String FILE = "shard-image";
+
+  private SnapshotImage() {}
+
+  public static byte[] bytesIn(Path snapshot) throws IOException {
+    return Files.readAllBytes(snapshot.resolve(FILE));
+  }
+
+  /**
+   * Fills an empty folder with a snapshot of that part of another's range, by linking its files.
+   */
+  public static void narrow(Path snapshot, HashRange range, Path folder) throws IOException {
+    for (Path file : MoreFiles.listFiles(snapshot)) {
+      if (!file.endsWith(FILE)) {
+        Files.createLink(folder.resolve(file.getFileName()), file);
+      }
+    }
+    ShardImage image =
+        Messages.parseStored(ShardImage.parser(), CodedInputStream.newInstance(bytesIn(snapshot)));
+    if (!image.getRange().equals(range)) {
+      image = image.toBuilder().setRange(range).setInherited(true).build();
+    }
+    Files.write(
+        folder.resolve(FILE),
+        image.toByteArray(),
+        StandardOpenOption.CREATE_NEW,
+        StandardOpenOption.SYNC);
+  }
+}
