@@ -17,6 +17,10 @@ final class RaftLog {
     configurations = new ArrayList<>(stored.configurations());
   }
 
+  StoredReplica with(ReplicaState state) {
+    return new StoredReplica(state.withLastIndex(last().index()), termEnds, configurations);
+  }
+
   Position base() {
     return base;
   }

@@ -321,6 +321,11 @@ public final class RaftReplica {
     return survey == null ? store.last() : survey.best();
   }
 
+  /** What a start would find, once all is synced. */
+  public StoredReplica stored() {
+    return store.log.with(store.state());
+  }
+
   public Role role() {
     return role;
   }

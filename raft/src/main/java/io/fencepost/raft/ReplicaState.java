@@ -90,7 +90,7 @@ public record ReplicaState(
         .withLoss(loss != null ? loss : new Loss(last));
   }
 
-  ReplicaState withLoss(@Nullable Loss next) {
+  public ReplicaState withLoss(@Nullable Loss next) {
     return new ReplicaState(
         history, term, vote, settled, restarts, next, lostThroughIndex, snapshot, base, lastIndex);
   }
