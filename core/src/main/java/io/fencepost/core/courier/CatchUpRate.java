@@ -1,6 +1,7 @@
 package io.fencepost.core.courier;
 
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.port.Commons.Share;
 
 /**
  * How fast a backlog may drain. The rate climbs while both the database and the shard's own commits
@@ -14,15 +15,17 @@ final class CatchUpRate {
   private static final double BURST_SECONDS = 0.02;
 
   private final Settings settings;
+  private final Share share;
   private double rate;
   private double allowance;
   private double usualCommitNanos;
   private long lastNanos;
   private long nextAdjustNanos;
 
-  CatchUpRate(Settings settings) {
+  CatchUpRate(Settings settings, Share share) {
+    this.share = share;
     this.settings = settings;
-    rate = settings.minCatchUpRate();
+    rate = leastRate();
   }
 
   /** How long commits take while nothing is catching up. On a slow network, slow is normal. */
@@ -40,12 +43,16 @@ final class CatchUpRate {
           databaseNanos > SLOW_DATABASE_NANOS
               || commitNanos > Math.max(SLOW_COMMIT_NANOS, 2 * usualCommitNanos);
       rate *= slow ? 0.85 : 1.15;
-      rate = Math.max(settings.minCatchUpRate(), Math.min(rate, settings.maxCatchUpRate()));
+      rate = Math.max(leastRate(), Math.min(rate, settings.maxCatchUpRate()));
     }
     double allowed = cap > 0 ? Math.min(rate, cap) : rate;
     double burst = Math.max(1, allowed * BURST_SECONDS);
     allowance = Math.min(burst, allowance + allowed * (nowNanos - lastNanos) / 1e9);
     lastNanos = nowNanos;
+  }
+
+  private int leastRate() {
+    return share.of(settings.minCatchUpRate(), 1);
   }
 
   /** How many entries may be read now. */

@@ -105,7 +105,7 @@ public final class Courier {
     fenceSetup = new FenceSetup(queue, ports, log, health);
     retries = new Retries(queue, chains, deliveryProgress, health, ports, log);
     verdicts = new Verdicts(queue, chains, sentTokens, deliveryProgress, retries, restoreDetector);
-    pace = new CatchUpRate(settings);
+    pace = new CatchUpRate(settings, fetchBudget.share());
     catchUp = new CatchUp(queue, chains, pace, ports, fetchBudget, this::sendFetched);
     fetchBudget.add(catchUp);
     CommitTimes times = new CommitTimes(ports.otherShards(), log);

@@ -1,21 +1,39 @@
 package io.fencepost.core.courier;
 
+import io.fencepost.core.port.Commons.Share;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Bounds what all of a reign's couriers have read of their backlogs. Each may always hold a batch,
- * and more while it holds less than is free, so that slow ones leave as much as each of them has.
- * Databases that are down get only the first half of that room, and give back what they read before
- * once it is scarce.
+ * Bounds what all of a node's couriers have read of their backlogs. Each may always hold its
+ * reign's share of a batch, and more while it holds less than is free, so that slow ones leave as
+ * much as each of them has. Databases that are down get only the first half of that room, and give
+ * back what they read before once it is scarce.
  */
 public final class FetchBudget {
   private static final long MOST_OF_ONE_BYTES = 16 << 20;
   private static final long MOST_OF_ALL_BYTES = 64 << 20;
   private static final int USUAL_READ_BYTES = 4 << 20;
-  private static final int SMALL_READ_BYTES = Batch.FULL_BYTES / 2;
+  private static final int LEAST_BATCH_BYTES = 32 << 10;
 
   private final List<CatchUp> readers = new ArrayList<>();
+  private final Share share;
+  private long ownBytes;
+
+  public FetchBudget(Share share) {
+    this.share = share;
+  }
+
+  Share share() {
+    return share;
+  }
+
+  /** Gives the other reigns what the couriers have let go of. */
+  public void review() {
+    if (ownBytes > 0) {
+      bytesOfAll();
+    }
+  }
 
   void add(CatchUp reader) {
     readers.add(reader);
@@ -27,10 +45,11 @@ public final class FetchBudget {
       return 0;
     }
     long mostOfAll = mayBeDown ? MOST_OF_ALL_BYTES / 2 : MOST_OF_ALL_BYTES - heldBytes;
-    if (queuedBytes <= Batch.FULL_BYTES || bytesOfAll() < mostOfAll) {
+    int batchBytes = share.of(Batch.FULL_BYTES, LEAST_BATCH_BYTES);
+    if (queuedBytes <= batchBytes || bytesOfAll() < mostOfAll) {
       return USUAL_READ_BYTES;
     }
-    return heldBytes < Batch.FULL_BYTES ? SMALL_READ_BYTES : 0;
+    return heldBytes < batchBytes ? batchBytes / 2 : 0;
   }
 
   /** This is well beyond what those that are down may read, so they do not read it again. */
@@ -39,6 +58,7 @@ public final class FetchBudget {
   }
 
   private long bytesOfAll() {
-    return readers.stream().mapToLong(CatchUp::bytesInHand).sum();
+    ownBytes = readers.stream().mapToLong(CatchUp::bytesInHand).sum();
+    return share.noteFetched(ownBytes);
   }
 }

@@ -26,6 +26,11 @@ public interface OtherShards {
     return 0;
   }
 
+  /** What a reign shares with the others on this node. By default it has all to itself. */
+  default Commons commons() {
+    return new Commons();
+  }
+
   /** Exactly one reply follows. */
   void call(MergeCall call, Consumer<MergeReply> replied);
 

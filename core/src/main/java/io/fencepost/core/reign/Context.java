@@ -1,6 +1,7 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.LeaderReport;
@@ -13,6 +14,7 @@ import io.fencepost.protocol.LeaderReport;
 record Context(
     Settings settings,
     Ports ports,
+    Share share,
     ShardState state,
     Timers timers,
     Proposals proposals,

@@ -3,6 +3,7 @@ package io.fencepost.core.reign;
 import com.google.common.collect.Comparators;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.request.Call;
 import io.fencepost.protocol.BusyEntity;
 import io.fencepost.protocol.Code;
@@ -30,6 +31,8 @@ final class LockTable {
   private static final int SHORT_QUEUE = 16;
 
   private static final long MAX_WAITING_BYTES = 128 << 20;
+
+  private static final int LEAST_LOCKS = 10_000;
   private static final int BUSIEST_SHOWN = 10;
   static final Failure GONE =
       Failures.ofThisCopy(Code.BUSY, "The connection closed while the request waited.");
@@ -39,6 +42,7 @@ final class LockTable {
   private final Map<String, EntityLock> locks = new HashMap<>();
   private final ArrayDeque<Ended> ended = new ArrayDeque<>();
   private final Settings settings;
+  private final Share share;
   private final Timers timers;
   private final Function<Waiter, Turns> turnsFor;
   private final Consumer<Grant> previewIsWaitedFor;
@@ -47,11 +51,13 @@ final class LockTable {
 
   LockTable(
       Settings settings,
+      Share share,
       Timers timers,
       Function<Waiter, Turns> turnsFor,
       Consumer<Grant> previewIsWaitedFor) {
     this.previewIsWaitedFor = previewIsWaitedFor;
     this.settings = settings;
+    this.share = share;
     this.timers = timers;
     this.turnsFor = turnsFor;
   }
@@ -89,7 +95,7 @@ final class LockTable {
 
   /** A turn for the leader itself, until {@link #passOn}. Null unless the lock is free. */
   @Nullable EntityLock takeIfFree(String entity, String holder) {
-    if (locks.containsKey(entity) || locks.size() >= settings.maxLocks()) {
+    if (locks.containsKey(entity) || locks.size() >= share.of(settings.maxLocks(), LEAST_LOCKS)) {
       return null;
     }
     EntityLock lock = new EntityLock(entity);
@@ -216,7 +222,7 @@ final class LockTable {
   }
 
   private void takeFree(Waiter waiter) {
-    if (locks.size() >= settings.maxLocks()) {
+    if (locks.size() >= share.of(settings.maxLocks(), LEAST_LOCKS)) {
       drop(waiter, Failures.busy("Too many entities of this shard are locked."));
       return;
     }

@@ -1,6 +1,7 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.patch.PatchTurn;
+import io.fencepost.core.port.Commons.Share;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,15 +13,21 @@ import java.util.function.Supplier;
  * full. So the worker itself looks, and a turn for which there is no room waits with its lock.
  */
 final class PatchOutput {
-  private static final long MAX_BYTES = 32 << 20;
+  private static final int MAX_BYTES = 32 << 20;
+  private static final int LEAST_BYTES = 2 << 20;
   private static final int RESUMED_AT_ONCE = 8;
 
   private final AtomicLong bytes = new AtomicLong();
   private final ArrayDeque<Runnable> putOff = new ArrayDeque<>();
+  private final Share share;
+
+  PatchOutput(Share share) {
+    this.share = share;
+  }
 
   /** For a worker. Empty if the turn has to wait. */
   Optional<PatchTurn> runIfRoom(Supplier<PatchTurn> turn) {
-    if (bytes.get() >= MAX_BYTES) {
+    if (!hasRoom()) {
       return Optional.empty();
     }
     PatchTurn outcome = turn.get();
@@ -33,12 +40,16 @@ final class PatchOutput {
     bytes.addAndGet(-outcome.bytes());
   }
 
+  private boolean hasRoom() {
+    return bytes.get() < share.of(MAX_BYTES, LEAST_BYTES);
+  }
+
   void putOff(Runnable turn) {
     putOff.add(turn);
   }
 
   void resume() {
-    for (int n = 0; n < RESUMED_AT_ONCE && !putOff.isEmpty() && bytes.get() < MAX_BYTES; n++) {
+    for (int n = 0; n < RESUMED_AT_ONCE && !putOff.isEmpty() && hasRoom(); n++) {
       putOff.removeFirst().run();
     }
   }

@@ -57,7 +57,7 @@ final class Patches implements Turns {
   private final Context reign;
   private final Map<String, Integer> databaseIds;
   private final ReceiptBudget receiptBudget;
-  private final PatchOutput output = new PatchOutput();
+  private final PatchOutput output;
   private final CostlyTurns costly;
 
   /** The patches that are waiting or in flight, each with the further copies that wait for it. */
@@ -73,6 +73,7 @@ final class Patches implements Turns {
 
   Patches(Context reign) {
     this.reign = reign;
+    output = new PatchOutput(reign.share());
     receiptBudget = new ReceiptBudget(reign);
     costly = new CostlyTurns(reign.ports().nanoClock());
     databaseIds =

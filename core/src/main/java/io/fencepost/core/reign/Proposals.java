@@ -25,9 +25,7 @@ import java.util.function.LongConsumer;
  * one entry and one sync carry many updates; when idle, an update leaves at once.
  */
 final class Proposals implements ProgressLog, MarkLog {
-  private static final int MAX_ENTRIES_IN_FLIGHT = 4;
-
-  private static final int MOST_GAPS = 4;
+  static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
   /** A log slower than this is held up by a disk or by large entries, which no read need be. */
   private static final long PROMPT_NANOS = 10_000_000;
@@ -54,7 +52,7 @@ final class Proposals implements ProgressLog, MarkLog {
   private final long reign;
   private final long startMillis;
   private final long leaderlessMillis;
-  private final long leastGapNanos;
+  private final RoundGap gap;
   private final IntSupplier allowedFormat;
   private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
@@ -64,16 +62,15 @@ final class Proposals implements ProgressLog, MarkLog {
   private long unreplayedBytes;
   private double latencyNanos;
 
-  Proposals(
-      Ports ports, long term, ShardState state, long leastGapNanos, IntSupplier allowedFormat) {
+  Proposals(Ports ports, long term, ShardState state, RoundGap gap, IntSupplier allowedFormat) {
     this.allowedFormat = allowedFormat;
     this.ports = ports;
     this.term = term;
-    this.leastGapNanos = leastGapNanos;
+    this.gap = gap;
     reign = state.reign();
     startMillis = state.timeMillis();
     leaderlessMillis = state.leaderlessMillis();
-    lastProposedNanos = -leastGapNanos;
+    lastProposedNanos = -gap.usualNanos();
   }
 
   @Override
@@ -172,12 +169,8 @@ final class Proposals implements ProgressLog, MarkLog {
     waiting.getLast().hurried = true;
   }
 
-  /**
-   * The time to leave between two rounds. Each costs packets, syncs and a dozen wake-ups, which
-   * make a busy machine slower still, so the gap is two thirds of what one takes.
-   */
   long gapNanos(long roundNanos) {
-    return Math.max(leastGapNanos, Math.min(roundNanos * 2 / 3, MOST_GAPS * leastGapNanos));
+    return gap.nanosFor(roundNanos);
   }
 
   /** Whether an entry is being gathered, and is likely to be replayed within milliseconds. */

@@ -1,5 +1,6 @@
 package io.fencepost.core.reign;
 
+import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Workers;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
@@ -16,16 +17,19 @@ import java.util.stream.Collectors;
 /** Has a worker read the records that answers will need, since a record may be on disk. */
 final class ReadAhead {
   /**
-   * Over all batches. Further records are read one by one as they are answered, so that few are in
-   * memory.
+   * Over all of a node's batches. Further records are read one by one as they are answered, so that
+   * few are in memory.
    */
   private static final int MAX_BYTES = 16 << 20;
+
+  private static final int LEAST_BYTES = 1 << 20;
 
   /**
    * @param ifGone runs instead if the caller has gone, and its record has yet to be read
    */
   record Wanted(Call call, Consumer<Shown> then, Runnable ifGone) {}
 
+  private final Share share;
   private final Workers workers;
   private final Records records;
   private final Map<Integer, String> databaseNames;
@@ -33,7 +37,8 @@ final class ReadAhead {
   /** Workers add to it. */
   private final AtomicLong heldBytes = new AtomicLong();
 
-  ReadAhead(Workers workers, ShardState state) {
+  ReadAhead(Workers workers, ShardState state, Share share) {
+    this.share = share;
     this.workers = workers;
     records = state.records();
     databaseNames =
@@ -60,7 +65,7 @@ final class ReadAhead {
 
   private List<Shown> read(List<Wanted> batch) {
     List<Shown> read = new ArrayList<>(batch.size());
-    while (read.size() < batch.size() && heldBytes.get() < MAX_BYTES) {
+    while (read.size() < batch.size() && heldBytes.get() < share.of(MAX_BYTES, LEAST_BYTES)) {
       Shown shown = readNow(batch.get(read.size()).call());
       read.add(shown);
       heldBytes.addAndGet(shown.wireBytes());

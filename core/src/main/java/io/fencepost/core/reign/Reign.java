@@ -7,6 +7,7 @@ import io.fencepost.core.courier.Courier;
 import io.fencepost.core.courier.FetchBudget;
 import io.fencepost.core.marks.Markers;
 import io.fencepost.core.marks.Marking;
+import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
@@ -56,6 +57,7 @@ public final class Reign {
   private final Expectations expectations;
   private final List<Courier> couriers = new ArrayList<>();
   private final Optional<Markers> markers;
+  private final FetchBudget fetchBudget;
   private final Pulse pulse;
   private boolean movingHorizon;
 
@@ -73,22 +75,24 @@ public final class Reign {
       IntSupplier allowedFormat) {
     term = begin.getTerm();
     Ports ports = guard.over(shardPorts);
-    long gapNanos = settings.roundMicros() * 1_000L;
+    RoundGap gap = new RoundGap(settings.roundMicros() * 1_000L, shardPorts.log().hasCheapRounds());
     LongSupplier budgetBytes =
         settings.backlogBudgetBytes() > 0 ? settings::backlogBudgetBytes : ports.diskBudgetBytes();
+    Share share = shardPorts.otherShards().commons().join();
     Timers timers = new Timers(ports.nanoClock());
-    Proposals proposals = new Proposals(ports, term, state, gapNanos, allowedFormat);
-    ReadAhead readAhead = new ReadAhead(ports.workers(), state);
+    Proposals proposals = new Proposals(ports, term, state, gap, allowedFormat);
+    ReadAhead readAhead = new ReadAhead(ports.workers(), state, share);
     context =
         new Context(
             settings,
             ports,
+            share,
             state,
             timers,
             proposals,
             new Confirmations(ports, readAhead, term, proposals),
             new Tokens(state, proposals, begin.getReserveTokens(), ports.noise().getAsLong()),
-            new LockTable(settings, timers, this::turnsFor, this::previewIsWaitedFor),
+            new LockTable(settings, share, timers, this::turnsFor, this::previewIsWaitedFor),
             new Budgets(state.queues(), ports, budgetBytes, this::usedBytes, this::isDelivering),
             LeaderReport.newBuilder()
                 .setReign(state.reign())
@@ -105,7 +109,7 @@ public final class Reign {
     imports = new Imports(context, intake::offer, patches::patch);
     markers = marking.map(it -> new Markers(state, term, ports, it, proposals));
     Ports marked = markers.map(ports::with).orElse(ports);
-    FetchBudget fetchBudget = new FetchBudget();
+    fetchBudget = new FetchBudget(share);
     for (ApplyQueue queue : state.queues().all()) {
       couriers.add(
           new Courier(
@@ -200,6 +204,7 @@ public final class Reign {
 
   public void end() {
     guard.end();
+    context.share().end();
     markers.ifPresent(Markers::end);
     imports.end();
     intake.end();
@@ -232,6 +237,7 @@ public final class Reign {
   private void runCouriers() {
     markers.ifPresent(Markers::tick);
     couriers.forEach(Courier::tick);
+    fetchBudget.review();
     controls.answerPauses();
   }
 

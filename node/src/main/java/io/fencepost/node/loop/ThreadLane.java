@@ -46,6 +46,11 @@ public final class ThreadLane implements Lane {
   }
 
   @Override
+  public boolean isShared() {
+    return false;
+  }
+
+  @Override
   public boolean isStuck() {
     return watch.isStuck();
   }

@@ -1,6 +1,7 @@
 package io.fencepost.node.shard;
 
 import com.google.common.base.Throwables;
+import io.fencepost.core.port.Commons;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.OtherShards;
@@ -8,6 +9,7 @@ import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Workers;
 import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.node.loop.Lane;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
@@ -46,7 +48,7 @@ final class RealPorts {
       Surroundings node,
       Splits splits,
       Predicate<Database> mayDeliver,
-      Executor shardThread,
+      Lane shardThread,
       Consumer<Throwable> crash) {
     // A reign begins with a proposal, so this is its term.
     AtomicLong term = new AtomicLong();
@@ -70,7 +72,7 @@ final class RealPorts {
         otherShards(node, shardThread));
   }
 
-  private static OtherShards otherShards(Surroundings node, Executor shardThread) {
+  private static OtherShards otherShards(Surroundings node, Lane shardThread) {
     return new OtherShards() {
       @Override
       public long wallMicros() {
@@ -85,6 +87,11 @@ final class RealPorts {
       @Override
       public double writesPerSecondHere(Database database) {
         return node.target(database).gatheredPerSecond();
+      }
+
+      @Override
+      public Commons commons() {
+        return shardThread.isShared() ? node.commons : new Commons();
       }
 
       @Override
@@ -105,7 +112,7 @@ final class RealPorts {
   }
 
   private static Log log(
-      Supplier<ReplicatedLog> log, OwnEntries entries, AtomicLong lastTerm, Executor shardThread) {
+      Supplier<ReplicatedLog> log, OwnEntries entries, AtomicLong lastTerm, Lane shardThread) {
     return new Log() {
       @Override
       public void propose(long term, LogEntry entry) {
@@ -116,6 +123,11 @@ final class RealPorts {
       @Override
       public void confirm(long term, Runnable confirmed) {
         log.get().confirm(term, () -> shardThread.execute(confirmed));
+      }
+
+      @Override
+      public boolean hasCheapRounds() {
+        return shardThread.isShared();
       }
 
       @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.port.Commons;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.FailureLatch;
@@ -45,6 +46,7 @@ final class Surroundings implements AutoCloseable {
   final Settings settings;
   final Holdings holdings = new Holdings();
   final AtomicLong unreplayedBytes = new AtomicLong();
+  final Commons commons = new Commons();
   final Borders borders;
   final Gaps gaps = new Gaps();
   final DatabaseProbes probes = new DatabaseProbes(System::nanoTime);
