@@ -95,7 +95,8 @@ final class Greetings {
     return echoes.hear(keyOf(peer), theirs);
   }
 
-  private static long keyOf(NodeId node) {
-    return Hashing.farmHashFingerprint64().hashString(node.name(), UTF_8).asLong();
+  private long keyOf(NodeId node) {
+    return Hashing.farmHashFingerprint64().hashString(node.name(), UTF_8).asLong()
+        ^ own.getFoundingId();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.io.Closer;
+import io.fencepost.protocol.Echo;
 import io.fencepost.protocol.PeerWire.Greeting;
 import io.fencepost.protocol.PeerWire.Head;
 import io.fencepost.protocol.tls.Tls;
@@ -75,14 +76,25 @@ class StrangersTest extends Stations {
   void whoeverElseAnswersAtAPeersAddressIsSentNothing() throws IOException {
     try (ServerSocket port = listen(ServerSocketFactory.getDefault(), 1)) {
       Station a = start(charter(ports.get(0), ports.get(1), ports.get(2)), 0);
-      until(() -> isSentMore(port, it -> it));
-      assertThat(a.transport.isHeard(new NodeId("b"), 0)).as("one that only greets").isFalse();
 
       assertThat(isSentMore(port, it -> it.setFrom("c"))).as("another member is served").isFalse();
       for (UnaryOperator<Greeting.Builder> flaw : FLAWS) {
         assertThat(isSentMore(port, flaw)).isFalse();
       }
+      // This comes last, since the node then opens further connections, on which it is quiet.
+      until(() -> isSentMore(port, it -> it));
+      assertThat(a.transport.isHeard(new NodeId("b"), 0)).as("one that only greets").isFalse();
     }
+  }
+
+  @Test
+  void aGreetingThatShowsThisMachineToBeSetBackIsNotAnswered() throws IOException {
+    Station a = start(0);
+    until(() -> isAnswered(PLAIN, FROM_B));
+    Greeting proof = FROM_B.toBuilder().setEcho(Echo.newBuilder().setHeard(9)).build();
+
+    assertThat(isAnswered(PLAIN, proof)).as("an answer after the proof").isFalse();
+    until(a.latch::isTripped);
   }
 
   @Test
