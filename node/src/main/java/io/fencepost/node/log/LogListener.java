@@ -1,6 +1,7 @@
 package io.fencepost.node.log;
 
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.raft.Position;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,11 @@ public interface LogListener {
    */
   default boolean databasesAllow(long logTerm, long logIndex) {
     return true;
+  }
+
+  /** The furthest entry that {@link #databasesAllow} has seen a mark of. It must not block. */
+  default Position furthestMark() {
+    return Position.NONE;
   }
 
   /** Asked while a leader lets its log grow for a follower's sake. It must not block. */

@@ -14,6 +14,7 @@ import io.fencepost.node.health.Health;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.Logs;
 import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.node.log.Wanted;
 import io.fencepost.node.loop.Lane;
 import io.fencepost.node.loop.ThreadLane;
 import io.fencepost.node.replication.Replica.Start;

@@ -13,6 +13,7 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.LineageImage;
 import io.fencepost.protocol.MarksReport;
+import io.fencepost.raft.Position;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -82,11 +83,18 @@ final class MarkCheck {
       sinceNanos = nowNanos;
     }
     askedNanos = nowNanos;
+    objection = survey.objection(question(logTerm, logIndex), databases);
+    return objection.isEmpty();
+  }
+
+  synchronized Position furthest() {
+    return survey.furthest(question(0, 0), databases);
+  }
+
+  private Question question(long logTerm, long logIndex) {
     LineageImage asked =
         known.toBuilder().setHistory(Math.max(known.getHistory(), historyOfLog)).build();
-    objection =
-        survey.objection(new Question(shard, asked, sinceNanos, logTerm, logIndex), databases);
-    return objection.isEmpty();
+    return new Question(shard, asked, sinceNanos, logTerm, logIndex);
   }
 
   /** Present while the guard keeps asking in vain. */

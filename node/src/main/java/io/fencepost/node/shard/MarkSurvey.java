@@ -4,6 +4,7 @@ import io.fencepost.core.marks.MarkReadings;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.MarksReport;
 import io.fencepost.protocol.ShardMark;
+import io.fencepost.raft.Position;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,13 @@ final class MarkSurvey {
     synchronized (this) {
       return readings.objection(question, listed, System.nanoTime());
     }
+  }
+
+  synchronized Position furthest(MarkReadings.Question question, List<Database> listed) {
+    return readings
+        .furthest(question, listed)
+        .map(mark -> new Position(mark.getTerm(), mark.getIndex()))
+        .orElse(Position.NONE);
   }
 
   private synchronized boolean begin(Database database) {

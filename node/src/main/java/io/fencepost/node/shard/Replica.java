@@ -23,6 +23,7 @@ import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.protocol.Split;
 import io.fencepost.protocol.wire.Messages;
+import io.fencepost.raft.Position;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -371,6 +372,11 @@ final class Replica implements LogListener {
   @Override
   public boolean databasesAllow(long logTerm, long logIndex) {
     return markCheck.allows(logTerm, logIndex);
+  }
+
+  @Override
+  public Position furthestMark() {
+    return markCheck.furthest();
   }
 
   @Override

@@ -1,4 +1,4 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.log;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,7 +16,7 @@ import java.util.function.IntConsumer;
  * a split's child is heard of just before this node founds its own replica, and an empty one would
  * have to copy everything.
  */
-final class Wanted {
+public final class Wanted {
   private static final Duration DELAY = Duration.ofSeconds(2);
 
   /** A wish that is not repeated for that long has ended. */
@@ -29,16 +29,16 @@ final class Wanted {
   private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
   private final Set<Integer> queued = ConcurrentHashMap.newKeySet();
 
-  Wanted(Executor executor) {
+  public Wanted(Executor executor) {
     this.executor = executor;
   }
 
-  void tell(IntConsumer listener) {
+  public void tell(IntConsumer listener) {
     listeners.add(listener);
   }
 
   /** It does not block. */
-  synchronized void again(int group) {
+  public synchronized void again(int group) {
     long nowNanos = System.nanoTime();
     wishes.values().removeIf(wish -> nowNanos - wish.lastNanos() > LAPSE.toNanos());
     long firstNanos = wishes.getOrDefault(group, new Wish(nowNanos, nowNanos)).firstNanos();
@@ -50,7 +50,7 @@ final class Wanted {
     }
   }
 
-  void announce(int group) {
+  public void announce(int group) {
     try {
       if (queued.add(group)) {
         executor.execute(
