@@ -33,6 +33,7 @@ final class Caller extends FrameReader {
   private @Nullable BiConsumer<Head, ByteBuffer> reader;
 
   Caller(Channel channel, Door door, Sockets sockets, Greetings greetings) {
+    super(sockets.roomBytes);
     this.channel = channel;
     this.door = door;
     this.sockets = sockets;

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Either end of a connection: it takes a greeting, and then frames. Whatever is wrong with them
@@ -26,14 +27,24 @@ import java.util.concurrent.TimeoutException;
  */
 abstract class FrameReader extends ByteToMessageDecoder {
   private static final int MOST_GREETING_BYTES = 4 << 10;
+  private static final int USUAL_BYTES = 1 << 20;
 
   /** With the handshake of TLS. */
   private static final long GREETING_MILLIS = 3_000;
 
   private static final Parser<Head> HEADS = DiscardUnknownFieldsParser.wrap(Head.parser());
 
+  private final AtomicLong roomBytes;
   private volatile boolean greeted;
   private boolean broken;
+  private int heldBytes;
+
+  /**
+   * @param roomBytes what all of a node's connections may still hold of frames that are not whole
+   */
+  FrameReader(AtomicLong roomBytes) {
+    this.roomBytes = roomBytes;
+  }
 
   /** With TLS, the other end has proved by now that it is a node. */
   abstract void greeted(Greeting greeting);
@@ -67,6 +78,27 @@ abstract class FrameReader extends ByteToMessageDecoder {
     if (broken) {
       in.skipBytes(in.readableBytes());
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    super.channelReadComplete(context);
+    if (!hold(actualReadableBytes())) {
+      exceptionCaught(context, new IllegalStateException("too many large frames come at once"));
+    }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    hold(0);
+  }
+
+  /** Says whether there is room. A usual frame always has some. */
+  private boolean hold(int bytes) {
+    int counted = bytes > USUAL_BYTES ? bytes : 0;
+    int more = counted - heldBytes;
+    heldBytes = counted;
+    return more == 0 || roomBytes.addAndGet(-more) >= 0 || more < 0;
   }
 
   private void readIfWhole(ChannelHandlerContext context, ByteBuf in)

@@ -56,6 +56,7 @@ final class Line extends FrameReader {
   private int beatsUnanswered;
 
   Line(NodeId peer, int slot, Sockets sockets, Greetings greetings) {
+    super(sockets.roomBytes);
     this.peer = peer;
     this.slot = slot;
     this.sockets = sockets;

@@ -33,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -49,6 +50,10 @@ final class Sockets implements AutoCloseable {
 
   /** Less than the kernel waits for its second try, so that a mended network is soon found. */
   private static final int CONNECT_MILLIS = 500;
+
+  /** For frames that have arrived in part. */
+  final AtomicLong roomBytes =
+      new AtomicLong(Math.max(Frame.MOST_BYTES, Runtime.getRuntime().maxMemory() / 4));
 
   private final Loops loops;
   private final ConnectionPolicy policy;

@@ -292,14 +292,17 @@ public final class Switchboard implements Transport {
 
   /** It goes by the loop's mail, so that a replica's failure is not taken for the sender's. */
   private void deliver(int group, Envelope envelope) {
-    loops
-        .of(group)
-        .execute(
-            () -> {
-              if (passes(group, envelope.message())) {
-                receiver().received(group, envelope);
-              }
-            });
+    Loop loop = loops.of(group);
+    if (loop.isStuck()) {
+      // Its mail would grow without end.
+      return;
+    }
+    loop.execute(
+        () -> {
+          if (passes(group, envelope.message())) {
+            receiver().received(group, envelope);
+          }
+        });
   }
 
   private void deliver(NodeId peer, Greeting from, PeerWire.Digest sent) {

@@ -11,6 +11,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads the letters from a to b, with no socket. */
 final class Ear extends FrameReader {
@@ -21,8 +22,17 @@ final class Ear extends FrameReader {
   String refusal = "";
   private final EmbeddedChannel channel = new EmbeddedChannel(this);
 
+  Ear(AtomicLong roomBytes) {
+    super(roomBytes);
+  }
+
   static Ear greeted() {
-    return new Ear().hear(Frame.of(Head.newBuilder().setGreeting(Greeting.getDefaultInstance())));
+    return greeted(new AtomicLong());
+  }
+
+  static Ear greeted(AtomicLong roomBytes) {
+    return new Ear(roomBytes)
+        .hear(Frame.of(Head.newBuilder().setGreeting(Greeting.getDefaultInstance())));
   }
 
   static byte[] bytesOf(Frame frame) {

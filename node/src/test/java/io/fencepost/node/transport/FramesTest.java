@@ -22,6 +22,7 @@ import io.fencepost.raft.Snapshot;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -96,15 +97,26 @@ class FramesTest {
 
   @Test
   void aLengthBeyondItsBoundIsRefusedBeforeItsBytesCome() {
-    assertThat(new Ear().hear(prefix(8 << 10, 1)).refusal).contains("too long");
+    assertThat(new Ear(new AtomicLong()).hear(prefix(8 << 10, 1)).refusal).contains("too long");
     assertThat(Ear.greeted().hear(prefix(Frame.MOST_BYTES + 1, 1)).isOpen()).isFalse();
     assertThat(Ear.greeted().hear(prefix(Frame.MOST_BYTES, 2 << 20)).isOpen()).isFalse();
     assertThat(Ear.greeted().hear(prefix(Frame.MOST_BYTES, 1)).isOpen()).isTrue();
   }
 
   @Test
+  void unfinishedFramesShareOneBudgetAndWhoeverPassesItIsClosed() {
+    AtomicLong room = new AtomicLong(3 << 20);
+    byte[] unfinished = Bytes.concat(prefix(Frame.MOST_BYTES, 1), new byte[2 << 20]);
+
+    assertThat(Ear.greeted(room).hear(unfinished).isOpen()).isTrue();
+    assertThat(Ear.greeted(room).hear(unfinished).isOpen()).isFalse();
+
+    assertThat(room).hasValue((3 << 20) - unfinished.length);
+  }
+
+  @Test
   void nothingIsHeardBeforeAGreeting() {
-    Ear ear = new Ear().hear(APPEND);
+    Ear ear = new Ear(new AtomicLong()).hear(APPEND);
 
     assertThat(ear.heard).isEmpty();
     assertThat(ear.refusal).contains("no greeting");
