@@ -48,7 +48,7 @@ def parse_options():
     everything.add_argument("--seed", type=int, default=1)
     everything.add_argument("--port", type=int, default=7400)
     for command in (record, local):
-        command.add_argument("--events", action="store_true", help="give half of the writes events")
+        command.add_argument("--events", action="store_true", help="send events, and use wait_for")
     for command in (record, follow):
         for name in ("--nodes", "--databases"):
             command.add_argument(name, type=addresses, required=True, metavar="NAME=HOST:PORT,...")

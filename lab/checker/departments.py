@@ -1,7 +1,10 @@
-"""Events: what clients add to their writes, and what each database must then have had."""
+"""Events and waiting: what clients add to their requests, and what databases must then have."""
 
 import random
+from collections.abc import Callable
 from typing import Any
+
+from .lag import Unapplied
 
 Json = dict[str, Any]
 
@@ -44,3 +47,39 @@ def events_applied(rows: list[Json]) -> dict[int, dict[str, list[Json]]]:
 def signer(parts: Json, events: dict[str, list[Json]]) -> str | None:
     values = [*parts.values(), *(event["value"] for some in events.values() for event in some)]
     return next((value.get("by") for value in values if value), None)
+
+
+def with_wait(body: Json, databases: list[str], chance: random.Random) -> Json:
+    """A fifth of the locks and writes wait for a database."""
+    if chance.random() < 0.8:
+        return body
+    return {"wait_ms": 1500, **body, "wait_for": [chance.choice(databases)]}
+
+
+def check_waits(
+    requests: list[Json],
+    rows: list[Json],
+    write_at: dict[int, Json],
+    unapplied: dict[str, Unapplied],
+    report: Callable[..., None],
+) -> int:
+    """Returns how many answers said that a database had every update up to their version."""
+    claims = 0
+    for request in requests:
+        waited_for, answer = request.get("body", {}).get("wait_for"), request["answer"]
+        if not waited_for or request["status"] != 200:
+            continue
+        if request["kind"] != "lock":
+            states = {it["database"]: it["state"] for it in answer.get("deliveries", ())}
+            sound = [*states] == waited_for and {*states.values()} <= {"applied", "timed_out"}
+            if not sound or answer.get("delivered") != ("timed_out" not in states.values()):
+                report("wrong account of a delivery", request)
+            if not answer.get("delivered"):
+                continue
+        claims += 1
+        for row in rows:
+            if row["database"] in waited_for and row["token"] <= answer["version"]:
+                sent = write_at.get(row["token"], {}).get("sent", 0)
+                if unapplied[row["database"]].until(row["position"], sent) > request["got"]:
+                    report("called delivered before the database had it", row, request)
+    return claims

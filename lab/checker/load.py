@@ -57,10 +57,11 @@ class Client:
         self.writes += 1
         return f"{self.name}.{self.writes}"
 
-    def with_extras(self, body: departments.Json, write: str) -> departments.Json:
+    def with_extras(self, body: departments.Json, write: str = "") -> departments.Json:
         if not self.has_events:
             return body
-        return departments.with_events(body, write, self.databases, self.random)
+        body = departments.with_wait(body, self.databases, self.random)
+        return departments.with_events(body, write, self.databases, self.random) if write else body
 
     async def send(self, request, node=None):
         kind, node = request["kind"], node or self.home
@@ -103,7 +104,7 @@ class Client:
             (930, 3, 5, 2, 20, 20, 20),
         )[0]
         lease_ms = SHORT_LEASE_MS if manner in ("freeze", "race", "abandon") else LEASE_MS
-        body = {"lease_ms": lease_ms, "wait_ms": 1500}
+        body = self.with_extras({"lease_ms": lease_ms, "wait_ms": 1500})
         lock = await self.send({"kind": "lock", "entity": entity, "body": body})
         if lock["status"] != 200 or manner == "abandon":
             return

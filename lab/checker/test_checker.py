@@ -2,7 +2,7 @@
 
 import unittest
 
-from . import answers, lag
+from . import answers, departments, lag
 from .databases import unknown
 from .entity import Entity
 from .verdict import Findings
@@ -38,6 +38,31 @@ class Checks(unittest.TestCase):
 
     def report(self, violation, *_evidence):
         self.found.append(violation)
+
+
+class WaitTest(Checks):
+    def judge(self, waiter: dict) -> list[str]:
+        """The database's history was still empty at 10."""
+        self.found = []
+        waiter["body"] = {"wait_for": ["lab"]}
+        unapplied = {"lab": lag.Unapplied([{"sent": 10, "applied": 0}], [])}
+        rows = [{**row("lab", 1, part(1, "a")), "position": 0}]
+        departments.check_waits([waiter], rows, {}, unapplied, self.report)
+        return self.found
+
+    def patch(self, sent: int, state: str, delivered: bool) -> list[str]:
+        said = {"delivered": delivered, "deliveries": [{"database": "lab", "state": state}]}
+        return self.judge(request("patch", sent, {"version": 1, **said}))
+
+    def test_accepts_what_may_be_true(self) -> None:
+        self.assertEqual([], self.patch(5, "timed_out", False) + self.patch(15, "applied", True))
+        self.assertEqual([], self.judge(lock(15, 2, 1, {})))
+
+    def test_rejects_a_delivery_that_had_not_happened(self) -> None:
+        early = ["called delivered before the database had it"]
+        self.assertEqual(early, self.patch(5, "applied", True))
+        self.assertEqual(early, self.judge(lock(5, 2, 1, {})))
+        self.assertEqual(["wrong account of a delivery"], self.patch(15, "timed_out", True))
 
 
 class EntityTest(Checks):

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from functools import partial
 from multiprocessing import Pool
 
-from . import answers, lag
+from . import answers, departments, lag
 from .databases import unknown
 from .entity import Entity
 from .growth import rules
@@ -62,6 +62,9 @@ def check_bucket(folder, faults, unapplied, bucket):
             if answers.check_cut_off(request, cuts, findings.report):
                 findings.counts["requests to a cut-off node"] += 1
         tally_writes(entity, unapplied, findings)
+        findings.counts["answers that vouch for a delivery"] += departments.check_waits(
+            entity.requests, entity.rows, entity.write_at, unapplied, findings.report
+        )
     return findings
 
 

@@ -1,3 +1,4 @@
+import { asTimedOut, awaitRequest, type Deliveries } from "./delivery.js";
 import { isRefusal, RefusedError, UnknownOutcomeError } from "./errors.js";
 import {
   MAX_TIMEOUT_MS,
@@ -84,7 +85,8 @@ export class Fencepost<Parts extends object = AnyParts> {
   ): Promise<UpdateResult> {
     const path = pathOf(key);
     const leaseMs = checkedLease(options.leaseMs ?? this.#leaseMs);
-    return this.#call(options, (call) => update(this.#router, path, decide, leaseMs, call));
+    const terms = { leaseMs, waitFor: [...(options.lockAfterDelivery ?? [])] };
+    return this.#call(options, (call) => update(this.#router, path, decide, terms, call));
   }
 
   /**
@@ -126,6 +128,26 @@ export class Fencepost<Parts extends object = AnyParts> {
       }
       throw error;
     }
+  }
+
+  /**
+   * Waits until those databases have applied a saved update, so that a query there sees it. It
+   * resolves sooner if the update is parked, and says so if the timeout or the signal comes first.
+   *
+   * @param version of the update, as its result gave it
+   */
+  async awaitDelivery(
+    key: string,
+    version: number,
+    databases: readonly string[],
+    options: CallOptions = {},
+  ): Promise<Deliveries> {
+    const path = pathOf(key);
+    wholeNumber("version", version, 0, Number.MAX_SAFE_INTEGER);
+    const names = [...new Set(databases)];
+    return this.#call(options, (call) =>
+      this.#router.send(awaitRequest(path, version, names, call), call),
+    ).catch((error) => asTimedOut(error, names));
   }
 
   async #call<T>(options: CallOptions, work: (call: Scope) => Promise<T>): Promise<T> {

@@ -5,6 +5,11 @@ import { Scope } from "./scope.js";
 
 const RENEWALS_PER_LEASE = 3;
 
+export interface LockTerms {
+  readonly leaseMs: number;
+  readonly waitFor: readonly string[];
+}
+
 /** One turn of an entity's lock, from its arrival to its commit or release. */
 export class Grant<Parts extends object> {
   private constructor(
@@ -22,7 +27,7 @@ export class Grant<Parts extends object> {
   static async acquire<Parts extends object>(
     router: Router,
     path: string,
-    leaseMs: number,
+    { leaseMs, waitFor }: LockTerms,
     call: Scope,
   ): Promise<Grant<Parts>> {
     const scope = call.child();
@@ -31,7 +36,12 @@ export class Grant<Parts extends object> {
         {
           kind: "lock",
           nextCopy: () =>
-            post(path, "lock", { lease_ms: leaseMs, wait_ms: waitMs(), allow_unknown_parts: true }),
+            post(path, "lock", {
+              lease_ms: leaseMs,
+              wait_ms: waitMs(),
+              allow_unknown_parts: true,
+              ...(waitFor.length > 0 && { wait_for: waitFor }),
+            }),
           read(body) {
             const { token, lease_ms: granted } = body;
             const record = recordIn<Parts>(body);

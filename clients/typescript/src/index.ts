@@ -6,6 +6,7 @@ export {
   UnknownPartError,
   type RefusalCode,
 } from "./errors.js";
+export type { Deliveries, Delivery } from "./delivery.js";
 export type { EntityEvent } from "./event.js";
 export { JsonNumber, type Json } from "./json.js";
 export type { CallOptions, ClientOptions, PatchOptions, UpdateOptions } from "./options.js";

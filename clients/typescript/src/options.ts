@@ -17,6 +17,11 @@ export interface UpdateOptions extends CallOptions {
    * default is 2,000. It is renewed while the function runs.
    */
   leaseMs?: number | undefined;
+  /**
+   * The function runs only once these databases have applied all of the entity's updates, so that
+   * its queries there see them all. To wait for your own write, call `awaitDelivery`.
+   */
+  lockAfterDelivery?: readonly string[] | undefined;
 }
 
 export interface PatchOptions extends CallOptions {
@@ -33,7 +38,7 @@ export interface PatchOptions extends CallOptions {
 }
 
 /** The defaults for every call, and what holds for the client as a whole. */
-export interface ClientOptions extends Omit<UpdateOptions, "signal"> {
+export interface ClientOptions extends Omit<UpdateOptions, "signal" | "lockAfterDelivery"> {
   /** How long a node may answer nothing, not even a ping, before it is left. Default: 2,000. */
   silenceMs?: number | undefined;
   /** Further calls are refused at once with `BUSY`. Each needs a connection. Default: 10,000. */

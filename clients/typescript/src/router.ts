@@ -10,7 +10,7 @@ const SETTLING = new Set(["FENCED", "LOCK_TIMEOUT", "PRECONDITION_FAILED", "BACK
 
 export interface Request<T> {
   /** A `bare patch` has no identity, so a second copy would be a second patch. */
-  readonly kind: "read" | "lock" | "renew" | "commit" | "patch" | "bare patch";
+  readonly kind: "read" | "await" | "lock" | "renew" | "commit" | "patch" | "bare patch";
   /** For a write, always the same. */
   nextCopy(): HttpRequest;
   /** Reads the body of a 200. Gives nothing if that is not what a node would say. */
@@ -49,7 +49,8 @@ export class Router {
       const link = this.#link();
       // A slow link looks like a dead one, so each round of the nodes gets twice the time.
       const silences = 2 ** Math.floor(lostCopies / this.#links.length);
-      const patience = request.kind === "lock" ? Infinity : PATIENCE_IN_SILENCES * silences;
+      const mayWait = request.kind === "lock" || request.kind === "await";
+      const patience = mayWait ? Infinity : PATIENCE_IN_SILENCES * silences;
       const fate = await link.send(request.nextCopy(), scope, silences, patience);
 
       const result = fate.kind === "answered" && fate.status === 200 && request.read(fate.body);

@@ -1,6 +1,6 @@
 import { isRefusal, RefusedError, UnknownPartError } from "./errors.js";
 import type { EntityEvent } from "./event.js";
-import { Grant } from "./grant.js";
+import { Grant, type LockTerms } from "./grant.js";
 import { isPlainObject, stringify } from "./json.js";
 import type { AnyParts, EntityRecord } from "./record.js";
 import type { Router } from "./router.js";
@@ -43,13 +43,20 @@ export async function update<Parts extends object>(
   router: Router,
   path: string,
   decide: UpdateFunction<Parts>,
-  leaseMs: number,
+  terms: LockTerms,
   call: Scope,
 ): Promise<UpdateResult> {
   const backoff = new Backoff();
   let lacked: UnknownPartError | undefined;
   do {
-    const grant = await Grant.acquire<Parts>(router, path, leaseMs, call).catch((error) => {
+    const grant = await Grant.acquire<Parts>(router, path, terms, call).catch((error) => {
+      if (!lacked && terms.waitFor.length > 0 && isRefusal(error, "LOCK_TIMEOUT")) {
+        throw new RefusedError(
+          "LOCK_TIMEOUT",
+          `The lock was not granted in time. It also waited for ${terms.waitFor.join(" and ")} to apply the entity's updates.`,
+          { cause: error },
+        );
+      }
       throw lacked && isRefusal(error, "LOCK_TIMEOUT") ? stillLacks(lacked) : error;
     });
     const run = await runUnder(grant, decide, call);

@@ -3,7 +3,6 @@ import { describe, it } from "node:test";
 import type { AnyParts, EntityEvent } from "@fencepost/client";
 import { assertRefused, connect, newKey, visit } from "./support/clients.js";
 import { cli, cluster } from "./support/cluster.js";
-import { until } from "./support/wait.js";
 
 const client = connect();
 
@@ -22,7 +21,7 @@ async function chargesOf(key: string): Promise<number[]> {
     .map(({ value }) => value);
 }
 
-describe("departments", { concurrency: true }, () => {
+describe("departments", () => {
   it("get each event once, and the record keeps none", async () => {
     const key = newKey();
     await client.update(key, (record) => ({ ...visit(record), $events: [charge(1), charge(2)] }));
@@ -39,7 +38,32 @@ describe("departments", { concurrency: true }, () => {
       changed: false,
     });
     assert.deepEqual((await client.get(key)).parts(), { billing: { visits: 2 } });
-    await until("the charges have arrived", async () => (await chargesOf(key)).includes(4));
+    assert.deepEqual(await client.awaitDelivery(key, version, ["billing"]), {
+      delivered: true,
+      deliveries: [{ database: "billing", state: "applied" }],
+    });
     assert.deepEqual(await chargesOf(key), [1, 2, 3, 4]);
+  });
+
+  it("are waited for by a lock, and by a write's caller", async () => {
+    const key = newKey();
+    const lockAfterDelivery = ["pharmacy"];
+    await cli("database", "pause", "pharmacy", "--dir", cluster.directory);
+    const { version } = await client.update(key, () => ({ pharmacy: "aspirin" }));
+    try {
+      assert.deepEqual(await client.awaitDelivery(key, version, ["pharmacy"], { timeoutMs: 200 }), {
+        delivered: false,
+        deliveries: [{ database: "pharmacy", state: "timed_out" }],
+      });
+      const early = client.update(key, () => assert.fail("It ran."), {
+        lockAfterDelivery,
+        timeoutMs: 1000,
+      });
+      assert.match((await assertRefused(early, "LOCK_TIMEOUT")).message, /pharmacy/);
+    } finally {
+      await cli("database", "resume", "pharmacy", "--dir", cluster.directory);
+    }
+    assert.ok((await client.update(key, visit, { lockAfterDelivery })).changed);
+    await assertRefused(client.awaitDelivery(key, version, ["morgue"]), "UNKNOWN_DATABASE");
   });
 });

@@ -19,6 +19,7 @@ const BODIES = {
   commit: { token: 1, parts },
   renew: { token: 1 },
   release: { token: 1 },
+  awaitDelivery: { version: 0, wait_for: ["billing"] },
 };
 
 /** Each attempt has an entity and a grant of its own. */
@@ -59,7 +60,13 @@ describe("the OpenAPI document", () => {
       ask("patch", { key, headers, body: { parts: { billing: operations } } }),
     );
     const events = [{ database: "billing", type: "charge", value: null }];
-    await expect(200, () => ask("patch", { key, body: { events } }));
+    const wait = { wait_for: ["billing"], wait_ms: 10 };
+    await expect(200, () => ask("patch", { key, body: { events, ...wait } }));
+    await expect(200, () => ask("awaitDelivery", { key, body: { version: 0, ...wait } }));
+    await expect(
+      200,
+      underGrant((key, token) => commit(key, token, { body: { token, events, ...wait } })),
+    );
     await expect(200, () => ask("get", { key }));
     await expect(200, underGrant(commit));
     for (const id of ["renew", "release"]) {
@@ -83,6 +90,8 @@ describe("the OpenAPI document", () => {
         { wait_ms: 600_001 },
         { wait_ms: 0.5 },
         { allow_unknown_parts: 1 },
+        { wait_for: "billing" },
+        { wait_for: [1] },
         { other: 1 },
       ],
       commit: [
@@ -91,10 +100,12 @@ describe("the OpenAPI document", () => {
         { token: 0, parts },
         { token: 2 ** 53, parts },
         { token: 1, parts: {} },
+        { token: 1, parts, wait_ms: 1 },
         { token: 1, parts, other: 1 },
       ],
       renew: [{}, { token: "1" }, { token: 1, other: 1 }],
       release: [{}, { token: 1, other: 1 }],
+      awaitDelivery: [{ version: 0 }, { wait_for: ["billing"] }, { version: 0, wait_for: [] }],
       patch: [
         {},
         { parts: {} },
@@ -155,10 +166,19 @@ describe("the OpenAPI document", () => {
     await expect(422, () =>
       ask("patch", { ...keyed, body: { parts: { pharmacy: VISIT.billing } } }),
     );
-    for (const id of ["patch", "lock", "commit", "renew", "release"]) {
+    for (const id of ["patch", "lock", "commit", "renew", "release", "awaitDelivery"]) {
       await expect(413, () => ask(id, { headers: { "Content-Length": `${11 << 20}` } }));
     }
-    for (const id of ["patch", "lock", "commit", "renew", "release", "retry", "get"]) {
+    for (const id of [
+      "patch",
+      "lock",
+      "commit",
+      "renew",
+      "release",
+      "awaitDelivery",
+      "retry",
+      "get",
+    ]) {
       await expect(403, () => ask(id, { headers: { Origin: "http://elsewhere.example" } }));
       await expect(403, () => ask(id, { headers: { Host: "elsewhere.example" } }));
     }

@@ -17,9 +17,9 @@ import picocli.CommandLine.Parameters;
     description = {
       "Lists the acknowledged updates that a database will never get, by entity and range of tokens.",
       "The database lost them by going back in time (went_back), or had their token from elsewhere"
-          + " (token_taken), or an operator decided against them (passed_over). They stay listed"
+          + " (token_taken), or an operator decided against them (passed_over, given_up). They stay listed"
           + " until they are accepted. Until then, the first two kinds make `verify` and `resync`"
-          + " exit with 5."
+          + " exit with 5, and every kind holds back the entity's locks that wait for this database."
     },
     footerHeading = "%nExamples:%n",
     footer = {

@@ -58,6 +58,9 @@ final class Losses {
     public void take(List<Loss> page) {
       Set<String> here = new HashSet<>();
       for (Loss loss : distinct(page)) {
+        if (loss.getCause() == Loss.Cause.GIVEN_UP) {
+          continue; // A comparison has a standing of its own for these.
+        }
         if (loss.getCause() == Loss.Cause.PASSED_OVER) {
           passedOver += loss.getUpdates();
         } else if (here.add(loss.getEntity()) && !counted.contains(loss.getEntity())) {

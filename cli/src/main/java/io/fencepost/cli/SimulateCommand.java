@@ -49,7 +49,8 @@ final class SimulateCommand implements Callable<Integer> {
 
   // Each of these switches tries other code, and has no measured gain. They are off so that a seed
   // alone replays the plain run. Give --grow after a change to splits or moves, --lock-first after
-  // one to grants, --events after one to events, and --trace, which prints much, to follow a seed
+  // one to grants, --events after one to events or waiting, and --trace, which prints much, to
+  // follow a seed
   // that failed. See
   // journal/simulator.md.
   @Option(names = "--grow", description = "Also split shards and move their replicas.")
@@ -58,7 +59,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--lock-first", description = "No caller works ahead.")
   boolean lockFirst;
 
-  @Option(names = "--events", description = "Many updates carry events.")
+  @Option(
+      names = "--events",
+      description = "Many updates carry events, and callers wait for delivery.")
   boolean events;
 
   @Option(names = "--trace", description = "Print everything that happens.")

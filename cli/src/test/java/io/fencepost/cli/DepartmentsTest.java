@@ -1,13 +1,17 @@
 package io.fencepost.cli;
 
 import static io.fencepost.cli.TestCluster.eventually;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.fencepost.client.Change;
 import io.fencepost.client.Fencepost;
+import io.fencepost.client.Options;
 import io.fencepost.client.Patch;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +22,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -124,6 +133,106 @@ class DepartmentsTest {
     assertThat(accountOf("bo")).containsExactly("kept 1", "kept 2");
     assertThat(accountOf("cy")).containsExactly("kept 3");
     run("verify").assertSucceeded();
+  }
+
+  @Test
+  void aWriteHearsOfItsRejectionAlsoWhenItIsRepeatedAndLocksWaitUntilTheLossIsAccepted() {
+    long opened = client.update("di", record -> insurer("A")).version();
+    assertThat(client.awaitDelivery("di", opened, "billing").delivered()).isTrue();
+    String refund =
+        """
+        {"events": [{"database": "billing", "type": "charge", "value": -1}], "wait_for": ["billing"], "wait_ms": 100000}
+        """;
+    IntFunction<JsonNode> send =
+        at -> node(at).send("PATCH", "/v1/entities/di", refund, "Idempotency-Key", "refund").ok();
+
+    JsonNode parked = send.apply(0);
+
+    long version = parked.path("version").asLong();
+    assertThat(parked.toString())
+        .endsWith(
+            "\"delivered\":false,\"deliveries\":[{\"database\":\"billing\",\"state\":\"parked\",\"reason\":\"REJECTED\",\"parked_token\":"
+                + version
+                + "}]}");
+    assertThat(send.apply(1)).isEqualTo(parked);
+    node(0)
+        .send("PATCH", "/v1/entities/di", refund.replace("[\"billing\"]", "[\"biling\"]"))
+        .assertRefused(400, "UNKNOWN_DATABASE");
+
+    run("give-up", "di", "--token=" + version, "--reason=typo", "--yes").assertSucceeded();
+    awaitBilling();
+    node(1)
+        .post("di", "lock", "{\"wait_for\": [\"billing\"], \"wait_ms\": 50}")
+        .assertRefused(409, "LOCK_TIMEOUT");
+    assertThat(run("lost", "--accept", "--yes").assertSucceeded().out())
+        .containsPattern("di +given_up");
+    assertThat(client.update("di", afterBilling(), record -> Change.none()).version())
+        .isEqualTo(version);
+    assertThat(send.apply(2).at("/deliveries/0/state").asText()).isEqualTo("given_up");
+  }
+
+  @Test
+  void racersWhoCountTheChargesUnderTheLockNeverBookOneTwice() throws SQLException {
+    client.update("eve", record -> insurer("A"));
+
+    Stream.generate(cluster::connect)
+        .limit(4)
+        .flatMap(
+            racer ->
+                Stream.generate(
+                        () -> racer.updateAsync("eve", afterBilling(), record -> nextCharge("eve")))
+                    .limit(5))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(client.awaitDelivery("eve", client.get("eve").version(), "billing").delivered())
+        .isTrue();
+    assertThat(accountOf("eve"))
+        .isEqualTo(IntStream.rangeClosed(1, 20).mapToObj(cents -> "A " + cents).toList());
+  }
+
+  @Test
+  void aWritesWaitGoesOnUnderTheNextLeader() throws Exception {
+    long hash = KeyHash.of("fay");
+    String leader =
+        requireNonNull(
+            cluster.status().shards().stream()
+                .filter(it -> it.range().from() <= hash && hash < it.range().until())
+                .findFirst()
+                .orElseThrow()
+                .leader());
+    HttpNode other = node(leader.equals(node(0).node().name()) ? 1 : 0);
+    String patch =
+        """
+        {"parts": {"billing": [{"op": "add", "path": "/insurer", "value": "A"}]}, "wait_for": ["billing"],
+         "events": [{"database": "billing", "type": "charge", "value": 1}], "wait_ms": 110000}
+        """;
+    run("pause").assertSucceeded();
+    FutureTask<JsonNode> answer =
+        new FutureTask<>(() -> other.send("PATCH", "/v1/entities/fay", patch).ok());
+    new Thread(answer).start();
+    eventually().until(() -> client.get("fay").version() > 0);
+
+    cluster.processes().kill(leader);
+    cluster.processes().start(leader);
+    cluster.processes().operator().awaitRest(TestCluster.PATIENCE);
+    assertThat(answer).isNotDone();
+    run("resume").assertSucceeded();
+
+    assertThat(answer.get().path("delivered").asBoolean()).isTrue();
+    assertThat(accountOf("fay")).containsExactly("A 1");
+  }
+
+  private Options afterBilling() {
+    return client.options().withLockAfterDelivery("billing");
+  }
+
+  private static Change nextCharge(String patient) {
+    try {
+      return Change.event("billing", "charge", String.valueOf(accountOf(patient).size() + 1));
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static HttpNode node(int index) {

@@ -103,6 +103,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private long nowNanos;
   private long wallErrorMillis;
   private long noise;
+  private long readToken = -1;
   private long diskBudgetBytes = 1L << 30;
   private long lastId;
   private boolean pharmacyUp;
@@ -446,6 +447,15 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     usualAnswer = answer.build();
   }
 
+  /** From now on the databases can be read, and have that token for every entity. */
+  void showToken(long token) {
+    readToken = token;
+  }
+
+  void acceptAll() {
+    rejected.clear();
+  }
+
   void reject(String... entities) {
     rejected.addAll(List.of(entities));
   }
@@ -522,7 +532,12 @@ final class LoneShard implements Log, Databases, Workers, Caller {
       boolean withValues,
       Consumer<List<HeldRow>> answered,
       Consumer<String> failed) {
-    tasks.add(() -> failed.accept("It cannot be read"));
+    long token = readToken;
+    List<HeldRow> rows =
+        entities.stream()
+            .map(it -> HeldRow.newBuilder().setEntity(it).setToken(token).build())
+            .toList();
+    tasks.add(token < 0 ? () -> failed.accept("It cannot be read") : () -> answered.accept(rows));
   }
 
   @Override

@@ -49,6 +49,9 @@ public final class Limits {
   public static final int DEFAULT_WAIT_MILLIS = 30_000;
   public static final int MAX_WAIT_MILLIS = 600_000;
 
+  /** As many databases as a cluster may have. */
+  public static final int MAX_WAITED_FOR = 128;
+
   private Limits() {}
 
   public static boolean isEventType(String type) {
@@ -57,8 +60,11 @@ public final class Limits {
         && EVENT_TYPE_CHAR.matchesAllOf(type);
   }
 
-  /** How long a lock or a patch is willing to wait for its turn. */
+  /** How long a lock or a patch is willing to wait for its turn, or an await for its databases. */
   public static int waitMillisOf(Request request) {
+    if (request.getAwait().hasWaitMs()) {
+      return request.getAwait().getWaitMs();
+    }
     if (request.getPatch().hasWaitMs()) {
       return request.getPatch().getWaitMs();
     }

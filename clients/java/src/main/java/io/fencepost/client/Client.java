@@ -74,6 +74,20 @@ final class Client implements Fencepost {
   }
 
   @Override
+  public Deliveries awaitDelivery(
+      String entity, Options options, long version, String... databases) {
+    return await(
+        executor -> new AwaitOperation(session, entity, options, executor, version, databases));
+  }
+
+  @Override
+  public CompletableFuture<Deliveries> awaitDeliveryAsync(
+      String entity, Options options, long version, String... databases) {
+    return submit(
+        executor -> new AwaitOperation(session, entity, options, executor, version, databases));
+  }
+
+  @Override
   public void close() {
     session.close();
   }

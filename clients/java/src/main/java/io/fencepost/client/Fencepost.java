@@ -113,6 +113,28 @@ public interface Fencepost extends AutoCloseable {
     return lock(entity, options());
   }
 
+  /**
+   * Waits until those databases have applied a saved update, so that a query there sees it. It
+   * returns sooner if the update is parked, and says so if the options' timeout comes first.
+   *
+   * @param version of the update, as its result gave it
+   * @throws RefusedException only for a version or a database that cannot be waited for, which says
+   *     nothing against the update
+   */
+  Deliveries awaitDelivery(String entity, Options options, long version, String... databases);
+
+  default Deliveries awaitDelivery(String entity, long version, String... databases) {
+    return awaitDelivery(entity, options(), version, databases);
+  }
+
+  CompletableFuture<Deliveries> awaitDeliveryAsync(
+      String entity, Options options, long version, String... databases);
+
+  default CompletableFuture<Deliveries> awaitDeliveryAsync(
+      String entity, long version, String... databases) {
+    return awaitDeliveryAsync(entity, options(), version, databases);
+  }
+
   /** Ends every open call at once, as its timeout would, and disconnects. */
   @Override
   void close();

@@ -46,6 +46,7 @@ final class Lease {
                 .setLeaseMs((int) options.lease().toMillis())
                 .setWaitMs((int) Math.min(waitMillis, Limits.MAX_WAIT_MILLIS))
                 .setCallers(callers)
+                .addAllWaitFor(options.lockAfterDelivery())
                 .setAhead(ahead));
   }
 

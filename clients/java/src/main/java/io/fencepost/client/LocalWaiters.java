@@ -30,10 +30,15 @@ final class LocalWaiters {
   private long callersBegun;
 
   /** Callers can share a grant only if they want the same lease, and the same kind of grant. */
-  private record Key(String entity, Duration lease, boolean autoRenew, boolean ahead) {
+  private record Key(
+      String entity, Duration lease, boolean autoRenew, boolean ahead, List<String> afterDelivery) {
     static Key of(UpdateOperation caller) {
       return new Key(
-          caller.entity, caller.options.lease(), caller.options.autoRenew(), caller.worksAhead());
+          caller.entity,
+          caller.options.lease(),
+          caller.options.autoRenew(),
+          caller.worksAhead(),
+          caller.options.lockAfterDelivery());
     }
   }
 

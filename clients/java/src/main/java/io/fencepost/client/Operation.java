@@ -45,6 +45,11 @@ abstract class Operation<T> {
     return failure;
   }
 
+  /** Null unless the application is to hear of that failure as a result. Any thread. */
+  @Nullable T resultInsteadOf(Throwable failure) {
+    return null;
+  }
+
   final CompletableFuture<T> future() {
     return future;
   }
@@ -98,7 +103,12 @@ abstract class Operation<T> {
 
   /** Any thread. */
   final void deliverFailure(Throwable failure) {
-    deliver(() -> future.completeExceptionally(asTold(failure)));
+    T result = resultInsteadOf(failure);
+    if (result == null) {
+      deliver(() -> future.completeExceptionally(asTold(failure)));
+    } else {
+      deliver(() -> future.complete(result));
+    }
   }
 
   private boolean finish() {

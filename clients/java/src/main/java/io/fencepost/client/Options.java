@@ -2,6 +2,7 @@ package io.fencepost.client;
 
 import io.fencepost.protocol.Limits;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * How one call behaves.
@@ -11,8 +12,14 @@ import java.time.Duration;
  * @param autoRenew whether the library renews the lease for as long as the caller holds the grant
  * @param lockFirst whether {@code update} takes the lock before it runs the function. Otherwise the
  *     function may run ahead of its turn, on a {@linkplain EntityRecord#isPreview preview}
+ * @param lockAfterDelivery see {@link #withLockAfterDelivery}
  */
-public record Options(Duration timeout, Duration lease, boolean autoRenew, boolean lockFirst) {
+public record Options(
+    Duration timeout,
+    Duration lease,
+    boolean autoRenew,
+    boolean lockFirst,
+    List<String> lockAfterDelivery) {
   private static final Duration LONGEST_TIMEOUT = Duration.ofDays(365);
 
   public static final Options DEFAULTS =
@@ -23,6 +30,7 @@ public record Options(Duration timeout, Duration lease, boolean autoRenew, boole
           /* lockFirst= */ false);
 
   public Options {
+    lockAfterDelivery = List.copyOf(lockAfterDelivery);
     if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(LONGEST_TIMEOUT) > 0) {
       throw new IllegalArgumentException("The timeout must be above zero and at most a year.");
     }
@@ -33,16 +41,29 @@ public record Options(Duration timeout, Duration lease, boolean autoRenew, boole
     }
   }
 
+  public Options(Duration timeout, Duration lease, boolean autoRenew, boolean lockFirst) {
+    this(timeout, lease, autoRenew, lockFirst, List.of());
+  }
+
+  /**
+   * Has {@code update} and {@code lock} get the lock only once those databases have applied all of
+   * the entity's updates, so that a query under the lock sees them all. Such a caller gets no
+   * preview and shares no turn. To wait for your own write, call {@link Fencepost#awaitDelivery}.
+   */
+  public Options withLockAfterDelivery(String... databases) {
+    return new Options(timeout, lease, autoRenew, lockFirst, List.of(databases));
+  }
+
   public Options withTimeout(Duration timeout) {
-    return new Options(timeout, lease, autoRenew, lockFirst);
+    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery);
   }
 
   public Options withLease(Duration lease) {
-    return new Options(timeout, lease, autoRenew, lockFirst);
+    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery);
   }
 
   public Options withAutoRenew(boolean autoRenew) {
-    return new Options(timeout, lease, autoRenew, lockFirst);
+    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery);
   }
 
   /**
@@ -51,6 +72,6 @@ public record Options(Duration timeout, Duration lease, boolean autoRenew, boole
    * peak's p99 was 33 to 44 ms against 20 to 33. See journal/working-ahead.md.
    */
   public Options withLockFirst(boolean lockFirst) {
-    return new Options(timeout, lease, autoRenew, lockFirst);
+    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery);
   }
 }

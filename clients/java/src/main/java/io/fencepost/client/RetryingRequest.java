@@ -8,6 +8,7 @@ import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Release;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,6 +39,7 @@ final class RetryingRequest {
   private final Consumer<Response> onSuccess;
   private final Consumer<FencepostException> onFailure;
   private Request.OperationCase kind = Request.OperationCase.OPERATION_NOT_SET;
+  private List<String> lockWaitsFor = List.of();
   private @Nullable Route route;
   private @Nullable Route copyRoute;
   private @Nullable Link copyLink;
@@ -152,8 +154,13 @@ final class RetryingRequest {
           "No leader said which in time." + router.members().troubles());
     }
     if (unanswered && kind == Request.OperationCase.LOCK) {
+      String also =
+          lockWaitsFor.isEmpty()
+              ? ""
+              : " It also waited for %s to apply the entity's updates. See `fencepost status` and `fencepost database lost`."
+                  .formatted(String.join(" and ", lockWaitsFor));
       return new RefusedException(
-          Code.LOCK_TIMEOUT, "The lock was not granted in time. Try again, or wait longer.");
+          Code.LOCK_TIMEOUT, "The lock was not granted in time. Try again, or wait longer." + also);
     }
     if (lastFailure != null && lastFailure.getCode() == Code.BUSY) {
       return new RefusedException(Code.BUSY, lastFailure.getDetail());
@@ -167,6 +174,7 @@ final class RetryingRequest {
     Route route = route();
     Request.Builder request = nextCopy.apply(route).setEntity(entity);
     kind = request.getOperationCase();
+    lockWaitsFor = request.getLock().getWaitForList();
     if (isWrite() && request.build().getSerializedSize() > MAX_REQUEST_BYTES) {
       // Sending it would break the stream under every other call.
       fail(new RefusedException(Code.TOO_LARGE, "A record holds at most 8 MiB. Write less."));
@@ -197,7 +205,7 @@ final class RetryingRequest {
             link.tell(release(entity, late.getGranted().getToken()));
           }
         });
-    if (kind == Request.OperationCase.LOCK) {
+    if (kind == Request.OperationCase.LOCK || kind == Request.OperationCase.AWAIT) {
       link.send(
           Request.newBuilder()
               .setId(copyId)

@@ -86,7 +86,7 @@ final class UpdateOperation extends Operation<Result> {
   }
 
   boolean worksAhead() {
-    return !needsLock && !options.lockFirst();
+    return !needsLock && !options.lockFirst() && options.lockAfterDelivery().isEmpty();
   }
 
   /** Only while it is in no line. Nobody gets a second preview, so nobody starves on them. */

@@ -18,6 +18,11 @@ public final class Failures {
           "The leader was lost while the write was in flight. Send the same request again to find"
               + " out whether it was saved.");
 
+  public static final Failure CANNOT_WAIT_YET =
+      ofThisCopy(
+          Code.INVALID,
+          "wait_for is refused until every node runs a version that has it. Finish the upgrade. `fencepost status` names the nodes that are left.");
+
   private Failures() {}
 
   /** Says that this copy of a request did nothing, and nothing about any other copy. */

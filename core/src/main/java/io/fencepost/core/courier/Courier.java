@@ -83,6 +83,7 @@ public final class Courier {
   private long peakPending;
   private long seenEnd;
   private boolean wasEmpty;
+  private boolean awaited;
 
   public Courier(
       ApplyQueue queue,
@@ -155,6 +156,11 @@ public final class Courier {
     sentTokens.allowThrough(token);
   }
 
+  /** While a caller waits for a delivery, what the database has answered is logged at once. */
+  public void setAwaited(boolean awaited) {
+    this.awaited = awaited;
+  }
+
   public boolean hasWork() {
     return queue.count() > 0
         || queue.isPaused()
@@ -208,7 +214,7 @@ public final class Courier {
         probe(nowNanos);
       }
     }
-    if (nowNanos >= nextProgressNanos) {
+    if (nowNanos >= nextProgressNanos || (awaited && deliveryProgress.hasNews())) {
       logProgress(nowNanos);
     }
   }

@@ -59,6 +59,11 @@ final class DeliveryProgress {
     return queue.bytes() - untrimmedBytes;
   }
 
+  /** Whether something was confirmed or parked since the last flush. */
+  boolean hasNews() {
+    return draftEntries > 0 || !named.isEmpty();
+  }
+
   /** How much a replica will have to delete from disk for the draft. */
   int draftDeletions() {
     return draft.getConfirmedBacklogCount();
@@ -123,7 +128,7 @@ final class DeliveryProgress {
   void flush(long shelveBeforeMillis, String sweptTo) {
     Collections.sort(positions);
     List<QueueEntry> shelving = toShelve(shelveBeforeMillis);
-    if (draftEntries == 0 && named.isEmpty() && shelving.isEmpty()) {
+    if (!hasNews() && shelving.isEmpty()) {
       return;
     }
     if (!shelving.isEmpty()) {

@@ -141,6 +141,7 @@ final class Controls {
           .rejection(wish.getEntity(), wish.getToken())
           .map(chain -> wish.toBuilder().setAtMs(nowMillis).setMessage(chain.getMessage()))
           .map(it -> it.setKeepsRow(queue.meetsRow(wish.getEntity(), wish.getToken())))
+          .map(it -> it.setNotesLoss(context.proposals().mayLog(Formats.WAITING)))
           .ifPresent(control::setGiveUp);
       propose(control.build(), () -> done.accept(outcomeOf(wish, queue)), done);
     }

@@ -159,7 +159,7 @@ final class Grants implements Turns {
   /** More callers may have joined a client's request while it queued. */
   private static int tokensFor(Waiter waiter) {
     int callers = waiter.call.request().getLock().getCallers();
-    if (callers == 0) {
+    if (callers == 0 || waiter.waitsForDelivery()) {
       return 1;
     }
     boolean queued = waiter.patience != null;

@@ -51,6 +51,9 @@ public final class Reign {
   private final Commits commits;
   private final Patches patches;
   private final Reads reads;
+  private final DeliveryWatches watches;
+  private final Awaits awaits;
+  private final DeliveryGate gate;
   private final Controls controls;
   private final Intake intake;
   private final Imports imports;
@@ -103,6 +106,9 @@ public final class Reign {
     commits = new Commits(context, grants, previews);
     patches = new Patches(context);
     reads = new Reads(context);
+    watches = new DeliveryWatches(context, this::setAwaited);
+    awaits = new Awaits(context, watches);
+    gate = new DeliveryGate(context, grants, watches, this::isDelivering);
     expectations =
         new Expectations(state, ports, term, this::expectRestores, context.tokens()::takeAbove);
     intake = new Intake(ports.nanoClock(), settings.maxWaiters(), this::begun, this::begin);
@@ -124,6 +130,7 @@ public final class Reign {
     pulse = new Pulse(ports.otherShards()::wallMicros, this::hasWork, this::runCouriers);
     every(HOUSEKEEPING_MILLIS, context.locks()::dropGone);
     every(HOUSEKEEPING_MILLIS, patches::dropGoneCopies);
+    every(HOUSEKEEPING_MILLIS, watches::dropGone);
     every(HOUSEKEEPING_MILLIS, this::moveHorizon);
   }
 
@@ -154,6 +161,7 @@ public final class Reign {
           intake.offer(call);
         }
       }
+      case AWAIT -> intake.offer(call);
       default -> begin(call);
     }
   }
@@ -185,6 +193,7 @@ public final class Reign {
   public void replayed(LogEntry entry) {
     markers.ifPresent(it -> it.replayed(entry));
     context.proposals().replayed(entry.getSequence());
+    watches.replayed(entry);
   }
 
   /** Returns the nanoseconds until something more is due. */
@@ -211,6 +220,7 @@ public final class Reign {
     context.confirmations().end();
     context.proposals().end();
     context.locks().end();
+    watches.end();
     previews.end();
     patches.end();
     controls.end();
@@ -251,6 +261,7 @@ public final class Reign {
   private void begin(Call call) {
     if (call.request().hasCancel()) {
       context.locks().cancel(call);
+      gate.cancel(call);
       return;
     }
     if (context.confirmations().waiting() >= context.settings().maxWaiters() && !hasGrant(call)) {
@@ -258,7 +269,8 @@ public final class Reign {
       return;
     }
     switch (call.request().getOperationCase()) {
-      case LOCK -> grants.lock(call);
+      case LOCK -> gate.lock(call);
+      case AWAIT -> awaits.await(call);
       case COMMIT -> commits.commit(call);
       case RENEW -> grants.renew(call);
       case RELEASE -> grants.release(call);
@@ -270,6 +282,10 @@ public final class Reign {
 
   private void expectRestores(ApplyQueue queue, long token) {
     couriers.stream().filter(it -> it.queue() == queue).forEach(it -> it.expectRestores(token));
+  }
+
+  private void setAwaited(ApplyQueue queue, boolean awaited) {
+    couriers.stream().filter(it -> it.queue() == queue).forEach(it -> it.setAwaited(awaited));
   }
 
   private boolean isOffering(ApplyQueue queue) {
@@ -305,6 +321,9 @@ public final class Reign {
   private Turns turnsFor(Waiter waiter) {
     if (waiter.isPatch()) {
       return patches;
+    }
+    if (waiter.waitsForDelivery()) {
+      return gate;
     }
     // An adoption needs the lock for itself, and changes the record without a commit.
     return previews.suit(waiter) && !imports.areUnderWay() ? previews : grants;

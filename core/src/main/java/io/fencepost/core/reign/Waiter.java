@@ -14,7 +14,15 @@ final class Waiter {
   /** Set if it had to queue. */
   Timers.@Nullable Timer patience;
 
+  private final int waitMillis;
+
   Waiter(Call call, long firstLaterEntry) {
+    this(call, firstLaterEntry, Limits.waitMillisOf(call.request()));
+  }
+
+  /** For one that has used up some of its wait. */
+  Waiter(Call call, long firstLaterEntry, int waitMillis) {
+    this.waitMillis = waitMillis;
     this.call = call;
     this.firstLaterEntry = firstLaterEntry;
   }
@@ -23,11 +31,15 @@ final class Waiter {
     return call.request().hasPatch();
   }
 
+  boolean waitsForDelivery() {
+    return call.request().getLock().getWaitForCount() > 0;
+  }
+
   int bytes() {
     return isPatch() ? call.request().getSerializedSize() : 0;
   }
 
   int waitMillis() {
-    return Limits.waitMillisOf(call.request());
+    return waitMillis;
   }
 }

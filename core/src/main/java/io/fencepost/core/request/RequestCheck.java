@@ -5,6 +5,7 @@ import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Json;
 import io.fencepost.core.patch.Operations;
 import io.fencepost.core.patch.PatchRefused;
+import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.Event;
@@ -118,10 +119,11 @@ public final class RequestCheck {
       case PATCH -> check(request.getPatch());
       case RENEW -> checkToken(request.getRenew().getToken());
       case RELEASE -> checkToken(request.getRelease().getToken());
+      case AWAIT -> check(request.getAwait());
       case READ, CANCEL -> {}
-      case OPERATION_NOT_SET, COMMIT_V2, PATCH_V2 ->
+      case OPERATION_NOT_SET, LOCK_V2, COMMIT_V2, PATCH_V2 ->
           throw invalid(
-              "The request names no operation that this node knows. With events, send it as commit_v2 or patch_v2.");
+              "The request names no operation that this node knows. With events or wait_for, send it as commit_v2, patch_v2 or lock_v2.");
     }
   }
 
@@ -133,6 +135,7 @@ public final class RequestCheck {
               .formatted(Limits.MIN_LEASE_MILLIS, Limits.MAX_LEASE_MILLIS));
     }
     checkWait(lock.getWaitMs());
+    checkWaitedFor(lock.getWaitForList());
     if (lock.getCallers() < 0) {
       throw invalid("callers is out of range.");
     }
@@ -158,6 +161,26 @@ public final class RequestCheck {
               Code.INVALID, "The part for '" + part.getDatabase() + "' must be JSON, in UTF-8.");
         }
       }
+    }
+  }
+
+  private static void check(Await await) throws Problem {
+    if (await.getVersion() < 0 || await.getVersion() >= Limits.TOKEN_LIMIT) {
+      throw invalid("The version is out of range. Send the one that the write's answer gave you.");
+    }
+    if (await.getWaitForCount() == 0) {
+      throw invalid("wait_for must name at least one database.");
+    }
+    checkWait(await.getWaitMs());
+    checkWaitedFor(await.getWaitForList());
+  }
+
+  private static void checkWaitedFor(List<String> databases) throws Problem {
+    if (databases.size() > Limits.MAX_WAITED_FOR) {
+      throw invalid("wait_for may name at most " + Limits.MAX_WAITED_FOR + " databases.");
+    }
+    for (String database : databases) {
+      checkName(database);
     }
   }
 

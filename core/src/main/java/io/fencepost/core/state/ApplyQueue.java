@@ -427,6 +427,7 @@ public final class ApplyQueue {
   private void giveUp(GiveUp giveUp) {
     if (rejection(giveUp.getEntity(), giveUp.getToken()).isPresent()) {
       givenUp.add(giveUp);
+      repairNotes.replay(giveUp);
       unpark(giveUp.getEntity());
     }
   }

@@ -64,6 +64,12 @@ public final class Backlog {
     return value == null ? null : entry(key, value);
   }
 
+  public @Nullable QueueEntry oldestOf(String entity) {
+    List<QueueEntry> found = new ArrayList<>(1);
+    readChain(entity, 0, entry -> !found.add(entry));
+    return found.isEmpty() ? null : found.get(0);
+  }
+
   public boolean isParked(String entity) {
     return storage.get(Table.PARKED, key(entity, 0)) != null;
   }

@@ -91,6 +91,9 @@ public final class Formats {
   /** Updates with events, and options that name their types. An older node would drop both. */
   public static final int EVENTS = 7;
 
+  /** Waiting for delivery, and so the note of a loss for each update that is given up. */
+  public static final int WAITING = 7;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 7;
 
@@ -139,6 +142,9 @@ public final class Formats {
   }
 
   public static int neededBy(QueueControl control) {
+    if (control.getGiveUp().getNotesLoss()) {
+      return WAITING;
+    }
     if (control.getLossesCount() + control.getForgottenLossesCount() + control.getDecisionsCount()
         > 0) {
       return REPAIR_NOTES;

@@ -60,6 +60,17 @@ public final class MemoryQueue {
     return entries;
   }
 
+  /** Slow. Null if the entity has no entry here. */
+  public @Nullable QueueEntry oldestOf(String entity) {
+    int hash = entity.hashCode();
+    for (QueueEntry entry : slots) {
+      if (entry != null && entry.entity().hashCode() == hash && entry.entity().equals(entity)) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
   boolean holds(String entity, long token) {
     for (QueueEntry entry : slots) {
       if (entry != null && entry.token() == token && entry.entity().equals(entity)) {

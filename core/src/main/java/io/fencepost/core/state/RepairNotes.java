@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.protocol.Decision;
+import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Loss;
@@ -14,6 +15,8 @@ import io.fencepost.protocol.QueueControl;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * What the repairs of one database note before they act, so that it is known even if they are cut
@@ -48,6 +51,20 @@ public final class RepairNotes {
   /** Those that follow one in the list. */
   public List<Loss> lossesAfter(Loss last, long untilHash, int most) {
     return losses(Bytes.concat(key(last), new byte[1]), untilHash, most);
+  }
+
+  /** The first of the entity's losses that passes the test. */
+  public Optional<Loss> lossOf(String entity, Predicate<Loss> test) {
+    List<Loss> found = new ArrayList<>();
+    storage.scan(
+        Table.PARKED,
+        key(LOSSES, entity, 0),
+        key(LOSSES, entity, Long.MAX_VALUE),
+        (key, value) -> {
+          Optional.of(Stored.parse(Loss.parser(), value)).filter(test).ifPresent(found::add);
+          return found.isEmpty();
+        });
+    return found.stream().findFirst();
   }
 
   /** The tokens above that one which were meant for decisions. Not all were committed. */
@@ -89,6 +106,21 @@ public final class RepairNotes {
       byte[] key = key(DECISIONS, decision.getEntity(), decision.getToken());
       storage.put(Table.PARKED, key, decision.toByteArray());
       noteLatest(decision);
+    }
+  }
+
+  void replay(GiveUp giveUp) {
+    if (giveUp.getNotesLoss()) {
+      Loss loss =
+          Loss.newBuilder()
+              .setEntity(giveUp.getEntity())
+              .setCause(Loss.Cause.GIVEN_UP)
+              .setAfter(giveUp.getToken() - 1)
+              .setThrough(giveUp.getToken())
+              .setUpdates(1)
+              .setAtMs(giveUp.getAtMs())
+              .build();
+      storage.put(Table.PARKED, key(loss), loss.toByteArray());
     }
   }
 

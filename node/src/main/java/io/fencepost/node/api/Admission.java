@@ -39,12 +39,17 @@ final class Admission {
   }
 
   static boolean mayWait(Request request) {
-    return request.hasLock() || request.hasPatch();
+    return request.hasLock() || request.hasPatch() || request.hasAwait();
   }
 
   boolean tryTake(long bytes, boolean mayWait) {
     long most = share(budgetBytes, mayWait) - bytes;
     return usedBytes.getAndUpdate(used -> used <= most ? used + bytes : used) <= most;
+  }
+
+  /** Writes that wait for a database which is down must leave room for all other requests. */
+  boolean hasRoomToLinger() {
+    return usedBytes.get() < budgetBytes / 2;
   }
 
   void giveBack(long bytes) {

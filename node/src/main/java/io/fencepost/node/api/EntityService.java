@@ -7,16 +7,20 @@ import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.common.util.TimeoutMode;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.node.http.EntityCall;
 import io.fencepost.node.http.EntityRequests;
 import io.fencepost.node.http.EntityResponses;
 import io.fencepost.node.http.Problem;
+import io.fencepost.node.routing.AnswerRoom;
 import io.fencepost.node.routing.Router;
 import io.fencepost.node.shard.KeptRequests;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.DeliveryReport;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Everything under {@code /v1/entities}, for any entity of the cluster. */
@@ -39,28 +43,46 @@ final class EntityService implements HttpService {
                 whole ->
                     EntityRequests.parse(
                         context.rawPath(), whole.headers(), whole.content().array()))
-            .thenCompose(request -> relay(context, request))
+            .thenCompose(call -> relay(context, call))
             .thenApply(AggregatedHttpResponse::toHttpResponse));
   }
 
   private CompletableFuture<AggregatedHttpResponse> relay(
-      ServiceRequestContext context, Request request) {
+      ServiceRequestContext context, EntityCall call) {
+    Request request = call.request();
     admit(context, KeptRequests.costOf(request));
     Router router = host.router().orElseThrow(() -> Problem.of(Code.NO_QUORUM, Host.NOT_A_MEMBER));
     // The relay bounds its own wait, and only it knows the outcome if that runs out.
     context.clearRequestTimeout();
+    Optional<DeliveryWait> wait =
+        call.onceSaved().map(it -> new DeliveryWait(request, it, router.charter()));
+    Ticket ticket = Ticket.of(context);
+    return send(context, router, request, ticket)
+        .thenCompose(
+            response -> {
+              CompletableFuture<DeliveryReport> deliveries =
+                  wait.isPresent() && response.hasSaved()
+                      ? wait.get()
+                          .after(
+                              response.getSaved(),
+                              ticket.hasRoomToLinger(),
+                              await -> send(context, router, await, AnswerRoom.ENDLESS))
+                      : CompletableFuture.completedFuture(response.getDeliveries());
+              return deliveries.thenApply(
+                  report -> {
+                    context.setRequestTimeout(TimeoutMode.SET_FROM_NOW, ApiServer.TRANSFER_TIMEOUT);
+                    return EntityResponses.render(request, response, report);
+                  });
+            });
+  }
+
+  private static CompletableFuture<Response> send(
+      ServiceRequestContext context, Router router, Request request, AnswerRoom room) {
     CompletableFuture<Response> answer =
         router.relay(
-            request,
-            ApiServer.callerName(context),
-            Ticket.of(context),
-            context.eventLoop().withoutContext());
+            request, ApiServer.callerName(context), room, context.eventLoop().withoutContext());
     whenOver(context, () -> answer.cancel(false));
-    return answer.thenApply(
-        response -> {
-          context.setRequestTimeout(TimeoutMode.SET_FROM_NOW, ApiServer.TRANSFER_TIMEOUT);
-          return EntityResponses.render(request, response);
-        });
+    return answer;
   }
 
   /**

@@ -146,6 +146,10 @@ final class Ticket implements AnswerRoom {
     }
   }
 
+  boolean hasRoomToLinger() {
+    return admission.hasRoomToLinger();
+  }
+
   @Override
   public synchronized boolean tryHold(Response answer) {
     if (answer.getSerializedSize() <= SMALL_ANSWER_BYTES) {

@@ -17,13 +17,16 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
- * A request's body, read strictly: whole numbers, a flag, parts and events. A value is never turned
- * into a tree, so its numbers and strings keep the very bytes that the client sent.
+ * A request's body, read strictly: whole numbers, a flag, databases to wait for, parts and events.
+ * A value is never turned into a tree, so its numbers and strings keep the very bytes that the
+ * client sent.
  */
 final class Body {
   // Off by default. Request.allow_unknown_parts in api.proto says what it gains, why it is off and
@@ -49,6 +52,7 @@ final class Body {
   private final List<Part> parts = new ArrayList<>();
 
   private final List<Event> events = new ArrayList<>();
+  private final Set<String> waitedFor = new LinkedHashSet<>();
   private boolean allowsUnknownParts;
 
   private Body() {}
@@ -99,6 +103,10 @@ final class Body {
     return parts;
   }
 
+  Set<String> waitedFor() {
+    return waitedFor;
+  }
+
   List<Event> events() {
     return events;
   }
@@ -122,6 +130,8 @@ final class Body {
       parser.nextToken();
       if (field.equals("parts")) {
         readParts(parser, bytes);
+      } else if (field.equals("wait_for")) {
+        readWaitedFor(parser);
       } else if (field.equals("events")) {
         readEvents(parser, bytes);
       } else if (field.equals(ALLOW_UNKNOWN_PARTS)) {
@@ -165,6 +175,20 @@ final class Body {
         part.setValue(readValue(parser, bytes));
       }
       parts.add(part.build());
+    }
+  }
+
+  private void readWaitedFor(JsonParser parser) throws IOException {
+    boolean isArray = parser.currentToken() == JsonToken.START_ARRAY;
+    while (isArray
+        && parser.nextToken() == JsonToken.VALUE_STRING
+        && waitedFor.size() < Limits.MAX_WAITED_FOR) {
+      waitedFor.add(parser.getText());
+    }
+    if (parser.currentToken() != JsonToken.END_ARRAY || waitedFor.isEmpty()) {
+      throw Problem.invalid(
+          "\"wait_for\" must be an array of 1 to %d databases' names."
+              .formatted(Limits.MAX_WAITED_FOR));
     }
   }
 

@@ -6,6 +6,7 @@ import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.common.RequestHeaders;
+import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Lock;
@@ -25,21 +26,23 @@ import java.util.regex.Pattern;
 /** Turns an HTTP request into the protocol's, or throws the {@link Problem} with it. */
 public final class EntityRequests {
   private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)(\\d{1,16})\\1");
-  private static final Set<String> ACTIONS = Set.of("lock", "commit", "renew", "release");
+  private static final Set<String> ACTIONS = Set.of("lock", "commit", "renew", "release", "await");
 
   private EntityRequests() {}
 
   /** A patch without an Idempotency-Key is left without an identity. */
-  public static Request parse(String rawPath, RequestHeaders headers, byte[] body) {
+  public static EntityCall parse(String rawPath, RequestHeaders headers, byte[] body) {
     EntityPath path = EntityPath.parse(rawPath);
     Request.Builder request = Request.newBuilder().setId(1).setEntity(path.key());
     refuseOtherConditions(headers);
     request.setAllowUnknownParts(allowsUnknownParts(rawPath));
     if (path.action().isEmpty()) {
       return switch (headers.method()) {
-        case GET, HEAD -> request.setRead(Read.getDefaultInstance()).build();
-        case PATCH ->
-            request.setPatch(patch(headers, withFlag(request, body, "parts", "events"))).build();
+        case GET, HEAD -> EntityCall.of(request.setRead(Read.getDefaultInstance()));
+        case PATCH -> {
+          Body patch = withFlag(request, body, "parts", "events", "wait_for", "wait_ms");
+          yield write(request.setPatch(patch(headers, patch)), patch);
+        }
         default -> throw Problem.wrongMethod("GET, HEAD, PATCH");
       };
     }
@@ -47,15 +50,47 @@ public final class EntityRequests {
       throw Problem.wrongMethod("POST");
     }
     switch (path.action().get()) {
-      case "lock" -> request.setLock(lock(withFlag(request, body, "lease_ms", "wait_ms")));
-      case "commit" -> request.setCommit(commit(Body.parse(body, "token", "parts", "events")));
+      case "lock" ->
+          request.setLock(lock(withFlag(request, body, "lease_ms", "wait_ms", "wait_for")));
+      case "commit" -> {
+        Body commit = Body.parse(body, "token", "parts", "events", "wait_for", "wait_ms");
+        return write(request.setCommit(commit(commit)), commit);
+      }
       case "renew" ->
           request.setRenew(Renew.newBuilder().setToken(token(Body.parse(body, "token"))));
       case "release" ->
           request.setRelease(Release.newBuilder().setToken(token(Body.parse(body, "token"))));
+      case "await" -> request.setAwait(await(Body.parse(body, "version", "wait_for", "wait_ms")));
       default -> throw Problem.unknownPath();
     }
-    return request.build();
+    return EntityCall.of(request);
+  }
+
+  private static EntityCall write(Request.Builder request, Body body) {
+    Await wait = waitIn(body).build();
+    if (wait.getWaitForCount() == 0 && wait.hasWaitMs()) {
+      throw Problem.invalid(
+          "On a write, \"wait_ms\" is the wait for delivery, and needs \"wait_for\".");
+    }
+    return new EntityCall(
+        request.build(), Optional.of(wait).filter(it -> it.getWaitForCount() > 0));
+  }
+
+  private static Await.Builder await(Body body) {
+    return waitIn(body)
+        .setVersion(
+            body.number("version", 0, Limits.TOKEN_LIMIT - 1)
+                .orElseThrow(
+                    () ->
+                        Problem.invalid(
+                            "\"version\" is missing. Send the one that the write gave.")));
+  }
+
+  private static Await.Builder waitIn(Body body) {
+    Await.Builder wait = Await.newBuilder().addAllWaitFor(body.waitedFor());
+    body.number("wait_ms", 0, Limits.MAX_WAIT_MILLIS)
+        .ifPresent(millis -> wait.setWaitMs((int) millis));
+    return wait;
   }
 
   /** Whoever states a condition counts on it, so one that would not be checked is refused. */
@@ -103,7 +138,7 @@ public final class EntityRequests {
   }
 
   private static Lock lock(Body body) {
-    Lock.Builder lock = Lock.newBuilder();
+    Lock.Builder lock = Lock.newBuilder().addAllWaitFor(body.waitedFor());
     body.number("lease_ms", Limits.MIN_LEASE_MILLIS, Limits.MAX_LEASE_MILLIS)
         .ifPresent(millis -> lock.setLeaseMs((int) millis));
     body.number("wait_ms", 0, Limits.MAX_WAIT_MILLIS)

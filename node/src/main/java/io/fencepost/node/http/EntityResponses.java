@@ -1,8 +1,10 @@
 package io.fencepost.node.http;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.base.Ascii;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
@@ -10,6 +12,8 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import io.fencepost.protocol.DatabaseDelivery;
+import io.fencepost.protocol.DeliveryReport;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Request;
@@ -20,7 +24,11 @@ import java.util.List;
 public final class EntityResponses {
   private EntityResponses() {}
 
-  public static AggregatedHttpResponse render(Request request, Response response) {
+  /**
+   * @param deliveries without databases unless the request has waited for some
+   */
+  public static AggregatedHttpResponse render(
+      Request request, Response response, DeliveryReport deliveries) {
     if (response.hasFailure()) {
       return Problem.of(response.getFailure()).toResponse();
     }
@@ -30,6 +38,9 @@ public final class EntityResponses {
           .toResponse();
     }
     ObjectNode body = bodyOf(request, response);
+    if (deliveries.getDatabasesCount() > 0) {
+      putDeliveries(body, deliveries.getDatabasesList());
+    }
     ResponseHeadersBuilder headers =
         ResponseHeaders.builder(HttpStatus.OK).contentType(MediaType.JSON);
     if (!unknownParts.isEmpty()) {
@@ -65,6 +76,22 @@ public final class EntityResponses {
       body.put("lease_ms", response.getRenewed().getLeaseMs());
     }
     return body;
+  }
+
+  private static void putDeliveries(ObjectNode body, List<DatabaseDelivery> deliveries) {
+    body.put(
+        "delivered",
+        deliveries.stream().allMatch(it -> it.getState() == DatabaseDelivery.State.APPLIED));
+    ArrayNode list = body.putArray("deliveries");
+    for (DatabaseDelivery each : deliveries) {
+      ObjectNode shown =
+          list.addObject()
+              .put("database", each.getDatabase())
+              .put("state", Ascii.toLowerCase(each.getState().name()));
+      if (each.getState() == DatabaseDelivery.State.PARKED) {
+        shown.put("reason", each.getReason()).put("parked_token", each.getParkedToken());
+      }
+    }
   }
 
   private static void putRecord(ObjectNode body, long version, List<Part> parts) {

@@ -27,7 +27,7 @@ public interface AnswerRoom {
       Request.Builder release = Request.newBuilder().setId(answer.getId()).setEntity(entity);
       release.getReleaseBuilder().setToken(answer.getGranted().getToken());
       leader.accept(release.build());
-    } else if (!answer.hasRecord()) {
+    } else if (!answer.hasRecord() && !answer.hasDeliveries()) {
       return standIn
           .setFailure(
               Failures.ofThisCopy(

@@ -41,16 +41,16 @@ final class Copies {
       copy.getLockBuilder().setWaitMs(waitMillis);
     } else if (request.hasPatch()) {
       copy.getPatchBuilder().setWaitMs(waitMillis);
+    } else if (request.hasAwait()) {
+      copy.getAwaitBuilder().setWaitMs(waitMillis);
     }
     return copy.build();
   }
 
   /** How long the caller is willing to wait for the lock. */
   int waitMillis() {
-    if (request.hasLock()) {
-      return request.getLock().hasWaitMs()
-          ? request.getLock().getWaitMs()
-          : Limits.DEFAULT_WAIT_MILLIS;
+    if (request.hasLock() || request.hasAwait()) {
+      return Limits.waitMillisOf(request);
     }
     return request.hasPatch() ? Limits.DEFAULT_WAIT_MILLIS : 0;
   }

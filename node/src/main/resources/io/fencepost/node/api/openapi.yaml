@@ -84,7 +84,15 @@ paths:
         "200":
           description: The update is synced on a majority of nodes. The version equals the token.
           headers: { ETag: { $ref: "#/components/headers/ETag" } }
-          content: { application/json: { schema: { type: object, required: [version], properties: { version: { $ref: "#/components/schemas/Token" } } } } }
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version]
+                properties:
+                  version: { $ref: "#/components/schemas/Token" }
+                  delivered: { $ref: "#/components/schemas/Delivered" }
+                  deliveries: { $ref: "#/components/schemas/Deliveries" }
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409": { $ref: "#/components/responses/Conflict" }
@@ -121,6 +129,27 @@ paths:
         "200":
           description: Also if the grant had already ended, or has a commit that can no longer be stopped.
           content: { application/json: { schema: { type: object, properties: {} } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/NoQuorum" }
+        default: { $ref: "#/components/responses/Other" }
+  /v1/entities/{key}/await:
+    parameters: [$ref: "#/components/parameters/Key"]
+    post:
+      operationId: awaitDelivery
+      summary: Wait until databases have applied a saved update. It changes nothing, and may be repeated.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Await" } } } }
+      responses:
+        "200":
+          description: The wait is over.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [delivered, deliveries]
+                properties: { delivered: { $ref: "#/components/schemas/Delivered" }, deliveries: { $ref: "#/components/schemas/Deliveries" } }
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "413": { $ref: "#/components/responses/TooLarge" }
@@ -274,12 +303,37 @@ components:
         version: { $ref: "#/components/schemas/Version" }
         parts: { $ref: "#/components/schemas/Parts" }
         unknown_parts: { $ref: "#/components/schemas/UnknownParts" }
+        delivered: { $ref: "#/components/schemas/Delivered" }
+        deliveries: { $ref: "#/components/schemas/Deliveries" }
+    WaitFor: { type: array, minItems: 1, maxItems: 128, items: { type: string } }
+    WaitMs: { type: integer, minimum: 0, maximum: 600000, default: 30000 }
+    Await:
+      type: object
+      required: [version, wait_for]
+      additionalProperties: false
+      properties:
+        version: { $ref: "#/components/schemas/Version" }
+        wait_for: { $ref: "#/components/schemas/WaitFor" }
+        wait_ms: { $ref: "#/components/schemas/WaitMs" }
+    Delivered: { type: boolean, description: "Only with `wait_for`: whether all those databases have applied the update. It is saved either way." }
+    Deliveries:
+      type: array
+      items:
+        type: object
+        required: [database, state]
+        properties:
+          database: { type: string }
+          state: { enum: [applied, parked, given_up, lost, timed_out] }
+          reason: { $ref: "#/components/schemas/ParkedReason" }
+          parked_token: { $ref: "#/components/schemas/Token", description: The update that holds the entity's others back. }
+    ParkedReason: { enum: [REJECTED, DATABASE_BEHIND, DATABASE_AHEAD, FAILING, UNADOPTED_ROW, ROW_CHANGED, CONFLICT] }
     Lock:
       type: object
       additionalProperties: false
       properties:
         lease_ms: { type: integer, minimum: 10, maximum: 60000, default: 2000 }
         wait_ms: { type: integer, minimum: 0, maximum: 600000, default: 30000, description: 0 takes the lock only if it is free. }
+        wait_for: { $ref: "#/components/schemas/WaitFor", description: The grant comes only once these databases have applied all of the entity's updates. }
         allow_unknown_parts: { type: boolean, default: false }
     Grant:
       type: object
@@ -294,11 +348,14 @@ components:
       type: object
       required: [token]
       allOf: [$ref: "#/components/schemas/PartsOrEvents"]
+      dependentRequired: { wait_ms: [wait_for] }
       additionalProperties: false
       properties:
         token: { $ref: "#/components/schemas/Token" }
         parts: { allOf: [$ref: "#/components/schemas/Parts"], description: Parts not named stay as they are. }
         events: { $ref: "#/components/schemas/Events" }
+        wait_for: { $ref: "#/components/schemas/WaitFor", description: "Once the update is saved, the answer waits for these databases to apply it." }
+        wait_ms: { $ref: "#/components/schemas/WaitMs", description: How long it waits for them. }
     PartsOrEvents:
       description: An update has at least one part or event.
       anyOf:
@@ -319,6 +376,7 @@ components:
     Patch:
       type: object
       allOf: [$ref: "#/components/schemas/PartsOrEvents"]
+      dependentRequired: { wait_ms: [wait_for] }
       additionalProperties: false
       properties:
         parts:
@@ -326,6 +384,8 @@ components:
           description: The operations for each database. A part that does not exist starts as `{}`. One that is only tested is not written.
           additionalProperties: { type: array, items: { $ref: "#/components/schemas/Operation" } }
         events: { $ref: "#/components/schemas/Events" }
+        wait_for: { $ref: "#/components/schemas/WaitFor", description: "Once the update is saved, the answer waits for these databases to apply it." }
+        wait_ms: { $ref: "#/components/schemas/WaitMs", description: How long it waits for them. }
         allow_unknown_parts: { type: boolean, default: false }
     Operation:
       description: One of RFC 6902, or `increment`, which counts from 0. Paths are JSON Pointers.
@@ -462,7 +522,7 @@ components:
       properties:
         entity: { type: string }
         token: { $ref: "#/components/schemas/Version" }
-        reason: { enum: [REJECTED, DATABASE_BEHIND, DATABASE_AHEAD, FAILING, UNADOPTED_ROW, ROW_CHANGED, CONFLICT] }
+        reason: { $ref: "#/components/schemas/ParkedReason" }
         database_token: { $ref: "#/components/schemas/Count" }
     RestoreAlarm:
       type: object

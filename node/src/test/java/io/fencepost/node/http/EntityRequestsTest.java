@@ -121,7 +121,8 @@ class EntityRequestsTest {
       body[random.nextInt(body.length)] = (byte) random.nextInt(256);
       body[random.nextInt(body.length)] = good[random.nextInt(good.length)];
       try {
-        assertThat(EntityRequests.parse("/v1/entities/a/commit", POST, body).hasCommit()).isTrue();
+        assertThat(EntityRequests.parse("/v1/entities/a/commit", POST, body).request().hasCommit())
+            .isTrue();
       } catch (Problem problem) {
         assertThat(problem.code()).isEqualTo("INVALID");
       }
@@ -170,21 +171,25 @@ class EntityRequestsTest {
     assertProblem("INVALID", () -> EntityRequests.parse("/v1/entities/a/commit", post, commit));
 
     RequestHeaders ofACache = RequestHeaders.of(HttpMethod.GET, "/", "If-None-Match", "\"1\"");
-    assertThat(EntityRequests.parse("/v1/entities/a", ofACache, new byte[0]).hasRead()).isTrue();
+    assertThat(EntityRequests.parse("/v1/entities/a", ofACache, new byte[0]).request().hasRead())
+        .isTrue();
   }
 
   private static Request get(String path) {
     return EntityRequests.parse(
-        "/v1/entities/" + path, RequestHeaders.of(HttpMethod.GET, "/"), new byte[0]);
+            "/v1/entities/" + path, RequestHeaders.of(HttpMethod.GET, "/"), new byte[0])
+        .request();
   }
 
   private static Request post(String action, String body) {
-    return EntityRequests.parse("/v1/entities/a/" + action, POST, body.getBytes(UTF_8));
+    return EntityRequests.parse("/v1/entities/a/" + action, POST, body.getBytes(UTF_8)).request();
   }
 
   private static Patch patch(String header, String value) {
     RequestHeaders headers = RequestHeaders.of(HttpMethod.PATCH, "/", header, value);
-    return EntityRequests.parse("/v1/entities/a", headers, PATCH_BODY.getBytes(UTF_8)).getPatch();
+    return EntityRequests.parse("/v1/entities/a", headers, PATCH_BODY.getBytes(UTF_8))
+        .request()
+        .getPatch();
   }
 
   private static void assertProblem(String code, ThrowingCallable parsing) {

@@ -48,7 +48,9 @@ class HttpFuzzTest {
         return;
       }
       try {
-        check(EntityRequests.parse("/v1/entities/" + fields[0], headers.build(), body), body);
+        check(
+            EntityRequests.parse("/v1/entities/" + fields[0], headers.build(), body).request(),
+            body);
       } catch (Problem problem) {
         check(problem.toResponse());
       }

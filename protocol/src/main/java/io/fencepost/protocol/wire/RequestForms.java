@@ -17,9 +17,11 @@ public final class RequestForms {
     if (!needsV2(plain)) {
       return plain;
     }
-    return plain.hasCommit()
-        ? plain.setCommitV2(plain.getCommit())
-        : plain.setPatchV2(plain.getPatch());
+    return switch (plain.getOperationCase()) {
+      case LOCK -> plain.setLockV2(plain.getLock());
+      case COMMIT -> plain.setCommitV2(plain.getCommit());
+      default -> plain.setPatchV2(plain.getPatch());
+    };
   }
 
   /**
@@ -28,6 +30,7 @@ public final class RequestForms {
    */
   public static Request received(Request sent) {
     return switch (sent.getOperationCase()) {
+      case LOCK_V2 -> sent.toBuilder().setLock(sent.getLockV2()).build();
       case COMMIT_V2 -> sent.toBuilder().setCommit(sent.getCommitV2()).build();
       case PATCH_V2 -> sent.toBuilder().setPatch(sent.getPatchV2()).build();
       default -> needsV2(sent) ? sent.toBuilder().clearOperation().build() : sent;
@@ -40,6 +43,6 @@ public final class RequestForms {
         return true;
       }
     }
-    return plain.getPatch().getEventsCount() > 0;
+    return plain.getPatch().getEventsCount() > 0 || plain.getLock().getWaitForCount() > 0;
   }
 }

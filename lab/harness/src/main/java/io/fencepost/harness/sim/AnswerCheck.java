@@ -2,9 +2,11 @@ package io.fencepost.harness.sim;
 
 import io.fencepost.core.base.Settings;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.DatabaseDelivery;
 import io.fencepost.protocol.EntityRecord;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
@@ -69,6 +71,8 @@ final class AnswerCheck {
       case RECORD -> shown(exchange, response.getRecord());
       case GRANTED -> granted(exchange, response.getGranted());
       case SAVED -> saved(exchange, response.getSaved());
+      case DELIVERIES ->
+          response.getDeliveries().getDatabasesList().forEach(it -> awaited(exchange, it));
       case FAILURE -> failed(exchange, response.getFailure());
       default -> {}
     }
@@ -104,6 +108,11 @@ final class AnswerCheck {
     world.saw(Sighting.GRANT);
     shown(exchange, grant.getRecord());
     truth.tokens.granted(grant);
+    for (String database : exchange.request().getLock().getWaitForList()) {
+      world.saw(Sighting.AWAITED_BY_A_GRANT);
+      requireApplied(exchange, database, grant.getRecord().getVersion());
+      Rule.DELIVERED.require(grant.getTokens() == 1, "a caller that waited shares a turn");
+    }
     Rule.TOKENS.require(
         grant.getToken() > exchange.knownToken(),
         "token %d was given out after %d",
@@ -119,6 +128,8 @@ final class AnswerCheck {
     world.saw(Sighting.PREVIEW);
     Rule.FRESH.require(
         exchange.request().getLock().getAhead(), "a caller that asked for a grant got a preview");
+    Rule.DELIVERED.require(
+        exchange.request().getLock().getWaitForCount() == 0, "a caller that waited got a preview");
     truth.tokens.granted(preview);
     long version = preview.getRecord().getVersion();
     if (version > truth.entity(exchange.entity()).version()) {
@@ -126,6 +137,46 @@ final class AnswerCheck {
     } else if (version < exchange.knownVersion()) {
       world.saw(Sighting.PREVIEW_OF_STALE_RECORD);
     }
+  }
+
+  private void awaited(Exchange exchange, DatabaseDelivery delivery) {
+    Rule.MAJORITY.require(
+        exchange.node().wasSupportedSince(exchange.arrivedMicros()),
+        "%s spoke of a delivery while it was cut off",
+        exchange.node());
+    switch (delivery.getState()) {
+      case APPLIED ->
+          requireApplied(
+              exchange, delivery.getDatabase(), exchange.request().getAwait().getVersion());
+      case PARKED -> {
+        ParkedChain chain =
+            ParkedChain.newBuilder()
+                .setEntity(exchange.entity())
+                .setToken(delivery.getParkedToken())
+                .setReason(ParkedChain.Reason.valueOf(delivery.getReason()))
+                .build();
+        Rule.DELIVERED.require(
+            chain.getToken() <= exchange.request().getAwait().getVersion()
+                && truth.database(delivery.getDatabase()).gaveCauseFor(chain),
+            "an update was called parked without cause");
+      }
+      case LOST ->
+          Rule.DELIVERED.require(
+              truth.database(delivery.getDatabase()).wasTamperedWith(exchange.entity()),
+              "an update was called lost without cause");
+      case TIMED_OUT -> {}
+      default -> throw Rule.DELIVERED.broken("an update was called %s", delivery.getState());
+    }
+    world.saw(Sighting.valueOf("AWAITED_" + delivery.getState()));
+  }
+
+  private void requireApplied(Exchange exchange, String database, long version) {
+    Rule.DELIVERED.require(
+        truth.database(database).expected.hasAppliedThrough(exchange.entity(), version),
+        "a caller was told that %s has version %d of %s, which it has never applied",
+        database,
+        version,
+        exchange.entity());
   }
 
   private void saved(Exchange exchange, Saved saved) {

@@ -1,6 +1,7 @@
 package io.fencepost.harness.sim;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.EntityRecord;
@@ -102,6 +103,9 @@ final class Client {
             .setWaitMs(waitMillis())
             .setCallers(world.oneOf(0, 0, 1, 5))
             .setAhead(worksAhead && world.chance(0.8));
+    if (hasEvents && world.chance(0.25)) {
+      lock.addAllWaitFor(someDatabases());
+    }
     Runnable cancel =
         network.ask(
             about(entity).setLock(lock),
@@ -207,9 +211,31 @@ final class Client {
           Failure failure = response.getFailure();
           if (response.hasSaved() || failure.getSettled() || failure.getCode() == Code.TOO_OLD) {
             haunt(write, response.hasSaved());
-            rest();
+            if (hasEvents && response.hasSaved() && world.chance(0.2)) {
+              await(write.getEntity(), response.getSaved().getVersion());
+            } else {
+              rest();
+            }
           } else {
             world.after(world.anyMagnitude(1_000, 100_000), () -> write(write));
+          }
+        });
+  }
+
+  private void await(String entity, long version) {
+    Await.Builder await =
+        Await.newBuilder()
+            .setVersion(version)
+            .addAllWaitFor(someDatabases())
+            .setWaitMs(waitMillis());
+    network.ask(
+        about(entity).setAwait(await),
+        PATIENCE_MICROS + await.getWaitMs() * World.MILLISECOND,
+        response -> {
+          if (world.chance(0.3)) {
+            await(entity, version);
+          } else {
+            rest();
           }
         });
   }

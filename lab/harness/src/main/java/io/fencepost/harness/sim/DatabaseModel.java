@@ -121,6 +121,10 @@ final class DatabaseModel {
     };
   }
 
+  boolean wasTamperedWith(String entity) {
+    return tamperedWith.contains(entity);
+  }
+
   boolean gaveCauseFor(RestoreAlarm alarm) {
     return wentBack.contains(alarm.getLost().getEntity());
   }

@@ -119,6 +119,14 @@ final class Deliveries {
         && !chain.tokens.contains(token);
   }
 
+  /** Whether it has applied all of the entity's committed updates up to that version. */
+  boolean hasAppliedThrough(String entity, long version) {
+    Chain chain = chains.get(entity);
+    return chain == null
+        || chain.applied == chain.tokens.size()
+        || chain.tokens.get(chain.applied) > version;
+  }
+
   List<String> laggingEntities() {
     return chains.entrySet().stream()
         .filter(chain -> chain.getValue().applied < chain.getValue().tokens.size())

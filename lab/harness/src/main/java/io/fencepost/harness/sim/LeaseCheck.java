@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Within a reign, and by its leader's clock: grants go out first come, first served, and each lasts
- * as long as its holder was told. A preview may lapse before that, but not at once.
+ * as long as its holder was told. A preview may lapse before that, but not at once. Only a caller
+ * that waits for delivery may be overtaken.
  */
 final class LeaseCheck {
   private static final long NANOS_PER_MILLI = 1_000_000;
@@ -55,6 +56,9 @@ final class LeaseCheck {
   private final Settings settings;
   private final Map<Long, Lease> byToken = new HashMap<>();
   private final Map<Place, Lease> latest = new HashMap<>();
+
+  /** The last to arrive of those who have had a grant. */
+  private final Map<Place, Long> latestServed = new HashMap<>();
 
   LeaseCheck(World world, Settings settings) {
     this.world = world;
@@ -102,13 +106,18 @@ final class LeaseCheck {
     Lease lease = new Lease(exchange, grant);
     byToken.put(grant.getToken(), lease);
     Lease before = latest.put(new Place(exchange.reign(), exchange.entity()), lease);
+    if (latestServed.merge(
+            new Place(exchange.reign(), exchange.entity()), exchange.order(), Math::max)
+        > exchange.order()) {
+      Rule.LOCKS.require(
+          exchange.request().getLock().getWaitForCount() > 0,
+          "a waiter for %s was overtaken",
+          exchange.entity());
+      world.saw(Sighting.AWAITED_ASIDE);
+    }
     if (before == null) {
       return;
     }
-    Rule.LOCKS.require(
-        before.asked.order() < exchange.order(),
-        "a waiter for %s was overtaken",
-        exchange.entity());
     if (before.use == null) {
       Rule.LOCKS.require(before.mayHaveEnded(), "%s has two holders", exchange.entity());
       world.saw(before.hasRunOut() ? Sighting.GRANT_AFTER_EXPIRY : Sighting.PREVIEW_LAPSED);

@@ -20,6 +20,9 @@ enum Rule {
   SAME_STATE,
   /** Saved, refused and unknown mean what they say. */
   OUTCOMES,
+  /** Whoever has waited for a database is told nothing of it that is not so. */
+  DELIVERED,
+
   TOKENS,
   LOCKS,
   ONE_ANSWER,

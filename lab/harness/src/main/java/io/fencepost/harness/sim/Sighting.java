@@ -58,10 +58,16 @@ public enum Sighting {
   SPLIT_WITH_BACKLOG_TO_SHED,
   REPLICA_MOVED,
   EVENTS_ALONE,
-  EVENTS_WITH_A_PART;
+  EVENTS_WITH_A_PART,
+  AWAITED_APPLIED,
+  AWAITED_PARKED,
+  AWAITED_LOST,
+  AWAITED_TIMED_OUT,
+  AWAITED_BY_A_GRANT,
+  AWAITED_ASIDE;
 
   public boolean needsEvents() {
-    return name().startsWith("EVENTS");
+    return name().startsWith("EVENTS") || name().startsWith("AWAITED");
   }
 
   public boolean needsPreviews() {

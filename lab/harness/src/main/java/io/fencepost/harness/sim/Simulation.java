@@ -40,7 +40,7 @@ public final class Simulation {
    *
    * @param growing whether shards also split and their replicas move
    * @param ahead whether most callers offer to work ahead
-   * @param events whether many updates carry events
+   * @param events whether many updates carry events, and many callers wait for delivery
    */
   public record Mode(Subject subject, boolean growing, boolean ahead, boolean events) {
     static final Mode BOTH = new Mode(Subject.BOTH, false, true);

@@ -87,6 +87,10 @@ final class Truth {
     return child;
   }
 
+  DatabaseModel database(String name) {
+    return databases.stream().filter(it -> it.name().equals(name)).findFirst().orElseThrow();
+  }
+
   long logMillis() {
     return logMillis;
   }

@@ -1,0 +1,88 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.request.Call;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.protocol.Await;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.DeliveryReport;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Response;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Tells callers what has become of a saved update. A majority confirms the leader first, as for a
+ * read, since a deposed one may not know that the update was given up or lost.
+ */
+final class Awaits {
+  private final Context reign;
+  private final DeliveryWatches watches;
+
+  private final class Watch extends DeliveryWatch {
+    Watch(Call call, Map<ApplyQueue, Long> tokens) {
+      super(reign, call, tokens);
+    }
+
+    @Override
+    void looked() {
+      if (arrivals().stream().noneMatch(Arrival::isOnItsWay)) {
+        watches.stop(this);
+        answer();
+      }
+    }
+
+    @Override
+    void timedOut() {
+      answer();
+    }
+
+    private void answer() {
+      DeliveryReport.Builder report = DeliveryReport.newBuilder();
+      arrivals().forEach(arrival -> report.addDatabases(arrival.report()));
+      call.answer(Response.newBuilder().setDeliveries(report));
+    }
+  }
+
+  Awaits(Context reign, DeliveryWatches watches) {
+    this.reign = reign;
+    this.watches = watches;
+  }
+
+  void await(Call call) {
+    reign
+        .confirmations()
+        .thenWithRecord(call, record -> begin(call, record), () -> call.fail(LockTable.GONE));
+  }
+
+  private void begin(Call call, Shown record) {
+    Await await = call.request().getAwait();
+    long version = await.getVersion();
+    Failure refusal = watches.refusalOf(await.getWaitForList());
+    if (refusal != null) {
+      call.fail(refusal);
+      return;
+    }
+    if (version > record.record().getVersion()) {
+      call.fail(
+          invalid(
+              "The entity has no update with so high a version. Send the one that the write's answer gave you."));
+      return;
+    }
+    Map<ApplyQueue, Long> tokens = new LinkedHashMap<>();
+    for (String database : await.getWaitForList()) {
+      ApplyQueue queue = watches.queueOf(database);
+      if (version > 0 && !queue.existedAt(version)) {
+        call.fail(invalid("'" + database + "' was added after that update, and so never gets it."));
+        return;
+      }
+      tokens.put(queue, Math.min(version, record.tokens().of(queue.database().getId())));
+    }
+    watches.begin(new Watch(call, tokens), Limits.waitMillisOf(call.request()));
+  }
+
+  private static Failure invalid(String detail) {
+    return Failures.ofThisCopy(Code.INVALID, detail);
+  }
+}

@@ -1,0 +1,178 @@
+package io.fencepost.core.reign;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import io.fencepost.core.base.Failures;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Formats;
+import io.fencepost.core.state.QueueEntry;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.QueueControl;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that wait for databases. Each is looked at again only when replay has changed
+ * something for its entity, so thousands may wait through an outage at no cost.
+ */
+final class DeliveryWatches {
+  /** For each database, so that one which is down leaves room to wait for the others. */
+  private static final double SHARE_OF_WAITERS = 0.1;
+
+  /** Of an entry in a queue's line, which progress names by this alone. */
+  private record Place(int database, long position) {}
+
+  private final Context reign;
+  private final BiConsumer<ApplyQueue, Boolean> setAwaited;
+  private final SetMultimap<String, DeliveryWatch> byEntity = LinkedHashMultimap.create();
+  private final SetMultimap<Place, DeliveryWatch> byOldest = LinkedHashMultimap.create();
+  private final Multiset<ApplyQueue> awaited = HashMultiset.create();
+
+  DeliveryWatches(Context reign, BiConsumer<ApplyQueue, Boolean> setAwaited) {
+    this.reign = reign;
+    this.setAwaited = setAwaited;
+  }
+
+  /** Null if a request may wait for those databases. */
+  @Nullable Failure refusalOf(List<String> databases) {
+    if (!reign.proposals().mayLog(Formats.WAITING)) {
+      return Failures.CANNOT_WAIT_YET;
+    }
+    for (String database : databases) {
+      ApplyQueue queue = reign.state().queues().named(database);
+      if (queue == null) {
+        return Failures.unknownDatabase(database);
+      }
+      if (awaited.count(queue) > SHARE_OF_WAITERS * reign.settings().maxWaiters()) {
+        return Failures.busy("Too many requests wait for '" + database + "'.");
+      }
+    }
+    return null;
+  }
+
+  ApplyQueue queueOf(String database) {
+    return requireNonNull(reign.state().queues().named(database));
+  }
+
+  /** It is looked at once before this returns. */
+  void begin(DeliveryWatch watch, long waitMillis) {
+    byEntity.put(watch.call.entity(), watch);
+    for (ApplyQueue queue : watch.tokens.keySet()) {
+      if (awaited.add(queue, 1) == 0) {
+        setAwaited.accept(queue, true);
+      }
+    }
+    watch.deadline = reign.timers().after(waitMillis, () -> timeOut(watch));
+    look(watch);
+  }
+
+  void timeOut(DeliveryWatch watch) {
+    stop(watch);
+    watch.timedOut();
+  }
+
+  void stop(DeliveryWatch watch) {
+    reign.timers().cancel(requireNonNull(watch.deadline));
+    watch.deadline = null;
+    byEntity.remove(watch.call.entity(), watch);
+    forEachPlace(watch, byOldest::remove);
+    for (ApplyQueue queue : watch.tokens.keySet()) {
+      if (awaited.remove(queue, 1) == 1) {
+        setAwaited.accept(queue, false);
+      }
+    }
+  }
+
+  List<DeliveryWatch> of(String entity) {
+    return List.copyOf(byEntity.get(entity));
+  }
+
+  void replayed(LogEntry entry) {
+    if (byEntity.isEmpty()) {
+      return;
+    }
+    Set<DeliveryWatch> touched = new LinkedHashSet<>();
+    entry.getProgressList().forEach(progress -> collect(progress, touched));
+    entry.getControlsList().forEach(control -> collect(control, touched));
+    touched.forEach(this::look);
+  }
+
+  void dropGone() {
+    for (DeliveryWatch watch : List.copyOf(byEntity.values())) {
+      if (watch.deadline != null && watch.call.caller().isGone()) {
+        timeOut(watch);
+      }
+    }
+  }
+
+  void end() {
+    byEntity.values().forEach(watch -> watch.call.fail(Failures.NOT_LEADER));
+  }
+
+  private void collect(Progress progress, Set<DeliveryWatch> touched) {
+    if (!awaited.contains(reign.state().queues().withId(progress.getDatabase()))) {
+      return;
+    }
+    for (int i = 0; i < progress.getConfirmedRangesCount(); i += 2) {
+      for (long at = progress.getConfirmedRanges(i);
+          at <= progress.getConfirmedRanges(i + 1);
+          at++) {
+        Place place = new Place(progress.getDatabase(), at);
+        if (byOldest.containsKey(place)) {
+          touched.addAll(byOldest.get(place));
+        }
+      }
+    }
+    progress.getConfirmedBacklogList().forEach(it -> collect(it.getEntity(), touched));
+    progress.getParkedList().forEach(it -> collect(it.getEntity(), touched));
+  }
+
+  private void collect(QueueControl control, Set<DeliveryWatch> touched) {
+    ApplyQueue queue = reign.state().queues().named(control.getDatabase());
+    if (queue == null || !awaited.contains(queue)) {
+      return;
+    }
+    Set<DeliveryWatch> concerned = new LinkedHashSet<>();
+    if (control.hasPaused() || control.getRetryParked() || control.getClearAlarmsCount() > 0) {
+      concerned.addAll(byEntity.values());
+    }
+    collect(control.getRetryEntity(), concerned);
+    collect(control.getGiveUp().getEntity(), concerned);
+    control.getForgottenLossesList().forEach(it -> collect(it.getEntity(), concerned));
+    concerned.forEach(watch -> watch.forgetAnswerOf(queue));
+    touched.addAll(concerned);
+  }
+
+  private void collect(String entity, Set<DeliveryWatch> touched) {
+    if (byEntity.containsKey(entity)) {
+      touched.addAll(byEntity.get(entity));
+    }
+  }
+
+  private void look(DeliveryWatch watch) {
+    if (watch.deadline != null) {
+      forEachPlace(watch, byOldest::remove);
+      watch.look(() -> look(watch));
+      forEachPlace(watch, byOldest::put);
+      watch.looked();
+    }
+  }
+
+  private static void forEachPlace(DeliveryWatch watch, BiConsumer<Place, DeliveryWatch> action) {
+    for (Arrival arrival : watch.arrivals()) {
+      QueueEntry oldest = arrival.oldest();
+      if (oldest != null && oldest.position() != QueueEntry.SHELVED) {
+        action.accept(new Place(arrival.queue().database().getId(), oldest.position()), watch);
+      }
+    }
+  }
+}

@@ -1,0 +1,281 @@
+package io.fencepost.core;
+
+import static io.fencepost.core.Requests.PATIENT;
+import static io.fencepost.core.Requests.commit;
+import static io.fencepost.core.Requests.lock;
+import static io.fencepost.core.Requests.part;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.core.state.Formats;
+import io.fencepost.protocol.Await;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.DatabaseDelivery;
+import io.fencepost.protocol.DatabaseDelivery.State;
+import io.fencepost.protocol.GiveUp;
+import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.Loss;
+import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.wire.RequestForms;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Locks and callers that wait for delivery. "records" is well, and "pharmacy" is down. */
+class WaitingTest {
+  private static final Duration MOMENT = Duration.ofMillis(50);
+  private static final Duration LONG = Duration.ofSeconds(5);
+
+  private final LoneShard shard = new LoneShard(Map.of());
+
+  @Test
+  void theAnswerFollowsTheDatabasesAtOnceAndNoSooner() {
+    shard.pass(LONG);
+    write("records");
+    shard.pass(LONG);
+    shard.holdAnswers();
+    long waiting = shard.send(await(write("records"), "records"));
+
+    shard.pass(Duration.ofMillis(1_010));
+    assertThat(shard.answerTo(waiting).hasDeliveries()).isFalse();
+    shard.releaseAnswers();
+    shard.pass(Duration.ofMillis(10));
+
+    assertThat(statesIn(shard.answerTo(waiting))).containsExactly(State.APPLIED);
+  }
+
+  @Test
+  void anUpdateInTheBacklogTimesOutUnderEveryLeaderUntilItHasArrived() {
+    write("pharmacy");
+    long version = write("records");
+    Request.Builder await = await(version, "records", "pharmacy");
+    long waiting = shard.send(await);
+    shard.pass(Duration.ofSeconds(31));
+    assertThat(statesIn(shard.answerTo(waiting))).containsExactly(State.APPLIED, State.TIMED_OUT);
+
+    shard.restartWithFoundingList();
+    assertThat(stateOf(version, "pharmacy")).as("An update on disk").isEqualTo(State.TIMED_OUT);
+    waiting = shard.send(await);
+    shard.bringPharmacyBack();
+    shard.pass(LONG);
+
+    assertThat(statesIn(shard.answerTo(waiting))).containsExactly(State.APPLIED, State.APPLIED);
+  }
+
+  @Test
+  void aRejectionIsToldAndWhatIsGivenUpHoldsLocksBackUntilItIsAccepted() {
+    long applied = write("records");
+    shard.pass(LONG);
+    shard.reject(PATIENT);
+    long rejected = write("records");
+    long later = write("records");
+    long waiting = shard.send(await(later, "records"));
+    shard.pass(LONG);
+
+    assertThat(shard.answerTo(waiting).getDeliveries().getDatabasesList())
+        .containsExactly(
+            DatabaseDelivery.newBuilder()
+                .setDatabase("records")
+                .setState(State.PARKED)
+                .setReason("REJECTED")
+                .setParkedToken(rejected)
+                .build());
+    assertThat(stateOf(applied, "records")).isEqualTo(State.APPLIED);
+    assertThat(whyNoLock("records")).contains("'records'", "REJECTED");
+
+    shard.acceptAll();
+    control(
+        QueueControl.newBuilder()
+            .setGiveUp(
+                GiveUp.newBuilder()
+                    .setEntity(PATIENT)
+                    .setToken(rejected)
+                    .setBy("me")
+                    .setReason("typo")));
+    shard.pass(LONG);
+    assertThat(stateOf(later, "records")).isEqualTo(State.APPLIED);
+    assertThat(whyNoLock("records")).as("A lock after a loss").contains("database lost");
+
+    waiting = shard.send(lockAfter("records"));
+    control(QueueControl.newBuilder().addForgottenLosses(loss(rejected)));
+    assertThat(shard.answerTo(waiting).hasGranted()).isTrue();
+    assertThat(stateOf(rejected, "records")).isEqualTo(State.GIVEN_UP);
+  }
+
+  @Test
+  void aLossThatARepairHasListedIsNoDelivery() {
+    long kept = write("records");
+    long lost = write("records");
+    shard.pass(LONG);
+
+    control(QueueControl.newBuilder().addLosses(loss(lost)));
+
+    assertThat(List.of(stateOf(kept, "records"), stateOf(lost, "records")))
+        .containsExactly(State.APPLIED, State.LOST);
+  }
+
+  @Test
+  void aDatabaseThatWentBackInTimeIsAskedWhatItStillHas() {
+    long kept = write("records");
+    long lost = write("records");
+    shard.pass(LONG);
+
+    shard.showToken(kept);
+    shard.pass(LONG);
+
+    assertThat(stateOf(lost, "records")).as("After a restore").isEqualTo(State.LOST);
+    assertThat(stateOf(kept, "records")).isEqualTo(State.APPLIED);
+    assertThat(whyNoLock("records")).contains("lost");
+  }
+
+  @Test
+  void itIsAskedOnlyForWhatItHasConfirmed() {
+    long confirmed = write("records");
+    shard.showToken(0);
+    shard.pass(LONG);
+    shard.showToken(confirmed);
+    shard.holdAnswers();
+
+    long elsewhere = write("pharmacy");
+    write("records");
+
+    assertThat(stateOf(elsewhere, "records")).isEqualTo(State.APPLIED);
+  }
+
+  @Test
+  void aLockKeepsItsPlaceWhileTheDatabaseIsWellAndGetsNoPreviewOrSharedTurn() {
+    shard.delayAnswers("records", Duration.ofMillis(100));
+    write("records");
+    Request.Builder lock = lockAfter("records");
+    lock.getLockBuilder().setAhead(true).setCallers(5);
+    long first = shard.send(lock);
+    long second = shard.send(lock(PATIENT));
+
+    shard.pass(MOMENT);
+    assertThat(shard.answerTo(first).hasGranted()).isFalse();
+    shard.pass(Duration.ofSeconds(1));
+
+    assertThat(shard.answerTo(first).getGranted())
+        .extracting(Granted::getTokens, Granted::getPreview)
+        .containsExactly(1, false);
+    assertThat(shard.answerTo(second).hasGranted()).isFalse();
+  }
+
+  @Test
+  void locksThatWaitForAHangingDatabaseHoldOthersUpOnlyOnceAndThenSeeTheirUpdatesToo() {
+    shard.holdAnswers();
+    write("records");
+    long first = shard.send(lockAfter("records"));
+    shard.send(lockAfter("records"), lockAfter("records"));
+    long other = shard.send(lock(PATIENT));
+
+    shard.pass(Duration.ofMillis(550));
+    long version =
+        shard
+            .ask(commit(shard.answerTo(other).getGranted().getToken(), part("records", "2")))
+            .getSaved()
+            .getVersion();
+    assertThat(version).isPositive();
+    shard.pass(LONG);
+    assertThat(shard.answerTo(first).hasGranted()).isFalse();
+    shard.releaseAnswers();
+    shard.pass(Duration.ofSeconds(1));
+
+    assertThat(shard.answerTo(first).getGranted().getRecord().getVersion()).isEqualTo(version);
+    assertThat(shard.delivered()).hasSize(2);
+  }
+
+  @Test
+  void whoeverWaitsIsAnsweredAtItsTimeAtACancelAndAtTheEndOfTheReign() {
+    long version = write("pharmacy");
+    shard.pass(LONG);
+    long patient = shard.send(lockAfter("pharmacy"));
+    long cancelled = shard.send(lockAfter("pharmacy"));
+    assertThat(shard.report().getLockedEntities()).isZero();
+
+    shard.cancel(cancelled, PATIENT);
+    assertThat(shard.answerTo(cancelled).getFailure().getCode()).isEqualTo(Code.LOCK_TIMEOUT);
+    shard.pass(Duration.ofSeconds(29));
+    assertThat(shard.answerTo(patient).hasFailure()).isFalse();
+    shard.pass(LONG);
+    assertThat(shard.answerTo(patient).getFailure().getDetail()).contains("'pharmacy'");
+
+    List<Long> open =
+        List.of(shard.send(lockAfter("pharmacy")), shard.send(await(version, "pharmacy")));
+    shard.beginAnotherReign();
+    assertThat(open)
+        .extracting(id -> shard.answerTo(id).getFailure().getCode())
+        .containsOnly(Code.NOT_LEADER);
+  }
+
+  @Test
+  void whatCannotBeWaitedForIsRefused() {
+    long version = write("records");
+
+    assertThat(codeOf(await(version + 1, "records"))).isEqualTo(Code.INVALID);
+    assertThat(codeOf(await(version, "morgue"))).isEqualTo(Code.UNKNOWN_DATABASE);
+    assertThat(codeOf(lockAfter("morgue"))).isEqualTo(Code.UNKNOWN_DATABASE);
+    assertThat(RequestForms.toSend(lockAfter("records")).hasLockV2()).isTrue();
+
+    shard.relist(1, Database.newBuilder().setId(3).setName("records"));
+    assertThat(codeOf(await(version, "records"))).as("In its namesake").isEqualTo(Code.INVALID);
+    shard.limitFormat(Formats.WAITING - 1);
+    assertThat(codeOf(lockAfter("records"))).isEqualTo(Code.INVALID);
+  }
+
+  private long write(String database) {
+    long token = shard.ask(lock(PATIENT)).getGranted().getToken();
+    return shard.ask(commit(token, part(database, "1"))).getSaved().getVersion();
+  }
+
+  private State stateOf(long version, String database) {
+    Request.Builder look = await(version, database);
+    look.getAwaitBuilder().setWaitMs(10);
+    return statesIn(answerSoon(look)).get(0);
+  }
+
+  private String whyNoLock(String database) {
+    Request.Builder lock = lockAfter(database);
+    lock.getLockBuilder().setWaitMs(10);
+    return answerSoon(lock).getFailure().getDetail();
+  }
+
+  private Response answerSoon(Request.Builder request) {
+    long id = shard.send(request);
+    shard.pass(MOMENT);
+    return shard.answerTo(id);
+  }
+
+  private Code codeOf(Request.Builder request) {
+    return shard.ask(request).getFailure().getCode();
+  }
+
+  private void control(QueueControl.Builder control) {
+    assertThat(shard.control(control.setDatabase("records"))).isEmpty();
+  }
+
+  private static Loss loss(long token) {
+    return Loss.newBuilder().setEntity(PATIENT).setAfter(token - 1).setThrough(token).build();
+  }
+
+  private static List<State> statesIn(Response response) {
+    return response.getDeliveries().getDatabasesList().stream()
+        .map(DatabaseDelivery::getState)
+        .toList();
+  }
+
+  private static Request.Builder lockAfter(String database) {
+    Request.Builder lock = lock(PATIENT);
+    lock.getLockBuilder().addWaitFor(database);
+    return lock;
+  }
+
+  private static Request.Builder await(long version, String... databases) {
+    return Request.newBuilder()
+        .setEntity(PATIENT)
+        .setAwait(Await.newBuilder().setVersion(version).addAllWaitFor(List.of(databases)));
+  }
+}
