@@ -3,7 +3,7 @@
 ## The problem
 
 A trial on normalised tables kept each department's newest charge in its part, for the `write` statement to book. A patch of another field ran that statement again,
-so changing a patient's insurer charged them again (`lab/cases/hospital/patch-repeats-a-charge.sh`). Keeping the whole list in the part costs the history's bytes with every update.
+so changing a patient's insurer charged them again. Keeping the whole list in the part costs the history's bytes with every update.
 
 ## What the record keeps
 
