@@ -5,9 +5,13 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.api.ApiServer;
 import io.fencepost.node.api.Host;
+import io.fencepost.node.disk.NodeDisk;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Room;
+import io.fencepost.node.log.EngineChoice;
+import io.fencepost.node.log.Logs;
+import io.fencepost.node.loop.Loops;
 import io.fencepost.node.placement.Placement;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.node.routing.RoutedLeaders;
@@ -52,6 +56,7 @@ public final class Node implements Host, AutoCloseable {
   private final Supplier<NodeConfig> nextConfig;
   private final DataFolder folder;
   private final Health health;
+  private final Engines engines;
   private final Reopener reopener;
   private final Peers peers;
   private final Membership membership;
@@ -86,6 +91,14 @@ public final class Node implements Host, AutoCloseable {
     this.reopener = new Reopener(health, this::later, this::tryToOpen);
     this.peers = peers;
     this.membership = new Membership(config, folder, peers);
+    this.engines =
+        new Engines(
+            EngineChoice.isOwn() || NodeDisk.isIn(config.data().resolve("shards")),
+            Math.max(config.reservedCores().size(), Runtime.getRuntime().availableProcessors()),
+            config.member(),
+            config.listenHost(),
+            config.policy(),
+            health);
     keeper.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     this.server =
         new ApiServer(
@@ -146,12 +159,15 @@ public final class Node implements Host, AutoCloseable {
   /** Joins first if need be. It runs again each time that the replicas open anew. */
   private void tryToOpen() {
     Path shardsFolder;
+    Logs logs;
     try {
       if (!membership.tryToJoin()) {
         later(JOIN_INTERVAL, this::tryToOpen);
         return;
       }
       shardsFolder = folder.shards();
+      Optional<Path> notes = NoteFolder.prepare(NoteFolder.place(), config.data());
+      logs = engines.start(identity().getCharter(), shardsFolder, notes);
     } catch (UncheckedIOException failed) {
       if (!health.absorbsFailureToOpen(failed)) {
         throw failed;
@@ -160,7 +176,7 @@ public final class Node implements Host, AutoCloseable {
       return;
     }
     boolean first = router == null;
-    openShards(shardsFolder);
+    openShards(shardsFolder, logs);
     if (first) {
       startGossip();
     }
@@ -221,18 +237,17 @@ public final class Node implements Host, AutoCloseable {
     };
   }
 
-  private void openShards(Path shardsFolder) {
+  private void openShards(Path shardsFolder, Logs logs) {
     Charter charter = identity().getCharter();
     boolean founding = !identity().getFounded();
     Shards shards =
         Shards.open(
             charter,
             config.member(),
-            config.listenHost(),
             config.policy(),
             usages::ownerOf,
             shardsFolder,
-            NoteFolder.prepare(NoteFolder.place(), config.data()),
+            logs,
             health,
             founding,
             config.settings(),
@@ -396,6 +411,11 @@ public final class Node implements Host, AutoCloseable {
   }
 
   @Override
+  public Optional<Loops> loops() {
+    return engines.loops();
+  }
+
+  @Override
   public Sampler sampler() {
     return sampler;
   }
@@ -423,6 +443,7 @@ public final class Node implements Host, AutoCloseable {
     server.close();
     router().ifPresent(Router::close);
     peers.close();
+    engines.close();
     health.close();
     folder.close();
     ended.complete(null);

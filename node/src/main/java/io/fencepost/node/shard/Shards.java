@@ -9,7 +9,6 @@ import io.fencepost.core.request.RequestCheck.Verdict;
 import io.fencepost.node.compare.Leader;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.log.Logs;
-import io.fencepost.node.replication.Replication;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.Charter;
@@ -93,18 +92,17 @@ public final class Shards implements AutoCloseable {
   }
 
   /**
-   * @param notes the folder for the replicas' notes, if there is one
+   * @param replication is closed with the shards
    * @param founding true only when {@code fencepost init} has just made this node a member
    * @param onServing told, on a shard's thread, whenever this node begins to serve a shard
    */
   public static Shards open(
       Charter charter,
       Member self,
-      String listenHost,
       ConnectionPolicy policy,
       Function<Database, FenceOwner> owners,
       Path data,
-      Optional<Path> notes,
+      Logs replication,
       Health health,
       boolean founding,
       Settings settings,
@@ -112,7 +110,6 @@ public final class Shards implements AutoCloseable {
     try {
       Surroundings node =
           new Surroundings(self.getName(), settings, policy, owners, data, health, onServing);
-      Logs replication = Replication.start(charter, self, listenHost, policy, health, notes);
       Shards shards = new Shards(charter, data, node, replication);
       if (!shards.start(founding)) {
         return shards;

@@ -4,7 +4,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.base.Settings;
+import io.fencepost.node.Engines;
 import io.fencepost.node.health.Health;
+import io.fencepost.node.log.EngineChoice;
 import io.fencepost.node.replication.ClaimedPorts;
 import io.fencepost.node.replication.Stalls;
 import io.fencepost.protocol.Charter;
@@ -58,6 +60,7 @@ final class LocalShards implements AutoCloseable {
   private final Settings settings;
   private final ClaimedPorts ports = new ClaimedPorts();
   private final Map<String, Shards> running = new ConcurrentHashMap<>();
+  private final Map<String, Engines> engines = new ConcurrentHashMap<>();
   private final ScheduledExecutorService gossip = Executors.newSingleThreadScheduledExecutor();
 
   LocalShards(Path root, long snapshotBytes) throws IOException {
@@ -105,6 +108,7 @@ final class LocalShards implements AutoCloseable {
     Shards shards = running.remove(node);
     if (shards != null) {
       shards.close();
+      engines.remove(node).close();
       shards.health().close();
     }
   }
@@ -211,16 +215,19 @@ final class LocalShards implements AutoCloseable {
     DiskRoom room = new DiskRoom(DISK_BYTES, () -> freeBytes.getOrDefault(node, DISK_BYTES));
     Health health = new Health(node, root.resolve(node + ".probe"), room::measure);
     health.start();
+    Engines engine =
+        new Engines(
+            EngineChoice.isOwn(), 4, member(node), "127.0.0.1", ConnectionPolicy.DEFAULT, health);
+    engines.put(node, engine);
     running.put(
         node,
         Shards.open(
             charter,
             member(node),
-            "127.0.0.1",
             ConnectionPolicy.DEFAULT,
             database -> () -> Usage.NEW,
             data,
-            Optional.empty(),
+            engine.start(charter, data, Optional.empty()),
             health,
             founding,
             settings,

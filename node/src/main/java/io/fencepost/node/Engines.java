@@ -1,0 +1,56 @@
+package io.fencepost.node;
+
+import io.fencepost.node.engine.Engine;
+import io.fencepost.node.health.Health;
+import io.fencepost.node.log.Logs;
+import io.fencepost.node.loop.Loops;
+import io.fencepost.node.replication.Replication;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.targets.ConnectionPolicy;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Starts a node's replicas on the engine that is chosen, and again each time that they reopen. */
+public final class Engines implements AutoCloseable {
+  private final Member self;
+  private final String listenHost;
+  private final ConnectionPolicy policy;
+  private final Health health;
+  private final Optional<Loops> loops;
+
+  public Engines(
+      boolean own,
+      int cores,
+      Member self,
+      String listenHost,
+      ConnectionPolicy policy,
+      Health health) {
+    this.self = self;
+    this.listenHost = listenHost;
+    this.policy = policy;
+    this.health = health;
+    loops =
+        own ? Optional.of(new Loops(Loops.countFor(cores), health.watchdog())) : Optional.empty();
+  }
+
+  /** Only our own engine has them. */
+  public Optional<Loops> loops() {
+    return loops;
+  }
+
+  /**
+   * @param notes the folder for the replicas' notes, if there is one
+   */
+  public Logs start(Charter charter, Path data, Optional<Path> notes) {
+    return loops.isPresent()
+        ? Engine.start(charter, self, listenHost, policy, health, loops.get(), data, notes)
+        : Replication.start(charter, self, listenHost, policy, health, notes);
+  }
+
+  /** After the replicas, and the sockets that the loops serve. */
+  @Override
+  public void close() {
+    loops.ifPresent(Loops::close);
+  }
+}

@@ -1,0 +1,81 @@
+package io.fencepost.node.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.MoreFiles;
+import io.fencepost.raft.log.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+
+/** A real folder. */
+record FileDisk(Path folder) implements Disk {
+  private record Opened(FileChannel channel) implements Disk.File {
+    @Override
+    public long size() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer into) throws IOException {
+      long at = offset;
+      for (int read; into.hasRemaining() && (read = channel.read(into, at)) >= 0; ) {
+        at += read;
+      }
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer from) throws IOException {
+      for (long at = offset; from.hasRemaining(); ) {
+        at += channel.write(from, at);
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+
+  static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    return MoreFiles.listFiles(folder).stream().map(it -> it.getFileName().toString()).toList();
+  }
+
+  @Override
+  public Disk.File open(String name) throws IOException {
+    return new Opened(FileChannel.open(folder.resolve(name), CREATE, READ, WRITE));
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(folder.resolve(name));
+  }
+
+  @Override
+  public void syncFolder() throws IOException {
+    sync(folder);
+  }
+}

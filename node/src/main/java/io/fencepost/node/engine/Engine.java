@@ -1,0 +1,239 @@
+package io.fencepost.node.engine;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.disk.NodeDisk;
+import io.fencepost.node.health.Health;
+import io.fencepost.node.log.LogListener;
+import io.fencepost.node.log.Logs;
+import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.node.log.Wanted;
+import io.fencepost.node.loop.Lane;
+import io.fencepost.node.loop.Loops;
+import io.fencepost.node.transport.Echoes;
+import io.fencepost.node.transport.Switchboard;
+import io.fencepost.node.transport.Transport;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.OverrideGuardResponse;
+import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.Split;
+import io.fencepost.raft.NodeId;
+import io.fencepost.raft.RaftSettings;
+import io.fencepost.raft.ReplicaStatus;
+import io.fencepost.raft.Role;
+import io.fencepost.targets.ConnectionPolicy;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+
+/** A node's replicas, on our own Raft. Any thread but a loop may call it. */
+public final class Engine implements Logs {
+  private static final Duration HAND_OVER_WAIT = Duration.ofSeconds(2);
+  private static final Duration STOP_WAIT = Duration.ofSeconds(10);
+  private static final int CHORE_THREADS = 4;
+
+  /** The disk keeps no notes yet, so every start is guarded, as after a boot. */
+  private static final class NoMemory implements Echoes.Memory {
+    @Override
+    public long[] echoes() {
+      return new long[0];
+    }
+
+    @Override
+    public void keepEchoes(long[] numbers) {}
+
+    @Override
+    public void vouchForNothing() {}
+  }
+
+  private final Services node;
+  private final Hosts hosts;
+  private final Starts starts;
+  private final Wanted wanted;
+  private final ExecutorService chores = pool("engine-chore", CHORE_THREADS);
+
+  /** Apart from the chores, since opening a replica waits for those. */
+  private final ExecutorService owners = pool("engine-wanted", 1);
+
+  private volatile Charter charter;
+
+  private Engine(
+      Charter charter,
+      NodeId self,
+      Loops loops,
+      Transport transport,
+      NodeDisk disk,
+      Health health) {
+    this.charter = charter;
+    node =
+        new Services(self, loops, transport, disk, health, chores, settings(), () -> this.charter);
+    hosts = new Hosts(node);
+    starts = new Starts(node, hosts);
+    wanted = new Wanted(owners);
+  }
+
+  /**
+   * Recovers the node's log, and listens at the port of the member's replication address.
+   *
+   * @param data holds the log and each group's folder
+   * @param noteFolder in memory, and this node's alone. Without one, every start is guarded.
+   * @throws UncheckedIOException if the disk fails, or the port is in use
+   */
+  public static Engine start(
+      Charter charter,
+      Member self,
+      String listenHost,
+      ConnectionPolicy policy,
+      Health health,
+      Loops loops,
+      Path data,
+      Optional<Path> noteFolder) {
+    NodeDisk disk = NodeDisk.open(data, health);
+    Switchboard transport;
+    try {
+      transport =
+          Switchboard.open(charter, self, listenHost, policy, health, loops, new NoMemory());
+    } catch (RuntimeException failed) {
+      disk.close();
+      throw failed;
+    }
+    Engine engine = new Engine(charter, new NodeId(self.getName()), loops, transport, disk, health);
+    disk.whenSynced(ticket -> engine.hosts.diskHasSynced());
+    disk.whenSnapshotWanted(engine::freeLog);
+    engine.starts.hostTombstones();
+    health.latch().whenTripped(engine.hosts::stop);
+    transport.start(new Reception(engine.node, engine.hosts, engine.wanted));
+    return engine;
+  }
+
+  @Override
+  public Lane laneFor(int group) {
+    return node.loops().laneFor(group);
+  }
+
+  @Override
+  public ReplicatedLog open(
+      ShardLayout layout, Path folder, boolean founding, LogListener listener) {
+    try {
+      return starts.open(layout, founding, listener).log();
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "Cannot open shard %d in %s: %s".formatted(layout.getId(), folder, e.getMessage()), e);
+    }
+  }
+
+  @Override
+  public synchronized void adopt(Charter newer) {
+    if (newer.getVersion() >= charter.getVersion()) {
+      charter = newer;
+      node.transport().adopt(newer);
+      hosts.all().forEach(ReplicaHost::heedCharter);
+    }
+  }
+
+  @Override
+  public void whenWanted(IntConsumer listener) {
+    wanted.tell(listener);
+  }
+
+  @Override
+  public boolean recover(int group, Path folder) {
+    return starts.holdsReplica(group);
+  }
+
+  @Override
+  public boolean knows(int group, Path folder) {
+    return starts.knows(group);
+  }
+
+  @Override
+  public void markNeverHeld(Path folder) {
+    // The replica then counts as a lost disk, which is safe.
+  }
+
+  @Override
+  public ReplicatedLog foundChild(
+      ReplicatedLog parent, long recordIndex, Split split, Path folder, LogListener child) {
+    throw new UnsupportedOperationException("This engine cannot split a shard yet.");
+  }
+
+  @Override
+  public OverrideGuardResponse overrideGuard(List<String> unprepared) {
+    throw new UnsupportedOperationException("This engine cannot override its guard yet.");
+  }
+
+  @Override
+  public void handOver() {
+    Map<ReplicaHost, CompletableFuture<Boolean>> handing = new HashMap<>();
+    for (ReplicaHost host : hosts.all()) {
+      handing.put(host, host.ask(raft -> host.leadership.leave()).exceptionally(stopped -> false));
+    }
+    long startNanos = System.nanoTime();
+    while (!handing.isEmpty() && System.nanoTime() - startNanos < HAND_OVER_WAIT.toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+      handing.entrySet().removeIf(it -> !it.getValue().getNow(true) || follows(it.getKey()));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (chores.isShutdown()) {
+      return;
+    }
+    MoreExecutors.shutdownAndAwaitTermination(owners, STOP_WAIT);
+    hosts.stop().completeOnTimeout(null, STOP_WAIT.toSeconds(), TimeUnit.SECONDS).join();
+    node.transport().close();
+    // This process may open the same files again, so no thread may be left at them.
+    chores.shutdown();
+    Uninterruptibles.awaitTerminationUninterruptibly(chores);
+    node.disk().close();
+  }
+
+  private void freeLog(int group) {
+    Optional.ofNullable(hosts.get(group)).ifPresent(host -> host.saver.freeLog());
+  }
+
+  private static boolean follows(ReplicaHost host) {
+    ReplicaStatus status = host.status();
+    return status.role() == Role.FOLLOWER && status.leader() != null;
+  }
+
+  /** The property is for tests that plan no election. The transport's {@code Pulse} explains it. */
+  private static RaftSettings settings() {
+    RaftSettings usual = RaftSettings.DEFAULTS;
+    long patienceMillis = Integer.getInteger("fencepost.stall.patience.ms", 0);
+    return new RaftSettings(
+        usual.electionNanos(),
+        usual.stallNanos() + TimeUnit.MILLISECONDS.toNanos(patienceMillis),
+        usual.retryNanos(),
+        usual.reviewNanos(),
+        usual.appendBytes(),
+        usual.windowBytes(),
+        usual.cacheBytes());
+  }
+
+  /** Work that comes after its end is dropped. */
+  private static ExecutorService pool(String name, int threads) {
+    return new ThreadPoolExecutor(
+        threads,
+        threads,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        new ThreadFactoryBuilder().setNameFormat(name + "-%d").setDaemon(true).build(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+}

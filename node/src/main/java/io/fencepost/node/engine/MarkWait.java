@@ -1,0 +1,40 @@
+package io.fencepost.node.engine;
+
+import io.fencepost.node.log.LogListener;
+import io.fencepost.node.loop.Duty;
+import io.fencepost.node.loop.Stage;
+import io.fencepost.raft.Position;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Holds a replica back, when most of its group may have old disks, until the best log among them
+ * reaches the databases' marks. The furthest mark then becomes a floor that nothing lowers.
+ */
+final class MarkWait {
+  private static final long LOOK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final ReplicaHost host;
+  private final Duty looking;
+
+  MarkWait(ReplicaHost host) {
+    this.host = host;
+    looking = host.duty(Stage.SYNCS, this::look);
+  }
+
+  void begin() {
+    looking.wake();
+  }
+
+  private void look() {
+    if (!host.replica.status().waitsForMarks()) {
+      return;
+    }
+    LogListener listener = host.feed.listener();
+    Position best = host.replica.bestLog();
+    if (listener != null && listener.databasesAllow(best.term(), best.index())) {
+      host.now(raft -> raft.marked(listener.furthestMark()));
+    } else {
+      looking.wakeIn(LOOK_AGAIN_NANOS);
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.fencepost.node.engine;
+
+import com.google.common.base.Throwables;
+import io.fencepost.node.log.LogListener;
+import io.fencepost.node.loop.Duty;
+import io.fencepost.node.loop.Stage;
+import io.fencepost.raft.RaftReplica;
+import io.fencepost.raft.Snapshot;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the snapshots that the shard and the disk ask for, but not while one would cut log that a
+ * follower needs. Otherwise a follower that copies gigabytes would find, each time, that the log
+ * has moved on. A copy may take any time, so long as it gets on and the disk has room for the log.
+ */
+final class SnapshotSaver {
+  static final String NO_ROOM =
+      "The leader's disk has no room to keep the log for a replica that is catching up, which may"
+          + " therefore never finish. Free or add space there";
+
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotSaver.class);
+
+  /** For a follower that answers, but takes nothing. It may be checking what it has copied. */
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
+  private static final Duration PAUSE = Duration.ofSeconds(2);
+  private static final Duration RESTART = Duration.ofSeconds(30);
+  private static final long SMALL_SNAPSHOT_BYTES = 256L << 20;
+
+  private final Duration patience =
+      Duration.ofMillis(Long.getLong("fencepost.log.patience.ms", PATIENCE.toMillis()));
+
+  private final ReplicaHost host;
+  private final Duty looking;
+  private final LongAdder lentParts = new LongAdder();
+  private volatile boolean wanted;
+  private volatile boolean diskWantsRoom;
+  private volatile boolean underWay;
+  private volatile boolean cutForRoom;
+  private volatile long lentIndex;
+  private boolean holdsBack;
+  private long progress;
+  private long progressNanos;
+
+  SnapshotSaver(ReplicaHost host) {
+    this.host = host;
+    looking = host.duty(Stage.FOLLOWERS_COMMITS, this::look);
+  }
+
+  /** The log will still reach back to the snapshot before. Any thread may call it. */
+  void request() {
+    if (!underWay && !wanted) {
+      wanted = true;
+      looking.wake();
+    }
+  }
+
+  /**
+   * Lets go of the log's oldest entries, with a new snapshot if need be. Any thread may call it.
+   */
+  void freeLog() {
+    diskWantsRoom = true;
+    request();
+  }
+
+  /** For each part of a snapshot that is sent. Any thread may call it. */
+  void lent(long index) {
+    lentIndex = index;
+    lentParts.increment();
+  }
+
+  /** Whether a follower has had to begin its copy anew for want of room. Any thread may ask. */
+  boolean hasCutForRoom() {
+    return cutForRoom;
+  }
+
+  private void look() {
+    LogListener listener = host.feed.listener();
+    if (listener == null || underWay || host.feed.isLoading()) {
+      wanted = false;
+    }
+    if (listener == null || !wanted) {
+      return;
+    }
+    holdsBack = isLogNeeded(listener);
+    if (holdsBack) {
+      looking.wakeIn(LOOK_AGAIN.toNanos());
+      return;
+    }
+    boolean keepsTail = !diskWantsRoom;
+    diskWantsRoom = false;
+    Snapshot latest = host.state().snapshot();
+    long replayedIndex = host.replica.status().replayedIndex();
+    if (!keepsTail && latest != null && host.state().base().index() < latest.index()) {
+      host.now(raft -> raft.snapshotSaved(latest, false));
+    } else if (replayedIndex > host.snapshotIndex()) {
+      underWay = true;
+      host.files.inTurn(
+          "Could not begin a snapshot",
+          () -> {
+            Path draft = host.node.snapshots().draft(host.group);
+            host.run(raft -> save(listener, draft, keepsTail));
+          });
+    }
+    wanted = false;
+  }
+
+  private void save(LogListener listener, Path draft, boolean keepsTail) {
+    if (!isCurrent(listener)
+        || host.feed.isLoading()
+        || host.replica.status().replayedIndex() <= host.snapshotIndex()) {
+      giveUp(draft);
+      return;
+    }
+    Snapshot snapshot = host.replica.replayed();
+    listener
+        .saveSnapshot(draft)
+        .whenComplete(
+            (saved, failure) -> {
+              if (failure == null) {
+                host.run(raft -> keep(listener, draft, snapshot, keepsTail));
+              } else if (Throwables.getRootCause(failure) instanceof CancellationException) {
+                giveUp(draft);
+              } else {
+                host.fail("Could not save a snapshot", failure);
+              }
+            });
+  }
+
+  private void keep(LogListener listener, Path draft, Snapshot snapshot, boolean keepsTail) {
+    if (!isCurrent(listener)) {
+      giveUp(draft);
+      return;
+    }
+    Consumer<RaftReplica> cut =
+        raft -> {
+          if (isCurrent(listener)) {
+            raft.snapshotSaved(snapshot, keepsTail);
+          }
+          underWay = false;
+        };
+    host.files.keep(draft, snapshot).thenRun(() -> host.run(cut));
+  }
+
+  private void giveUp(Path draft) {
+    host.files.inTurn("Could not delete a draft", () -> host.node.snapshots().abandon(draft));
+    underWay = false;
+  }
+
+  /** If not, the replica has been removed meanwhile. */
+  private boolean isCurrent(LogListener listener) {
+    return listener.equals(host.feed.listener());
+  }
+
+  /** Whether a follower needs the present snapshot, or entries that it covers. */
+  private boolean isLogNeeded(LogListener listener) {
+    long index = host.snapshotIndex();
+    long silenceNanos = toleratedSilence(index).toNanos();
+    LongSummaryStatistics behind =
+        host.replica.followers().entrySet().stream()
+            .filter(follower -> host.silences.nanosOf(follower.getKey()) < silenceNanos)
+            .mapToLong(follower -> follower.getValue().index())
+            .filter(acknowledged -> acknowledged < index)
+            .summaryStatistics();
+    boolean lacksRoom = behind.getCount() > 0 && !listener.hasRoomForLog();
+    if (lacksRoom && !cutForRoom) {
+      LOG.warn("Shard {}: {}", host.group, NO_ROOM);
+    }
+    cutForRoom = lacksRoom;
+    long progressNow = lentParts.sum() + behind.getSum();
+    if (!holdsBack || progressNow != progress) {
+      progress = progressNow;
+      progressNanos = System.nanoTime();
+    }
+    return behind.getCount() > 0
+        && !lacksRoom
+        && System.nanoTime() - progressNanos < patience.toNanos();
+  }
+
+  /**
+   * A small snapshot is sent in seconds, so no log is kept to spare a follower that is away, unless
+   * it may be in the middle of that copy.
+   */
+  private Duration toleratedSilence(long index) {
+    return host.files.snapshotBytes() < SMALL_SNAPSHOT_BYTES && index != lentIndex
+        ? PAUSE
+        : RESTART;
+  }
+}

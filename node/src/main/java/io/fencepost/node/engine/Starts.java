@@ -1,0 +1,141 @@
+package io.fencepost.node.engine;
+
+import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.charter.Histories;
+import io.fencepost.node.disk.Found;
+import io.fencepost.node.log.LogListener;
+import io.fencepost.protocol.ShardLayout;
+import io.fencepost.raft.Members;
+import io.fencepost.raft.Position;
+import io.fencepost.raft.ReplicaState;
+import io.fencepost.raft.Snapshot;
+import io.fencepost.raft.Start;
+import io.fencepost.raft.StoredReplica;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what a replica begins with when its owner opens it: a new cluster's blank state, what the
+ * disk holds, or nothing. Any thread but a loop may call it.
+ */
+final class Starts {
+  /** Where the first snapshot of every group ends. */
+  static final Position ORIGIN = new Position(1, 1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Starts.class);
+  private static final String AFTER_A_RESTORE =
+      " On a copy, run `fencepost nodes override-guard --yes` before any client connects, so that tokens leap.";
+
+  private final Services node;
+  private final Hosts hosts;
+
+  /** What the disk holds of the groups that have had no host yet. */
+  private final Map<Integer, Found> found;
+
+  Starts(Services node, Hosts hosts) {
+    this.node = node;
+    this.hosts = hosts;
+    found = node.disk().found();
+  }
+
+  /** A tombstone answers whether or not its group has an owner here. */
+  void hostTombstones() {
+    found.forEach(
+        (group, it) -> {
+          if (it.stored().isTombstoneOf(node.self())) {
+            hosts.open(group, it.stored(), it.start(), null).files.discardBefore(Long.MAX_VALUE);
+          }
+        });
+  }
+
+  boolean knows(int group) {
+    return hosts.get(group) != null || found.containsKey(group);
+  }
+
+  boolean holdsReplica(int group) {
+    ReplicaHost host = hosts.get(group);
+    return host == null ? found.containsKey(group) : !host.isTombstone();
+  }
+
+  ReplicaHost open(ShardLayout layout, boolean founding, LogListener listener) throws IOException {
+    int group = layout.getId();
+    ReplicaHost host = hosts.get(group);
+    if (host != null) {
+      host.attach(listener);
+      return host;
+    }
+    boolean alone = layout.getReplicasList().equals(List.of(node.self().name()));
+    Found own = found.get(group);
+    if (own != null) {
+      return resume(group, own, alone, listener);
+    } else if (founding) {
+      return found(layout, listener);
+    } else if (alone) {
+      throw new IOException(
+          "It is empty, and has no other replica. Mount its disk, or put a copy of its data folder in its place."
+              + AFTER_A_RESTORE);
+    }
+    node.snapshots().setAside(group);
+    StoredReplica empty = StoredReplica.of(ReplicaState.empty(historyOf(group)));
+    return hosts.open(group, empty, Start.GUARDED, listener);
+  }
+
+  /**
+   * It is guarded, since the disk may be a copy from before the cluster was founded. The stamp will
+   * say that it was, so the replica must be durable first.
+   */
+  private ReplicaHost found(ShardLayout layout, LogListener listener) throws IOException {
+    int group = layout.getId();
+    long history = historyOf(group);
+    Snapshot blank = Snapshot.founding(ORIGIN, Members.of(Services.ids(layout.getReplicasList())));
+    node.snapshots().keep(group, history, blank.index(), node.snapshots().draft(group));
+    StoredReplica founder = StoredReplica.of(ReplicaState.founder(history, blank, true));
+    ReplicaHost host = hosts.open(group, founder, Start.GUARDED, listener);
+    host.run(raft -> raft.marked(Position.NONE));
+    Services.outcomeOf(host.whenSynced());
+    return host;
+  }
+
+  /** The snapshot is loaded first, so that the replica acknowledges nothing that it has lost. */
+  private ReplicaHost resume(int group, Found own, boolean alone, LogListener listener)
+      throws IOException {
+    try {
+      load(group, own, listener);
+      return hosts.open(group, own.stored(), own.start(), listener);
+    } catch (DamagedDataException damage) {
+      if (alone) {
+        throw new IOException(
+            "It is damaged (%s), and has no other replica. Only a copy of its data folder can replace it.%s"
+                .formatted(damage.getMessage(), AFTER_A_RESTORE),
+            damage);
+      }
+      LOG.error(
+          "Shard {} is damaged, and rebuilds from its peers. Its files are now in {}",
+          group,
+          node.snapshots().setAside(group),
+          damage);
+      return hosts.open(group, own.stored().damaged(), Start.GUARDED, listener);
+    }
+  }
+
+  private void load(int group, Found own, LogListener listener) {
+    if (own.damage() != null) {
+      throw new DamagedDataException(own.damage());
+    } else if (Damage.isMarkedIn(node.disk().folderOf(group))) {
+      throw new DamagedDataException("it was found damaged while the node ran");
+    }
+    ReplicaState state = own.stored().state();
+    Snapshot snapshot = state.snapshot();
+    if (snapshot != null) {
+      Services.outcomeOf(
+          ReplicaFiles.load(node.snapshots(), group, state.history(), snapshot, listener));
+    }
+  }
+
+  private long historyOf(int group) {
+    return Histories.of(node.charter().get(), group);
+  }
+}
