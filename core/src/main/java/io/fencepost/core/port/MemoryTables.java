@@ -27,6 +27,12 @@ public class MemoryTables implements Storage {
     return rows(table).get(key);
   }
 
+  /** It pretends that some are on disk, so that both ways of reading are taken. */
+  @Override
+  public byte @Nullable [] recordIfInMemory(byte[] key) {
+    return Arrays.hashCode(rows(Table.RECORDS).get(key)) % 3 == 0 ? null : get(Table.RECORDS, key);
+  }
+
   @Override
   public void put(Table table, byte[] key, byte[] value) {
     rows(table).put(key, value);

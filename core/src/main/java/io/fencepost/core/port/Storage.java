@@ -24,6 +24,14 @@ public interface Storage {
 
   byte @Nullable [] get(Table table, byte[] key);
 
+  /**
+   * A record's value, which is empty if it has none. Null if the answer might take a read of the
+   * disk, and so is better left to a worker.
+   */
+  default byte @Nullable [] recordIfInMemory(byte[] key) {
+    return null;
+  }
+
   void put(Table table, byte[] key, byte[] value);
 
   /**

@@ -4,8 +4,10 @@ import io.fencepost.core.base.Failures;
 import io.fencepost.core.reign.ReadAhead.Wanted;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.StoredRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * Lets a caller work ahead of its turn. A preview is the newest record, with the writes that are
@@ -23,6 +25,7 @@ final class Previews implements Turns {
   private final Grants grants;
   private final ReadAhead readAhead;
   private final List<List<Wanted>> beingRead = new ArrayList<>();
+  private final Queue<Wanted> gathered = new ArrayDeque<>();
   private List<Wanted> toRead = new ArrayList<>();
   private int begun;
   private double turnaroundNanos;
@@ -55,7 +58,7 @@ final class Previews implements Turns {
       offer(lock, waiter, readAhead.show(waiter.call, newest));
     } else {
       begun++;
-      toRead.add(
+      gathered.add(
           new Wanted(
               waiter.call,
               record -> offer(lock, waiter, record),
@@ -68,13 +71,24 @@ final class Previews implements Turns {
     grants.timedOut(waiter);
   }
 
-  /** How many wait for a worker. */
+  /** How many wait for their records. */
   int begun() {
     return begun;
   }
 
-  /** Sends all that one tick has gathered to one worker. */
+  /**
+   * Of all that one tick has gathered, it answers what is in memory, and gives a worker the rest.
+   */
   void flush() {
+    for (Wanted wanted; (wanted = gathered.poll()) != null; ) {
+      Shown record = readAhead.readIfInMemory(wanted.call());
+      if (record == null) {
+        toRead.add(wanted);
+      } else {
+        begun--;
+        wanted.then().accept(record);
+      }
+    }
     if (toRead.isEmpty() || beingRead.size() >= MAX_READS_IN_FLIGHT) {
       return;
     }
@@ -91,6 +105,7 @@ final class Previews implements Turns {
   }
 
   void end() {
+    toRead.addAll(gathered);
     beingRead.add(toRead);
     beingRead.forEach(batch -> batch.forEach(wanted -> wanted.call().fail(Failures.NOT_LEADER)));
   }

@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Has a worker read the records that answers will need, since a record may be on disk. */
+/** Reads the records that answers will need: at once from memory, or else on a worker. */
 final class ReadAhead {
   /**
    * Over all of a node's batches. Further records are read one by one as they are answered, so that
@@ -52,21 +54,38 @@ final class ReadAhead {
     return show(call, records.read(call.entity()));
   }
 
+  /** Null if it is not in memory. */
+  @Nullable Shown readIfInMemory(Call call) {
+    StoredRecord record = records.readIfInMemory(call.entity());
+    return record == null ? null : show(call, record);
+  }
+
   Shown show(Call call, StoredRecord record) {
     return Shown.of(call, record, databaseNames);
   }
 
   /**
-   * @param ready is given what hands the records to those who want them, and must run that once
+   * @param ready is given what hands the records to those who want them, and must run that once. It
+   *     is called before this returns if no worker is needed.
    */
   void start(List<Wanted> batch, Consumer<Runnable> ready) {
-    workers.run(() -> read(batch), read -> ready.accept(() -> handOut(batch, read)));
+    List<Shown> read = read(batch, new ArrayList<>(batch.size()), this::readIfInMemory);
+    Consumer<List<Shown>> done = all -> ready.accept(() -> handOut(batch, all));
+    if (read.size() == batch.size()) {
+      done.accept(read);
+    } else {
+      workers.run(() -> read(batch, read, this::readNow), done);
+    }
   }
 
-  private List<Shown> read(List<Wanted> batch) {
-    List<Shown> read = new ArrayList<>(batch.size());
+  /** Adds to those that have been read, until the reader has none or they take too much. */
+  private List<Shown> read(
+      List<Wanted> batch, List<Shown> read, Function<Call, @Nullable Shown> reader) {
     while (read.size() < batch.size() && heldBytes.get() < share.of(MAX_BYTES, LEAST_BYTES)) {
-      Shown shown = readNow(batch.get(read.size()).call());
+      Shown shown = reader.apply(batch.get(read.size()).call());
+      if (shown == null) {
+        break;
+      }
       read.add(shown);
       heldBytes.addAndGet(shown.wireBytes());
     }

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every entity's latest record. Workers may read it.
@@ -38,9 +39,17 @@ public final class Records {
    */
   public StoredRecord read(String entity) {
     byte[] joined = storage.get(Table.RECORDS, entity.getBytes(UTF_8));
-    return joined == null
-        ? StoredRecord.getDefaultInstance()
-        : EventTokens.joined(onlyListed(latest(joined)));
+    return joined == null ? StoredRecord.getDefaultInstance() : asRead(joined);
+  }
+
+  /** The same, or null if that might take a read of the disk. */
+  public @Nullable StoredRecord readIfInMemory(String entity) {
+    byte[] joined = storage.recordIfInMemory(entity.getBytes(UTF_8));
+    return joined == null ? null : asRead(joined);
+  }
+
+  private StoredRecord asRead(byte[] joined) {
+    return EventTokens.joined(onlyListed(latest(joined)));
   }
 
   /** Visits those from the cursor up to that key hash. Returns whether it reached their end. */

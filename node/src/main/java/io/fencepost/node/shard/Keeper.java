@@ -299,7 +299,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
       replication.markNeverHeld(folder.log());
     }
     Files.deleteIfExists(folder.neverHeld());
-    Replica replica = create(shard, new StateStore(folder.state()));
+    Replica replica = create(shard, new StateStore(folder.state(), node.stores));
     replica.start(
         () -> replication.open(layoutOrId(shard), folder.log(), foundingCluster, replica));
   }

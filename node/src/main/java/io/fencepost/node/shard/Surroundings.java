@@ -11,6 +11,7 @@ import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Watchdog;
 import io.fencepost.node.health.WatchedPool;
+import io.fencepost.node.storage.Stores;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.ConnectionPolicy;
@@ -44,6 +45,7 @@ final class Surroundings implements AutoCloseable {
 
   final String nodeName;
   final Settings settings;
+  final Stores stores;
   final Holdings holdings = new Holdings();
   final AtomicLong unreplayedBytes = new AtomicLong();
   final Commons commons = new Commons();
@@ -107,6 +109,7 @@ final class Surroundings implements AutoCloseable {
     backlogRoom = new BacklogRoom(data, health.room());
     connections = new Connections(policy, owners, errands);
     borders = new Borders(data);
+    stores = new Stores(settings.storeMemoryBytes());
     fetchers =
         new ThreadPoolExecutor(
             1, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("fetcher"));
@@ -240,6 +243,7 @@ final class Surroundings implements AutoCloseable {
     errands.shutdown();
     scrubber.shutdownNow();
     connections.close();
+    stores.close();
   }
 
   static ThreadFactory daemons(String name) {

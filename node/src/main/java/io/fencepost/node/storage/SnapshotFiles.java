@@ -38,7 +38,7 @@ final class SnapshotFiles {
 
   static final String FORMAT_FILE = "storage-format";
 
-  private static final String IMAGE = "shard-image";
+  static final String IMAGE = "shard-image";
   private static final String RECORD_FILES = "record-files";
   private static final String CURRENT = "CURRENT";
   private static final String MANIFEST = "MANIFEST-";

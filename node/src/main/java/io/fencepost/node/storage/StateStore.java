@@ -49,13 +49,6 @@ public final class StateStore implements Storage, AutoCloseable {
   private long unmarkedAfterIndex = Long.MAX_VALUE;
   private volatile boolean closed;
 
-  private static final Supplier<Stores> OF_PROCESS =
-      com.google.common.base.Suppliers.memoize(() -> new Stores(0));
-
-  public StateStore(Path folder) throws IOException {
-    this(folder, OF_PROCESS.get());
-  }
-
   public StateStore(Path folder, Stores node) throws IOException {
     this.node = node;
     this.folder = folder;
@@ -227,6 +220,11 @@ public final class StateStore implements Storage, AutoCloseable {
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
     return table == Table.RECORDS ? records.get(key) : rocks.get(table, key);
+  }
+
+  @Override
+  public byte @Nullable [] recordIfInMemory(byte[] key) {
+    return records.getIfInMemory(key);
   }
 
   @Override

@@ -1,8 +1,7 @@
 package io.fencepost.node.storage;
 
 import com.google.common.primitives.Longs;
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import io.fencepost.node.storage.memory.Machine;
 
 /**
  * How a node's stores divide their memory.
@@ -13,14 +12,11 @@ record StoreMemory(long bytes, long heapBytes) {
   private static final long MIB = 1 << 20;
 
   /** A setting of 0 takes the default. */
-  static StoreMemory of(long settingBytes) {
+  static StoreMemory of(long settingBytes, Machine machine) {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    // In a container, this is the container's limit.
-    long machineBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return settingBytes > 0
         ? new StoreMemory(settingBytes, heapBytes)
-        : byDefault(machineBytes, heapBytes);
+        : byDefault(machine.totalBytes(), heapBytes);
   }
 
   /** It follows the heap, because whoever puts several nodes on a machine makes that smaller. */
@@ -36,6 +32,11 @@ record StoreMemory(long bytes, long heapBytes) {
 
   long writeBufferBytes() {
     return Math.min(bytes / 4, 256 * MIB);
+  }
+
+  /** For the index and the cache. */
+  long recordBytes() {
+    return bytes - writeBufferBytes() - blockCacheBytes();
   }
 
   long blockCacheBytes() {

@@ -1,7 +1,11 @@
 package io.fencepost.node.storage;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.node.storage.memory.Machine;
+import io.fencepost.node.storage.memory.RecordMemory;
 import io.fencepost.node.storage.records.RecordCommons;
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -10,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * The threads and the memory that all of a node's {@link StateStore}s share. They last until this
@@ -21,8 +26,7 @@ public final class Stores implements AutoCloseable {
   final RecordCommons records;
   final RocksOptions rocksOptions;
 
-  /** One thread may wait for a flush that the budget asked for, while the other serves splits. */
-  final ExecutorService tables = Executors.newFixedThreadPool(2, daemons("table-flusher-%d"));
+  final ExecutorService flusher = Executors.newSingleThreadExecutor(daemons("table-flusher"));
 
   final WriteBuffers writeBuffers;
 
@@ -35,10 +39,15 @@ public final class Stores implements AutoCloseable {
    * @param memoryBytes what they may take outside the heap, or 0 for the default
    */
   public Stores(long memoryBytes) {
-    StoreMemory memory = StoreMemory.of(memoryBytes);
-    records = new RecordCommons(memory.memtableBytes());
+    Machine machine = Machine.here();
+    StoreMemory memory = StoreMemory.of(memoryBytes, machine);
+    Supplier<Boolean> mayGrow =
+        Suppliers.memoizeWithExpiration(machine::hasMemoryToSpare, Duration.ofMillis(100));
+    records =
+        new RecordCommons(
+            memory.memtableBytes(), new RecordMemory(memory.recordBytes(), mayGrow::get));
     rocksOptions = new RocksOptions(memory.blockCacheBytes());
-    writeBuffers = new WriteBuffers(memory.writeBufferBytes(), tables);
+    writeBuffers = new WriteBuffers(memory.writeBufferBytes(), flusher);
   }
 
   /** Nothing is freed before the matching {@link #release}. */
@@ -90,7 +99,7 @@ public final class Stores implements AutoCloseable {
   private void freeIfUnused() {
     if (closed && users == 0) {
       timer.shutdown();
-      tables.shutdown();
+      flusher.shutdown();
       records.close();
       rocksOptions.close();
     }

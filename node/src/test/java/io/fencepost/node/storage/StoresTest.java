@@ -71,7 +71,7 @@ class StoresTest {
   @Test
   void whileTablesCannotBeFlushedReplayIsHeldBackAndNoCallWaits() throws IOException {
     StateStore store = open();
-    holdUpTables();
+    node.flusher.execute(() -> afterDisk(key(0)));
     for (int row = 0; store.hasRoom(); row++) {
       assertThat(row).as("rows of 1 MiB that were taken").isLessThan(8);
       store.put(Table.BACKLOG, key(row), new byte[MIB]);
@@ -98,11 +98,6 @@ class StoresTest {
     saving.run();
     store.load(snapshot);
     assertThat(store.get(Table.BACKLOG, key(0))).isNull();
-  }
-
-  private void holdUpTables() {
-    node.tables.execute(() -> afterDisk(key(0)));
-    node.tables.execute(() -> afterDisk(key(0)));
   }
 
   private byte[] afterDisk(byte[] result) {

@@ -1,5 +1,6 @@
 package io.fencepost.node.storage.records;
 
+import io.fencepost.node.storage.memory.Cache;
 import java.util.Arrays;
 
 /** A key's live rows at one moment: the whole record as it once was, and the changes since. */
@@ -7,10 +8,16 @@ final class Chain {
   /** More would write less, and cost a read more system calls and the index more memory. */
   static final int MAX_ROWS = 4;
 
-  static final Chain EMPTY = new Chain(0, new long[0], new int[0]);
+  static final Chain EMPTY = new Chain(0, Cache.NO_TICKET, new long[0], new int[0]);
 
   /** Changes up to this size are kept however small the record is. */
   private static final int SMALL_BYTES = 4096;
+
+  /** A row with this much that is live is not written again for the sake of later changes. */
+  private static final int LARGE_BYTES = 64 << 10;
+
+  /** Nor is a first row that is this many times as large as they are. */
+  private static final int LARGE_TIMES = 3;
 
   /** About what is left of a row, and of each of its parts, when their values are gone. */
   private static final int EMPTY_ROW_BYTES = 56;
@@ -19,14 +26,18 @@ final class Chain {
 
   final long version;
 
+  /** For the whole record in the {@link Cache}, which may be of another version, or be gone. */
+  final long ticket;
+
   /** Oldest first. A row's index here is its depth. */
   final long[] places;
 
-  /** For each row, {@link Parts#held}. */
+  /** For each row, {@link Parts#heavy}. */
   private final int[] parts;
 
-  Chain(long version, long[] places, int[] parts) {
+  Chain(long version, long ticket, long[] places, int[] parts) {
     this.version = version;
+    this.ticket = ticket;
     this.places = places;
     this.parts = parts;
   }
@@ -61,18 +72,53 @@ final class Chain {
     return bytes;
   }
 
-  /** Changes may not outgrow the record, or large parts would be kept and read many times over. */
-  boolean hasRoomFor(int changeBytes) {
-    return places.length == 0
-        || (places.length < MAX_ROWS
-            && bytesFrom(1) + changeBytes <= Math.max(SMALL_BYTES, Place.length(places[0])));
+  /**
+   * The depth at which to write a change. It must first be merged with any rows from that depth on,
+   * so at 0 the whole record is written.
+   */
+  int depthFor(int changeBytes, int changeParts) {
+    boolean isLarge = changeBytes >= LARGE_BYTES;
+    if (places.length == 0 || (!isLarge && hasRoomFor(changeBytes))) {
+      return places.length;
+    }
+    int mergedBytes = changeBytes;
+    for (int depth = places.length; depth > 0; depth--) {
+      int liveBytes = liveBytes(depth - 1, changeParts);
+      if (liveBytes >= LARGE_BYTES || (depth == 1 && liveBytes > LARGE_TIMES * mergedBytes)) {
+        // A large row leaves a depth free, or the next small change would write it again.
+        boolean fits = depth < (isLarge ? MAX_ROWS - 1 : MAX_ROWS);
+        return fits && isMostlyLiveBefore(depth, changeParts) ? depth : 0;
+      }
+      mergedBytes += liveBytes - EMPTY_ROW_BYTES;
+    }
+    return 0;
+  }
+
+  /** Once those parts are replaced too. Otherwise each read would go through much that is dead. */
+  boolean isMostlyLiveBefore(int depth, int changeParts) {
+    long liveBytes = 0;
+    for (int each = 0; each < depth; each++) {
+      liveBytes += liveBytes(each, changeParts);
+    }
+    return 2 * liveBytes >= bytesFrom(0) - bytesFrom(depth);
+  }
+
+  private int liveBytes(int depth, int changeParts) {
+    return Place.length(places[depth])
+        - replacedBytes(places[depth], parts[depth], partsAfter(depth) | changeParts);
+  }
+
+  /** Changes may not outgrow the record, or its parts would be kept and read many times over. */
+  private boolean hasRoomFor(int changeBytes) {
+    return places.length < MAX_ROWS
+        && bytesFrom(1) + changeBytes <= Math.max(SMALL_BYTES, Place.length(places[0]));
   }
 
   boolean isAt(Chain other) {
     return Arrays.equals(places, other.places);
   }
 
-  private int partsAfter(int depth) {
+  int partsAfter(int depth) {
     int later = 0;
     for (int each = depth + 1; each < parts.length; each++) {
       later |= parts[each];

@@ -3,10 +3,14 @@ package io.fencepost.node.storage.records;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
+import io.fencepost.node.storage.memory.Buffer;
+import io.fencepost.node.storage.memory.Cache;
 import io.fencepost.node.storage.records.Rows.Row;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * One new segment, while the cleaner fills it with what is live in old ones. It is filled to the
@@ -22,6 +26,7 @@ final class Copy {
   final List<Segment> sources = new ArrayList<>();
 
   private final List<Move> moves = new ArrayList<>();
+  private final Buffer shorter = new Buffer();
   private final Appender out;
   private final Segments segments;
   private final Index index;
@@ -76,6 +81,9 @@ final class Copy {
   void moveIndex() {
     for (Move move : moves) {
       index.move(move.key(), move.depth(), move.from(), move.to(), move.parts());
+      if (hasPruned) {
+        index.setTicket(move.key(), Cache.NO_TICKET);
+      }
     }
     if (isFull()) {
       sources.get(sources.size() - 1).cleanedUntil = firstLeftBehind;
@@ -93,15 +101,14 @@ final class Copy {
     if (!out.hasRoomFor(Place.length(place))) {
       return false;
     }
-    boolean hasReplaced = chain.replacedBytes(depth) > 0;
-    long to;
-    if (prunes || hasReplaced) {
-      Row row = Rows.read(rows, offset);
-      row = hasReplaced ? withoutReplacedValues(row, chain) : row;
-      to = out.append(prunes ? pruning.pruned(row) : row);
-    } else {
-      to = out.appendCopy(rows, offset, Place.length(place));
-    }
+    int length =
+        chain.replacedBytes(depth) > 0
+            ? dropReplacedValues(rows, offset, chain, depth)
+            : Place.length(place);
+    long to =
+        prunes
+            ? out.append(pruning.pruned(Rows.read(rows, offset)))
+            : out.appendCopy(rows, offset, length);
     moves.add(new Move(key, depth, place, to, chain.unreplacedParts(depth)));
     return true;
   }
@@ -111,9 +118,17 @@ final class Copy {
    * where they are meanwhile, since only this thread retires segments. And any snapshot that has
    * the copy has them too, since the writer seals what it has indexed before it lists the files.
    */
-  private Row withoutReplacedValues(Row row, Chain chain) {
+  private int dropReplacedValues(byte[] rows, int offset, Chain chain, int depth) {
+    int laterBits = chain.partsAfter(depth);
+    IntPredicate replaced =
+        index.sharedBits.includeAny(laterBits)
+            ? readLaterDatabases(Rows.read(rows, offset), chain)::contains
+            : database -> (Parts.bit(database) & laterBits) != 0;
+    return Rows.shorten(rows, offset, Rows.parts(rows, offset).withoutValuesOf(replaced, shorter));
+  }
+
+  private Set<Integer> readLaterDatabases(Row row, Chain chain) {
     byte[] later = requireNonNull(segments.read(chain, row.depth() + 1));
-    byte[] changes = Rows.joinValues(later, row.key(), row.version(), chain.version);
-    return row.withValue(Parts.withoutReplacedValues(row.value(), changes));
+    return Parts.of(Rows.joinValues(later, row.key(), row.version(), chain.version)).databases();
   }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
+import io.fencepost.node.storage.memory.Pages;
 import io.fencepost.protocol.HashRange;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -13,16 +14,18 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Each key's {@link Chain}, at 90 to 113 bytes a key and with nothing for the collector to follow.
- * It is many small tables, so that growing one is never a pause. Each has a slice of the shard's
- * range, so that a split hands over whole tables. Any thread may use it. No key of its range is
- * ever removed, because an entity's tokens must outlive its data.
+ * Each key's {@link Chain}, at 100 to 130 bytes a key, outside the heap. It is many small tables,
+ * so that growing one is never a pause. Each has a slice of the shard's range, so that a split
+ * hands over whole tables. Any thread may use it. No key of its range is ever removed, because an
+ * entity's tokens must outlive its data.
  */
 final class Index {
   /** So a node that holds every shard has 4,096 tables, however many shards there are. */
   private static final int WIDEST_SLICE_BITS = 20;
 
   private static final int LEAST_TABLE_BITS = 5;
+
+  final SharedBits sharedBits;
 
   private final IndexTable[] tables;
   private final long firstTableFrom;
@@ -39,20 +42,22 @@ final class Index {
   /**
    * @param segments is told which of its rows are in their keys' chains
    */
-  Index(HashRange range, Segments segments) {
+  Index(HashRange range, Segments segments, Pages memory) {
     this.segments = segments;
+    sharedBits = new SharedBits();
     from = range.getFrom();
     until = range.getUntil();
     firstTableFrom = from;
     int rangeBits = LongMath.log2(until - from, RoundingMode.CEILING);
     sliceBits = Ints.constrainToRange(rangeBits - LEAST_TABLE_BITS, 0, WIDEST_SLICE_BITS);
     tables = new IndexTable[tableNumber(until - 1) + 1];
-    Arrays.setAll(tables, unused -> new IndexTable(segments));
+    Arrays.setAll(tables, unused -> new IndexTable(segments, memory));
     countedTables = tables.length;
   }
 
   private Index(Index parent, long at, long until, Segments segments) {
     this.segments = segments;
+    sharedBits = parent.sharedBits;
     from = at;
     this.until = until;
     sliceBits = parent.sliceBits;
@@ -84,12 +89,31 @@ final class Index {
     return HashRange.newBuilder().setFrom(from).setUntil(until).build();
   }
 
+  /** What to {@link #put} for a row with those parts. */
+  int bitsFor(Parts parts) {
+    return parts.notedIn(sharedBits).heavy();
+  }
+
   /**
    * The row with the highest version ends its chain. The cleaner moves rows one by one, so a load
    * may meet a chain's rows in any order; but of those at one depth, it meets the latest last.
    */
   void put(Fingerprint key, long version, int depth, long place, int parts) {
     tableOf(key).put(key, version, depth, place, parts);
+  }
+
+  void setTicket(Fingerprint key, long ticket) {
+    tableOf(key).setTicket(key, ticket);
+  }
+
+  /** Unless the key has had another version or ticket since its chain was seen. */
+  void offerTicket(Fingerprint key, Chain seen, long ticket) {
+    tableOf(key).offerTicket(key, seen, ticket);
+  }
+
+  /** Gives its memory back. */
+  void close() {
+    Arrays.stream(tables).forEach(IndexTable::close);
   }
 
   /** Unless the row has been superseded or given away meanwhile. */

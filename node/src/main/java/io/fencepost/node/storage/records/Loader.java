@@ -75,7 +75,7 @@ final class Loader {
   }
 
   private Found found(Fingerprint key, long place, byte[] rows, int offset) {
-    int parts = Rows.parts(rows, offset);
+    int parts = index.bitsFor(Rows.parts(rows, offset));
     return new Found(key, Rows.version(rows, offset), Rows.depth(rows, offset), place, parts);
   }
 }

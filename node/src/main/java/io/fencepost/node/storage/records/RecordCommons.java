@@ -2,6 +2,7 @@ package io.fencepost.node.storage.records;
 
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.node.storage.memory.RecordMemory;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -21,6 +22,7 @@ public final class RecordCommons implements AutoCloseable {
   final ExecutorService writers = Executors.newFixedThreadPool(THREADS, daemons("record-writer"));
   final ExecutorService cleaners = Executors.newFixedThreadPool(THREADS, daemons("record-cleaner"));
   final SegmentFiles files = new SegmentFiles(System::nanoTime, this::after);
+  final RecordMemory memory;
   final MemtableBudget memtables;
 
   private final Pace pace = new Pace();
@@ -28,7 +30,8 @@ public final class RecordCommons implements AutoCloseable {
       new ScheduledThreadPoolExecutor(
           1, daemons("record-timer"), new ThreadPoolExecutor.DiscardPolicy());
 
-  public RecordCommons(long memtableBytes) {
+  public RecordCommons(long memtableBytes, RecordMemory memory) {
+    this.memory = memory;
     memtables = new MemtableBudget(memtableBytes);
     timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
   }
@@ -51,6 +54,7 @@ public final class RecordCommons implements AutoCloseable {
     timer.shutdown();
     cleaners.shutdown();
     writers.shutdown();
+    memory.close();
   }
 
   private static ThreadFactory daemons(String name) {

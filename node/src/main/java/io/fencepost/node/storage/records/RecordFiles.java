@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * ever read by key, so keeping them sorted bought nothing, and cost most of a node's processor and
  * disk (journal/state-layout.md). An update puts only what it changed into a {@link Memtable}, and
  * reads no file. The {@link RecordWriter} adds that to the record's {@link Chain} of rows, and the
- * {@link Cleaner} drops what has been replaced (journal/fixed-slack.md).
+ * {@link Cleaner} drops what has been replaced (journal/fixed-slack.md). Records that are in use
+ * are also kept whole in the node's cache (journal/record-cache.md).
  *
  * <p>It needs no recovery: a replica starts from a snapshot, and the log does the rest. One thread
  * writes, and any may read. None of them may be interrupted, which would close a file for all.
@@ -83,7 +84,7 @@ public final class RecordFiles implements AutoCloseable {
 
   private RecordFiles(
       Segments segments, HashRange range, RecordCommons commons, LongSupplier freeBytes) {
-    this(segments, new Index(range, segments), commons, freeBytes);
+    this(segments, new Index(range, segments, commons.memory.pages), commons, freeBytes);
   }
 
   private RecordFiles(
@@ -95,11 +96,11 @@ public final class RecordFiles implements AutoCloseable {
     writing = new SerialTasks(commons.writers);
     cleaning = new SerialTasks(commons.cleaners);
     memtables = new Memtables(commons.memtables, this::writeSoon);
-    reader = new RecordReader(index, segments, memtables);
-    writer = new RecordWriter(index, segments, reader, commons, this::isUrgent, this::cleanSoon);
+    reader = new RecordReader(index, segments, memtables, commons.memory.cache);
     room =
         new Room(() -> freeBytes.getAsLong() / Math.max(FEW_STORES, commons.stores()) * FEW_STORES);
     cleaner = new Cleaner(segments, index, commons, room, this::retire);
+    writer = new RecordWriter(index, segments, reader, commons, this::isUrgent, this::cleanSoon);
   }
 
   /** Reads a snapshot's files against their checksums, on any thread. */
@@ -127,6 +128,12 @@ public final class RecordFiles implements AutoCloseable {
   public byte @Nullable [] get(byte[] key) {
     Fingerprint fingerprint = Fingerprint.of(key, 0, key.length);
     return KeyHash.contains(range, fingerprint.keyHash()) ? reader.valueOf(key, fingerprint) : null;
+  }
+
+  /** As {@link io.fencepost.core.port.Storage#recordIfInMemory}. */
+  public byte @Nullable [] getIfInMemory(byte[] key) {
+    Fingerprint fingerprint = Fingerprint.of(key, 0, key.length);
+    return KeyHash.contains(range, fingerprint.keyHash()) ? reader.inMemory(fingerprint) : null;
   }
 
   /** As {@link io.fencepost.core.port.Storage#scanRecords}. */
@@ -236,7 +243,7 @@ public final class RecordFiles implements AutoCloseable {
     memtables.freeze();
     writing.execute(
         () -> {
-          attempt(() -> cleaner.betweenMoves(() -> index.split(at, segments)));
+          attempt(() -> cleaner.betweenMoves(() -> index.split(at, segments)).close());
           beginShedding();
         });
   }
@@ -249,6 +256,7 @@ public final class RecordFiles implements AutoCloseable {
     writing.await();
     commons.files.forget(segments.folder);
     segments.all().forEach(segment -> attempt(segment::close));
+    index.close();
   }
 
   private void giveUpFrom(long at) {
@@ -269,10 +277,13 @@ public final class RecordFiles implements AutoCloseable {
     for (Segment segment : upper.sealed()) {
       attempt(() -> ofChild.share(segment));
     }
-    checkHealth();
-    cleanSoon();
     RecordFiles child =
         new RecordFiles(ofChild, upper.index(), commons, folder.toFile()::getUsableSpace);
+    if (failure.get() != null) {
+      child.close();
+      checkHealth();
+    }
+    cleanSoon();
     child.beginShedding();
     return child;
   }

@@ -2,8 +2,9 @@ package io.fencepost.node.storage.records;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.primitives.Bytes;
 import io.fencepost.core.port.Storage.Visitor;
+import io.fencepost.node.storage.memory.Buffer;
+import io.fencepost.node.storage.memory.Cache;
 import io.fencepost.node.storage.records.Memtable.Change;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,49 +12,82 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads records, on any thread, while they are written and moved. */
+/**
+ * Reads records, on any thread, while they are written and moved. A record is its chain, followed
+ * by the later changes in the memtables. The cache stands in for the chain whenever it has at least
+ * the index's version, so nothing there needs to be invalidated.
+ */
 final class RecordReader {
   /** A chain's rows, end to end. None for a key that has no chain. */
-  record Stored(byte[] rows, long version) {}
+  record Stored(byte[] rows, Chain chain) {}
 
   private record Read(byte[] key, byte[] value) {}
 
-  private static final Stored NOTHING = new Stored(new byte[0], 0);
+  private static final Stored NOTHING = new Stored(new byte[0], Chain.EMPTY);
+
+  private static final ThreadLocal<Buffer> SCRATCH = ThreadLocal.withInitial(Buffer::new);
 
   private final Index index;
   private final Segments segments;
   private final Memtables memtables;
+  private final Cache cache;
 
-  RecordReader(Index index, Segments segments, Memtables memtables) {
+  RecordReader(Index index, Segments segments, Memtables memtables, Cache cache) {
     this.index = index;
     this.segments = segments;
     this.memtables = memtables;
+    this.cache = cache;
   }
 
-  /** Null for a key that has none. */
+  /** Null for a key that has none. What it reads from the files, it puts into the cache. */
   byte @Nullable [] valueOf(byte[] key, Fingerprint fingerprint) {
-    Read read = read(fingerprint, key);
-    return read == null ? null : read.value;
+    List<Memtable> unwritten = memtables.oldestFirst();
+    Chain chain = index.get(fingerprint);
+    Buffer value = new Buffer();
+    long version = cache.read(chain.ticket, fingerprint.low(), chain.version, value);
+    if (version < chain.version) {
+      Stored stored = stored(fingerprint, 0);
+      version = stored.chain.version;
+      value = Rows.joinValues(stored.rows, key, version);
+      remember(fingerprint, stored.chain, value);
+    }
+    return addChanges(unwritten, fingerprint, version, value) == 0 ? null : value.take();
+  }
+
+  /** Empty for a key that has none, and null if that would take reading a file. */
+  byte @Nullable [] inMemory(Fingerprint key) {
+    List<Memtable> unwritten = memtables.oldestFirst();
+    Chain chain = index.get(key);
+    Buffer value = new Buffer();
+    long version = cache.read(chain.ticket, key.low(), chain.version, value);
+    if (version < chain.version) {
+      return null;
+    }
+    addChanges(unwritten, key, version, value);
+    return index.covers(key) ? value.take() : null;
+  }
+
+  private void remember(Fingerprint key, Chain chain, Buffer joined) {
+    if (chain != Chain.EMPTY && joined.length <= 2 * Cache.LARGEST_BYTES) {
+      Buffer whole = Parts.of(joined).withoutReplacedParts(SCRATCH.get());
+      // As a new entry, since the writer may have put a later version under the chain's ticket.
+      index.offerTicket(
+          key, chain, cache.replace(Cache.NO_TICKET, key.low(), chain.version, whole));
+    }
   }
 
   /** 0 for a key that has none. It reads no file. */
   long versionOf(Fingerprint key) {
-    List<Memtable> unwritten = memtables.oldestFirst();
-    for (int i = unwritten.size() - 1; i >= 0; i--) {
-      Change change = unwritten.get(i).get(key);
-      if (change != null) {
-        return change.version();
-      }
-    }
-    return index.versionOf(key);
+    Change change = latestIn(memtables.oldestFirst(), key);
+    return change == null ? index.versionOf(key) : change.version();
   }
 
-  /** Starts over whenever the cleaner has moved a row meanwhile. */
-  Stored stored(Fingerprint fingerprint) {
+  /** The rows from that depth on. Starts over whenever the cleaner has moved a row meanwhile. */
+  Stored stored(Fingerprint fingerprint, int fromDepth) {
     for (Chain chain = index.get(fingerprint); chain != Chain.EMPTY; ) {
-      byte[] rows = segments.read(chain, 0);
+      byte[] rows = segments.read(chain, fromDepth);
       if (rows != null) {
-        return new Stored(rows, chain.version);
+        return new Stored(rows, chain);
       }
       Chain tried = chain;
       chain = index.get(fingerprint);
@@ -71,7 +105,7 @@ final class RecordReader {
           end++;
         }
         for (Fingerprint each : inKeyOrder(slice.subList(first, end))) {
-          Read read = read(each, null);
+          Read read = read(each);
           if (read != null && !visitor.visit(read.key, read.value)) {
             return false;
           }
@@ -87,7 +121,7 @@ final class RecordReader {
       return ofOneHash;
     }
     return ofOneHash.stream()
-        .map(each -> read(each, null))
+        .map(this::read)
         .filter(Objects::nonNull)
         .map(Read::key)
         .sorted(Arrays::compareUnsigned)
@@ -95,27 +129,49 @@ final class RecordReader {
         .toList();
   }
 
-  private @Nullable Read read(Fingerprint fingerprint, byte @Nullable [] knownKey) {
+  /** From the files, which alone have the key. So a scan pushes nothing out of the cache. */
+  private @Nullable Read read(Fingerprint fingerprint) {
     List<Memtable> unwritten = memtables.oldestFirst();
-    Stored stored = stored(fingerprint);
-    long version = stored.version;
-    Read read = null;
-    if (version > 0) {
-      byte[] key = knownKey == null ? Rows.key(stored.rows) : knownKey;
-      read = new Read(key, Rows.joinValues(stored.rows, key, version));
+    Stored stored = stored(fingerprint, 0);
+    byte[] key = stored == NOTHING ? keyIn(unwritten, fingerprint) : Rows.key(stored.rows);
+    if (key == null) {
+      return null;
     }
-    for (Memtable memtable : unwritten) {
-      Change change = memtable.get(fingerprint);
+    Buffer value = Rows.joinValues(stored.rows, key, stored.chain.version);
+    return addChanges(unwritten, fingerprint, stored.chain.version, value) == 0
+        ? null
+        : new Read(key, value.take());
+  }
+
+  private static byte @Nullable [] keyIn(List<Memtable> unwritten, Fingerprint fingerprint) {
+    Change change = latestIn(unwritten, fingerprint);
+    return change == null ? null : change.key();
+  }
+
+  private static @Nullable Change latestIn(List<Memtable> unwritten, Fingerprint key) {
+    Change change = null;
+    for (int i = unwritten.size() - 1; i >= 0 && change == null; i--) {
+      change = unwritten.get(i).get(key);
+    }
+    return change;
+  }
+
+  /**
+   * Appends those that follow the value's version. Returns the last version, or 0 for no record.
+   */
+  private long addChanges(List<Memtable> unwritten, Fingerprint key, long follows, Buffer value) {
+    long version = follows;
+    for (int i = 0; i < unwritten.size(); i++) {
+      Change change = unwritten.get(i).get(key);
       if (change != null && change.version() > version) {
-        if (!index.covers(fingerprint)) {
-          return null; // A split has just taken its chain away.
+        if (!index.covers(key)) {
+          return 0; // A split has just taken its chain away.
         }
         checkState(change.follows() == version, "A change does not follow its record");
         version = change.version();
-        byte[] value = read == null ? change.value() : Bytes.concat(read.value, change.value());
-        read = new Read(change.key(), value);
+        value.append(change.value());
       }
     }
-    return read;
+    return version;
   }
 }

@@ -1,6 +1,9 @@
 package io.fencepost.node.storage.records;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.storage.memory.Buffer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -40,8 +43,7 @@ final class Rows {
     ByteBuffer buffer = ByteBuffer.wrap(rows).position(offset + KEY_LENGTH_AT);
     buffer.putShort((short) row.key().length).putInt(row.value().length).put((byte) row.depth());
     buffer.putLong(row.follows()).putLong(row.version()).put(row.key()).put(row.value());
-    Arrays.fill(rows, buffer.position(), offset + row.length(), (byte) 0);
-    buffer.putInt(offset, checksum(rows, offset, row.length()));
+    finish(buffer, offset, row.length());
   }
 
   /** Whether the bytes before that end are enough to check the row, going by its header. */
@@ -79,10 +81,29 @@ final class Rows {
         Arrays.copyOfRange(rows, valueAt, valueAt + buffer.getInt(offset + VALUE_LENGTH_AT)));
   }
 
-  /** {@link Parts#held}, of a row that has been checked. */
-  static int parts(byte[] rows, int offset) {
-    int valueAt = offset + HEADER_BYTES + ByteBuffer.wrap(rows).getShort(offset + KEY_LENGTH_AT);
-    return Parts.held(rows, valueAt, valueLength(rows, offset));
+  /** Of a row that has been checked. */
+  static Parts parts(byte[] rows, int offset) {
+    return Parts.of(
+        rows, offset + HEADER_BYTES + keyLength(rows, offset), valueLength(rows, offset));
+  }
+
+  /** Gives a row that has been checked a value that is no longer. Returns its new length. */
+  static int shorten(byte[] rows, int offset, Buffer value) {
+    checkArgument(value.length <= valueLength(rows, offset), "The value has grown");
+    int keyBytes = keyLength(rows, offset);
+    ByteBuffer buffer = ByteBuffer.wrap(rows).putInt(offset + VALUE_LENGTH_AT, value.length);
+    buffer.position(offset + HEADER_BYTES + keyBytes).put(value.bytes, 0, value.length);
+    return finish(buffer, offset, length(keyBytes, value.length));
+  }
+
+  private static int finish(ByteBuffer afterValue, int offset, int length) {
+    Arrays.fill(afterValue.array(), afterValue.position(), offset + length, (byte) 0);
+    afterValue.putInt(offset, checksum(afterValue.array(), offset, length));
+    return length;
+  }
+
+  static long follows(byte[] rows, int offset) {
+    return ByteBuffer.wrap(rows).getLong(offset + FOLLOWS_AT);
   }
 
   static int valueLength(byte[] rows, int offset) {
@@ -101,12 +122,12 @@ final class Rows {
    * The values of rows that must be whole, and must be that key's chain up to that version with
    * nothing missing. Overwrites the rows.
    */
-  static byte[] joinValues(byte[] rows, byte[] key, long version) {
+  static Buffer joinValues(byte[] rows, byte[] key, long version) {
     return joinValues(rows, key, 0, version);
   }
 
   /** The same for the end of a chain, which must follow that version. */
-  static byte[] joinValues(byte[] rows, byte[] key, long follows, long version) {
+  static Buffer joinValues(byte[] rows, byte[] key, long follows, long version) {
     ByteBuffer buffer = ByteBuffer.wrap(rows);
     int joined = 0;
     long reached = follows;
@@ -126,7 +147,9 @@ final class Rows {
     if (reached != version) {
       throw misplaced();
     }
-    return Arrays.copyOf(rows, joined);
+    Buffer values = Buffer.around(rows);
+    values.length = joined;
+    return values;
   }
 
   static DamagedDataException damaged() {

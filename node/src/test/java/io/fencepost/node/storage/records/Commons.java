@@ -1,8 +1,10 @@
 package io.fencepost.node.storage.records;
 
+import io.fencepost.node.storage.memory.RecordMemory;
+
 final class Commons {
-  /** The tests' stores share it as those of one node do. */
-  static final RecordCommons SHARED = new RecordCommons(24 << 20);
+  /** The tests' stores share it as a node's do. It has no cache, which could hide a wrong file. */
+  static final RecordCommons SHARED = new RecordCommons(24 << 20, new RecordMemory(0, () -> false));
 
   private Commons() {}
 }

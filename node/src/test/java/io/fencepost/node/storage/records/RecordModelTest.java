@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.state.RecordDraft;
+import io.fencepost.node.storage.memory.RecordMemory;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.StoredPart;
@@ -26,14 +27,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares the files with a map, while they are written, read, cleaned, pruned, split and loaded
- * again, all in one history. {@code -Drecords.seeds=100} runs more of them.
+ * Compares the files with a map, while they are written, read, cached, evicted, cleaned, pruned,
+ * split and loaded again, all in one history. {@code -Drecords.seeds=100} runs more of them.
  */
 class RecordModelTest {
   private static final int ROUNDS = 6;
@@ -49,6 +53,12 @@ class RecordModelTest {
   /** Three of them share a bit in the index, and so do two others. */
   private final List<Integer> databases = new ArrayList<>(List.of(0, 1, 2, 3, 4, 33, 34, 65));
 
+  /** The index takes most of it, and more with each load, so the cache holds only some records. */
+  private final RecordMemory memory = new RecordMemory(24 << 20, () -> true);
+
+  @AutoClose private final RecordCommons commons = new RecordCommons(1 << 20, memory);
+  private final AtomicInteger readsFromMemory = new AtomicInteger();
+  private final AtomicInteger readsFromFiles = new AtomicInteger();
   private HashRange range = Ranges.ALL;
 
   @SuppressWarnings("NullAway.Init") // Each run opens its own.
@@ -64,7 +74,7 @@ class RecordModelTest {
   @MethodSource("seeds")
   void everyReadAndEverySnapshotAgreesWithAMap(long seed) throws IOException {
     Random random = new Random(new Random(seed).nextLong());
-    records = new RecordFiles(newFolder(), range, Commons.SHARED);
+    records = new RecordFiles(newFolder(), range, commons);
     try {
       for (int round = 0; round < ROUNDS; round++) {
         writeWhileAnotherReads(random);
@@ -78,6 +88,9 @@ class RecordModelTest {
     } finally {
       records.close();
     }
+    assertThat(readsFromMemory).hasPositiveValue();
+    assertThat(readsFromFiles).hasPositiveValue();
+    assertThat(memory.pages.takenBytes()).as("memory that was not given back").isZero();
   }
 
   private void writeWhileAnotherReads(Random random) throws IOException {
@@ -118,7 +131,7 @@ class RecordModelTest {
       String key = keys.get(random.nextInt(KEYS));
       StoredRecord before = model.get(key);
       if (before != null) {
-        StoredRecord read = listed(requireNonNull(records.get(key.getBytes(UTF_8))));
+        StoredRecord read = read(key);
         assertThat(read.getVersion()).isGreaterThanOrEqualTo(before.getVersion());
         assertThat(read.getVersion() > before.getVersion() || read.equals(listed(before)))
             .as("the record of %s", key)
@@ -127,8 +140,18 @@ class RecordModelTest {
     }
   }
 
+  private StoredRecord read(String key) {
+    byte[] cached = records.getIfInMemory(key.getBytes(UTF_8));
+    (cached == null ? readsFromFiles : readsFromMemory).incrementAndGet();
+    return listed(cached == null ? requireNonNull(records.get(key.getBytes(UTF_8))) : cached);
+  }
+
   private void write(String key, Random random) {
     StoredRecord before = model.getOrDefault(key, StoredRecord.getDefaultInstance());
+    assertThat(read(key).equals(listed(before))).as("the record of %s", key).isTrue();
+    while (!records.hasRoom()) {
+      LockSupport.parkNanos(100_000);
+    }
     Map<Integer, StoredPart> parts = new LinkedHashMap<>();
     before.getPartsList().forEach(part -> parts.put(part.getDatabase(), part));
     StoredRecord.Builder change = StoredRecord.newBuilder().setVersion(++token);
@@ -152,7 +175,7 @@ class RecordModelTest {
   /** Mostly small beside the record, so that changes merge as often as chains fold. */
   private ByteString value(Random random) {
     int kind = random.nextInt(30);
-    int bytes = Long.BYTES + random.nextInt(kind < 6 ? 20_000 : 300);
+    int bytes = Long.BYTES + random.nextInt(kind == 6 ? 150_000 : kind < 6 ? 20_000 : 300);
     return kind == 0
         ? ByteString.EMPTY
         : ByteString.copyFrom(ByteBuffer.allocate(bytes).putLong(token).array());
@@ -188,7 +211,7 @@ class RecordModelTest {
   }
 
   private RecordFiles load(Snapshot snapshot, Path folder) throws IOException {
-    RecordFiles loaded = new RecordFiles(folder, range, Commons.SHARED);
+    RecordFiles loaded = new RecordFiles(folder, range, commons);
     loaded.load(snapshot.names().join().stream().map(snapshot.folder()::resolve).toList());
     return loaded;
   }

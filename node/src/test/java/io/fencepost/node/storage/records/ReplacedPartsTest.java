@@ -12,6 +12,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.state.RecordDraft;
+import io.fencepost.node.storage.memory.Buffer;
 import io.fencepost.protocol.StoredPart;
 import io.fencepost.protocol.StoredRecord;
 import java.io.IOException;
@@ -89,7 +90,8 @@ class ReplacedPartsTest {
     byte[] later =
         StoredRecord.newBuilder().addParts(part(1, 9)).addParts(part(2, 9)).build().toByteArray();
 
-    byte[] emptied = Parts.withoutReplacedValues(first.build().toByteArray(), later);
+    byte[] emptied =
+        Parts.of(first.build().toByteArray()).withoutValuesOf(both -> true, new Buffer()).take();
 
     assertThat(latest(Bytes.concat(emptied, later)).getPartsList())
         .map(StoredPart::getFromUnfencedRow)
@@ -154,6 +156,32 @@ class ReplacedPartsTest {
 
     checkReloaded(snapshot());
     assertThat(records.bytes()).isLessThan(MIB + 20_000);
+  }
+
+  @Test
+  void aLargePartIsWrittenOnceAndStaysLiveWhileTheSmallOnesBesideItAreReplaced()
+      throws IOException {
+    write(0, part(1, MIB), part(2, 100), part(3, 100), part(4, 100));
+    for (int change = 0; change < 24; change++) {
+      snapshot().names().join();
+      write(0, change == 8 ? part(5, MIB) : part(2 + change % 3, 100));
+    }
+
+    checkReloaded(snapshot());
+    assertThat(records.bytes()).isLessThan(2 * MIB + 20_000);
+    assertThat(records.liveBytes()).isGreaterThan(2 * MIB);
+  }
+
+  @Test
+  void aLargePartThatASmallOneReplacedIsLetGo() throws IOException {
+    write(0, part(1, MIB), part(2, 100));
+    for (int change = 0; change < 2 * Chain.MAX_ROWS; change++) {
+      snapshot().names().join();
+      write(0, part(change == 0 ? 1 : 2, 100), part(3, 10_000));
+    }
+
+    checkReloaded(snapshot());
+    assertThat(records.liveBytes()).isLessThan(50_000);
   }
 
   @Test

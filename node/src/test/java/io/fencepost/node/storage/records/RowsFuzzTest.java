@@ -59,7 +59,7 @@ class RowsFuzzTest {
       checkRow(withGoodChecksum(ByteBuffer.wrap(row).putLong(FOLLOWS_AT, 0).array()));
       return;
     }
-    byte[] value = Rows.joinValues(row.clone(), key, Rows.version(row, 0));
+    byte[] value = Rows.joinValues(row.clone(), key, Rows.version(row, 0)).take();
     assertThat(Rows.fingerprint(row, 0)).isEqualTo(Fingerprint.of(key, 0, key.length));
     assertThat(rowOf(key, value)).hasSameSizeAs(row);
     assertThat(row).containsSequence(Bytes.concat(new byte[] {row[KEY_AT - 1]}, key, value));
