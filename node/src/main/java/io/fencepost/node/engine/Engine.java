@@ -79,7 +79,16 @@ public final class Engine implements Logs {
       Health health) {
     this.charter = charter;
     node =
-        new Services(self, loops, transport, disk, health, chores, settings(), () -> this.charter);
+        new Services(
+            self,
+            loops,
+            transport,
+            disk,
+            health,
+            chores,
+            new Transfers(),
+            settings(),
+            () -> this.charter);
     hosts = new Hosts(node);
     starts = new Starts(node, hosts);
     wanted = new Wanted(owners);

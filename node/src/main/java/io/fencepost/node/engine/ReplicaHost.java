@@ -163,6 +163,7 @@ final class ReplicaHost implements RaftHost {
     named.addAll(Services.ids(layout.getLearnersList()));
     run(
         raft -> {
+          leadership.heed(Services.ids(layout.getReplicasList()));
           if (feed.listener() != null) {
             named.forEach(raft::hint);
           }

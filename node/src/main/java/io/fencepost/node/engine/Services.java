@@ -31,6 +31,7 @@ record Services(
     NodeDisk disk,
     Health health,
     Executor chores,
+    Transfers transfers,
     RaftSettings settings,
     Supplier<Charter> charter) {
 

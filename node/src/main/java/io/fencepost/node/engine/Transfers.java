@@ -1,0 +1,27 @@
+package io.fencepost.node.engine;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Lets a node take its shards back a few at a time, so that few callers wait at any moment, and its
+ * load rises by steps. Any thread may call it.
+ */
+final class Transfers {
+  static final int MOST_AT_ONCE = 3;
+
+  /** A request that is refused gets no answer. */
+  static final Duration LONGEST = Duration.ofSeconds(1);
+
+  private final Map<Integer, Long> begunNanos = new HashMap<>();
+
+  synchronized boolean tryBegin(int group, long nowNanos) {
+    begunNanos.values().removeIf(nanos -> nowNanos - nanos >= LONGEST.toNanos());
+    return begunNanos.size() < MOST_AT_ONCE && begunNanos.putIfAbsent(group, nowNanos) == null;
+  }
+
+  synchronized void end(int group) {
+    begunNanos.remove(group);
+  }
+}
