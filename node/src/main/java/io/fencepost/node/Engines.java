@@ -21,7 +21,7 @@ public final class Engines implements AutoCloseable {
 
   public Engines(
       boolean own,
-      int cores,
+      int loopCount,
       Member self,
       String listenHost,
       ConnectionPolicy policy,
@@ -30,8 +30,7 @@ public final class Engines implements AutoCloseable {
     this.listenHost = listenHost;
     this.policy = policy;
     this.health = health;
-    loops =
-        own ? Optional.of(new Loops(Loops.countFor(cores), health.watchdog())) : Optional.empty();
+    loops = own ? Optional.of(new Loops(loopCount, health.watchdog())) : Optional.empty();
   }
 
   /** Only our own engine has them. */

@@ -94,7 +94,8 @@ public final class Node implements Host, AutoCloseable {
     this.engines =
         new Engines(
             EngineChoice.isOwn() || NodeDisk.isIn(config.data().resolve("shards")),
-            Math.max(config.reservedCores().size(), Runtime.getRuntime().availableProcessors()),
+            Loops.countFor(
+                Runtime.getRuntime().availableProcessors(), config.reservedCores().size()),
             config.member(),
             config.listenHost(),
             config.policy(),

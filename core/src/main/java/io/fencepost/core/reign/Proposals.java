@@ -2,6 +2,7 @@ package io.fencepost.core.reign;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fencepost.core.base.Beat;
 import io.fencepost.core.courier.ProgressLog;
 import io.fencepost.core.marks.MarkLog;
 import io.fencepost.core.port.Ports;
@@ -58,6 +59,7 @@ final class Proposals implements ProgressLog, MarkLog {
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
   private long nextSequence;
   private long lastProposedNanos;
+  private long idleEntryNanos;
   private long lastReplayedNanos;
   private long unreplayedBytes;
   private double latencyNanos;
@@ -71,6 +73,7 @@ final class Proposals implements ProgressLog, MarkLog {
     startMillis = state.timeMillis();
     leaderlessMillis = state.leaderlessMillis();
     lastProposedNanos = -gap.usualNanos();
+    idleEntryNanos = lastProposedNanos + IDLE_ENTRY_NANOS;
   }
 
   @Override
@@ -197,15 +200,13 @@ final class Proposals implements ProgressLog, MarkLog {
 
   /** Proposes what is due. Returns when more will be. */
   long flush(long nowNanos) {
-    if (inFlight.isEmpty() && nowNanos - lastProposedNanos >= IDLE_ENTRY_NANOS) {
+    if (inFlight.isEmpty() && nowNanos >= idleEntryNanos) {
       batchFor(0);
     }
     while (nowNanos >= dueNanos()) {
       propose(waiting.removeFirst(), nowNanos);
     }
-    return inFlight.isEmpty()
-        ? Math.min(dueNanos(), lastProposedNanos + IDLE_ENTRY_NANOS)
-        : dueNanos();
+    return inFlight.isEmpty() ? Math.min(dueNanos(), idleEntryNanos) : dueNanos();
   }
 
   void replayed(long sequence) {
@@ -243,6 +244,8 @@ final class Proposals implements ProgressLog, MarkLog {
         .setWallMoreUs(Math.floorMod(wallMicros, 1_000));
     batch.proposedNanos = nowNanos;
     lastProposedNanos = nowNanos;
+    // On one beat, the entries of all idle shards share a packet and a sync.
+    idleEntryNanos = nowNanos + (gap.cheap() ? Beat.IDLE.nanosAfter(wallMicros) : IDLE_ENTRY_NANOS);
     inFlight.add(batch);
     LogEntry entry = Formats.stamp(batch.entry);
     checkState(mayLog(entry.getFormat()), "Not every replica reads format %s", entry.getFormat());

@@ -1,5 +1,7 @@
 package io.fencepost.core.reign;
 
+import com.google.common.math.LongMath;
+import io.fencepost.core.base.Beat;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.compare.Expectations;
@@ -24,6 +26,7 @@ import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReceiptHorizon;
 import io.fencepost.protocol.Request;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,8 +41,6 @@ import java.util.stream.LongStream;
  * when it ends.
  */
 public final class Reign {
-  private static final long HOUSEKEEPING_MILLIS = 1_000;
-
   /** Receipts are let go in this many steps over the time that they last. */
   private static final int HORIZON_STEPS = 10;
 
@@ -128,10 +129,7 @@ public final class Reign {
               fetchBudget));
     }
     pulse = new Pulse(ports.otherShards()::wallMicros, this::hasWork, this::runCouriers);
-    every(HOUSEKEEPING_MILLIS, context.locks()::dropGone);
-    every(HOUSEKEEPING_MILLIS, patches::dropGoneCopies);
-    every(HOUSEKEEPING_MILLIS, watches::dropGone);
-    every(HOUSEKEEPING_MILLIS, this::moveHorizon);
+    keepHouseSoon();
   }
 
   public long term() {
@@ -333,15 +331,20 @@ public final class Reign {
     previews.waitedFor(preview);
   }
 
-  private void every(long millis, Runnable action) {
+  /** On the beat that wakes an idle shard anyway. */
+  private void keepHouseSoon() {
+    long nanos = Beat.IDLE.nanosAfter(context.ports().otherShards().wallMicros());
     context
         .timers()
-        .after(
-            millis,
-            () -> {
-              action.run();
-              every(millis, action);
-            });
+        .after(LongMath.divide(nanos, 1_000_000, RoundingMode.CEILING), this::keepHouse);
+  }
+
+  private void keepHouse() {
+    context.locks().dropGone();
+    patches.dropGoneCopies();
+    watches.dropGone();
+    moveHorizon();
+    keepHouseSoon();
   }
 
   /** The leader decides when receipts go, so that replay need not consult a setting. */

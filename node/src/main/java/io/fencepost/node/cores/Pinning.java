@@ -21,9 +21,10 @@ import java.util.regex.Pattern;
  * Threads are told by their names, and looked at once a second, since leadership and load move.
  */
 public final class Pinning implements AutoCloseable {
-  /** A node's: leaders, the clients' sockets, the reading of records, and replication. */
+  /** A node's: loops, leaders, the clients' sockets, the reading of records, and replication. */
   public static final Pattern OF_A_NODE =
-      Pattern.compile("leader-|api-|worker-|replication-(in|out)|JRaft-(NodeImpl|LogManage|FSM)");
+      Pattern.compile(
+          "loop-|log-writer|leader-|api-|worker-|replication-(in|out)|JRaft-(NodeImpl|LogManage|FSM)");
 
   /** With less of the shared cores idle than this, the other threads may borrow reserved ones. */
   private static final double LEAST_IDLE_SHARE = 0.1;

@@ -25,6 +25,7 @@ public final class Loops implements AutoCloseable {
   /** Few busy loops cost less than many idle ones, which must be woken for each request. */
   private static final int MOST_LOOPS = 4;
 
+  private static final int MOST_PINNED_LOOPS = 16;
   private static final int THREADS_FOR_WAITS = 2;
 
   /** 2 to the 32, over the golden ratio. */
@@ -54,9 +55,11 @@ public final class Loops implements AutoCloseable {
     loops = IntStream.range(0, count).mapToObj(i -> new Loop(i, io, watchdog, crash)).toList();
   }
 
-  /** How many a node with so many cores should have. */
-  public static int countFor(int cores) {
-    return Integer.getInteger("fencepost.loops", Ints.constrainToRange(cores / 2, 1, MOST_LOOPS));
+  /** How many a node should have. Of the cores that it reserves, the log's writer takes one. */
+  public static int countFor(int cores, int reservedCores) {
+    int count = reservedCores > 0 ? reservedCores - 1 : Math.min(cores / 2, MOST_LOOPS);
+    return Integer.getInteger(
+        "fencepost.loops", Ints.constrainToRange(count, 1, MOST_PINNED_LOOPS));
   }
 
   /** The kind of connection that {@link Loop#netty} can serve. */

@@ -39,7 +39,11 @@ final class ClusterSetup {
       List.of("-Xms96m", "-Xmn64m", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
   // As the launcher has it.
   private static final List<String> SHENANDOAH =
-      List.of("-XX:+UseShenandoahGC", "-XX:+UnlockExperimentalVMOptions", "-XX:-ShenandoahPacing");
+      List.of(
+          "-XX:+UseShenandoahGC",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:-ShenandoahPacing",
+          "-XX:ShenandoahControlIntervalMin=10");
   private static final List<String> INIT_OPTIONS =
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
