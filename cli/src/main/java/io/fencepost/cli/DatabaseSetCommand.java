@@ -124,6 +124,14 @@ final class DatabaseSetCommand implements Callable<Integer> {
         System.err.printf(
             "Its tokens must have moved with it. `fencepost database verify %s` tells.%n", name);
       }
+      if (!after
+          .getJdbc()
+          .getEventsMap()
+          .keySet()
+          .containsAll(before.getJdbc().getEventsMap().keySet())) {
+        System.err.println(
+            "A type of event is gone. Any update that is still queued with one is parked until the type is back.");
+      }
       if (!adoptColumns.isEmpty()) {
         adopt(list, adopted);
       }

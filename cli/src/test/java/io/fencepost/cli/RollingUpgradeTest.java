@@ -76,7 +76,7 @@ class RollingUpgradeTest {
         besideOldNodes.accept("node-2, node-3");
         upgrade("node-2", writers);
         besideOldNodes.accept("node-3");
-        assertEventsAreRefusedWhole(client);
+        assertEventsAndWaitsAreRefused(client);
         assertThat(status().warnings()).anyMatch(it -> it.contains("Upgrade and start node-3,"));
         upgrade("node-3", writers);
         eventually().until(() -> status().format() == Formats.NEWEST);
@@ -118,7 +118,7 @@ class RollingUpgradeTest {
   }
 
   /** By old leaders and new ones, whichever node is asked. */
-  private void assertEventsAreRefusedWhole(Fencepost client) {
+  private void assertEventsAndWaitsAreRefused(Fencepost client) {
     Change charge = Change.put("records", "1").event("records", "charge", "1");
     String patch =
         """
@@ -129,7 +129,10 @@ class RollingUpgradeTest {
       String entity = "charged-" + i;
       assertThatThrownBy(() -> client.update(entity, record -> charge))
           .isInstanceOf(RefusedException.class)
-          .hasMessageContaining("INVALID");
+          .hasMessageMatching("INVALID.*[Uu]pgrade.*");
+      assertThatThrownBy(
+              () -> client.lock(entity, client.options().withLockAfterDelivery("records")))
+          .hasMessageMatching("INVALID.*[Uu]pgrade.*");
       cluster
           .nodes()
           .forEach(

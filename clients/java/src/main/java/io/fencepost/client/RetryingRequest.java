@@ -8,6 +8,7 @@ import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Release;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.wire.RequestForms;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -277,7 +278,7 @@ final class RetryingRequest {
   }
 
   private void refuse(Failure failure) {
-    fail(new RefusedException(failure.getCode(), failure.getDetail()));
+    fail(new RefusedException(failure.getCode(), RequestForms.explained(failure.getDetail())));
   }
 
   private void fail(FencepostException exception) {

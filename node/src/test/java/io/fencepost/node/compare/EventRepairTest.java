@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -131,6 +132,48 @@ class EventRepairTest {
     assertThat(losses(run)).isEmpty();
   }
 
+  @Test
+  void eventsThatDoNotFitOneWriteFollowTheDecisionsState() {
+    Run run = quiet(1);
+    run.eventPadding = 600_000;
+    PaperDatabase database = run.shards.database;
+    database.rows.put(
+        ENTITY, database.row(ENTITY).toBuilder().setToken(run.lapsedToken(ENTITY)).build());
+    List<Long> queued =
+        IntStream.range(0, 5)
+            .mapToObj(n -> update(run, n % 2 == 0 ? json(n) : null, true))
+            .toList();
+
+    decide(run, json(9));
+    reconcile(run, Step.FINISH, ENTITY, Reason.DATABASE_AHEAD);
+    run.drain();
+
+    assertThat(database.history.get(0).getEventsCount()).isEqualTo(2);
+    assertThat(eventsOf(ENTITY, database.history)).isEqualTo(queued);
+    assertThat(database.row(ENTITY).getValue()).isEqualTo(json(9));
+    assertPassedOver(run, 1, queued.get(0), 0);
+  }
+
+  /** A department's {@code delete} may take the rows of all earlier events with it. */
+  @Test
+  void aResyncWritesNoDeletionForAnEntityThatHasHadOnlyEvents() {
+    Run run = quiet(1);
+    PaperDatabase database = run.shards.database;
+    run.update("charged", null, true);
+    run.drain();
+    database.rows.remove("charged");
+    database.history.clear();
+    run.pass(1_000);
+    database.refusesUpdates = true;
+
+    run.sweep(/* restore= */ true);
+
+    assertThat(database.history)
+        .extracting(Write::getKind, Write::getEventsCount)
+        .containsExactly(tuple(Write.Kind.TOKEN_ONLY, 0));
+    assertThat(losses(run)).extracting(Loss::getEntity).containsExactly("charged");
+  }
+
   private static Run quiet(int seed) {
     Run run = new Run(seed);
     run.drain();
@@ -176,7 +219,7 @@ class EventRepairTest {
     return history.stream()
         .filter(write -> write.getEntity().equals(entity))
         .flatMap(write -> write.getEventsList().stream())
-        .map(event -> Long.valueOf(event.getValue().toStringUtf8()))
+        .map(event -> Long.valueOf(event.getValue().toStringUtf8().strip()))
         .toList();
   }
 }

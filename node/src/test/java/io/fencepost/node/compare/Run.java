@@ -43,6 +43,9 @@ final class Run {
   /** Whether most updates carry an event, whose value is their token, and some have no part. */
   boolean withEvents;
 
+  /** White space after each event's value. */
+  int eventPadding;
+
   Run(int seed) {
     random = new Random(seed);
     shards = new PaperShards(random);
@@ -127,7 +130,7 @@ final class Run {
           .addEventsBuilder()
           .setDatabase(DATABASE)
           .setType("charge")
-          .setValue(ByteString.copyFromUtf8(Long.toString(token)));
+          .setValue(ByteString.copyFromUtf8(token + " ".repeat(eventPadding)));
     }
     shards.send(
         request(entity).setCommit(Commit.newBuilder().setToken(token).addUpdates(update)),

@@ -37,6 +37,13 @@ public final class RequestForms {
     };
   }
 
+  /** A refusal's detail, with advice if it is how an earlier version refuses those operations. */
+  public static String explained(String detail) {
+    return detail.equals("The request names no operation that this node knows.")
+        ? detail + " Events and waiting for delivery need a later version. Upgrade every node."
+        : detail;
+  }
+
   private static boolean needsV2(RequestOrBuilder plain) {
     for (Update update : plain.getCommit().getUpdatesList()) {
       if (update.getEventsCount() > 0) {

@@ -217,7 +217,9 @@ public final class JdbcTarget implements StampedTarget {
           strategy.fence().requireAllRowsShown(connection);
           return strategy.hasUnfencedRows(connection, /* hasFence= */ false)
               || (tables.hasFence(connection)
-                  && !strategy.fence().page(connection, "", 1, false).isEmpty());
+                  && !strategy.fence().page(connection, "", 1, false).isEmpty())
+              || (strategy.givenUpTokens().isPresent()
+                  && strategy.givenUpTokens().get().mayShowRows(connection));
         });
   }
 

@@ -137,7 +137,7 @@ public final class StoreClient implements StampedTarget {
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
-                    Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+                    isUnimplemented(failure)
                         ? Status.UNIMPLEMENTED
                             .withDescription(
                                 "The store at %s takes no events. Its updates are kept until you upgrade it."
@@ -171,7 +171,7 @@ public final class StoreClient implements StampedTarget {
             (store, answer) -> store.stamp(StampRequest.getDefaultInstance(), answer))
         .exceptionallyCompose(
             failure ->
-                Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+                isUnimplemented(failure)
                     ? CompletableFuture.completedFuture(
                         FenceState.newBuilder().setStamp(stamp.orElseThrow()).build())
                     : CompletableFuture.failedFuture(failure));
@@ -213,7 +213,7 @@ public final class StoreClient implements StampedTarget {
         .thenApply(ShardMarks::getMarksList)
         .exceptionallyCompose(
             failure ->
-                Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+                isUnimplemented(failure)
                     ? CompletableFuture.completedFuture(
                         request.getChangesList().stream().map(MarkChange::getNext).toList())
                     : CompletableFuture.failedFuture(failure));
@@ -232,17 +232,29 @@ public final class StoreClient implements StampedTarget {
   /** A store has no rights, mapping or settings that could be wrong. */
   @Override
   public CompletableFuture<List<Finding>> check() {
-    return apply(List.of())
+    Finding answers = Findings.good("connection", "The store at " + address + " answers.");
+    Finding old =
+        Findings.warning(
+            "events", "The store takes no events, and would be down from its first. Upgrade it.");
+    return applyWithEvents(WriteBatch.getDefaultInstance())
         .handle(
-            (answers, failure) ->
+            (none, failure) ->
+                failure != null && isUnimplemented(failure)
+                    ? List.of(answers, old)
+                    : List.of(answers))
+        .thenCombine(apply(List.of()), (findings, none) -> findings)
+        .exceptionally(
+            failure ->
                 List.of(
-                    failure == null
-                        ? Findings.good("connection", "The store at " + address + " answers.")
-                        : Findings.problem(
-                            "connection",
-                            "The store at "
-                                + address
-                                + " does not answer. Start it, or correct its address.")));
+                    Findings.problem(
+                        "connection",
+                        "The store at "
+                            + address
+                            + " does not answer. Start it, or correct its address.")));
+  }
+
+  private static boolean isUnimplemented(Throwable failure) {
+    return Status.Code.UNIMPLEMENTED == Status.fromThrowable(failure).getCode();
   }
 
   /** An entity that was never written has token 0. */

@@ -145,6 +145,17 @@ class EventStatementsTest extends OnEachServer {
   }
 
   @Test
+  void aReadyMadeTableThatHasHadOnlyEventsDoesNotPassForNew() {
+    Target target = connect(Way.READY_MADE.options);
+    assertThat(target.holdsAnything().join()).isFalse();
+
+    offer(target, onlyEvents("a", 1, 0, charge(1)));
+
+    assertThat(target.holdsAnything().join()).isTrue();
+    assertThat(target.page("", 10, true).join()).extracting(HeldRow::getToken).containsExactly(1L);
+  }
+
+  @Test
   void eventsPassARowThatSomeoneElseChangedButDoNotHideTheChange() {
     Target target = connect(Way.COLUMNS.options);
     offer(target, withPart("a", 1, 0, "10"));

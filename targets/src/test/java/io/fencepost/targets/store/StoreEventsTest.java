@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AnswerBatch;
 import io.fencepost.protocol.AppliedWrite;
+import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.RunningHash;
 import io.fencepost.protocol.StoreGrpc;
@@ -83,6 +84,9 @@ class StoreEventsTest {
       assertThatThrownBy(() -> client.apply(List.of(WITH_PART)).join())
           .rootCause()
           .hasMessageContaining("takes no events");
+      assertThat(client.check().join())
+          .extracting(Finding::getLevel)
+          .containsExactly(Finding.Level.GOOD, Finding.Level.WARNING);
     } finally {
       server.shutdownNow();
     }
