@@ -229,11 +229,10 @@ public final class Health implements AutoCloseable {
     Set<String> witnesses = witnesses();
     Map<String, NodeHealth> heard = new HashMap<>(peers);
     heard.put(self, next.build());
+    Verdicts verdicts = new Verdicts(self, heard, witnesses);
     replicas.forEach(
         (part, replica) -> {
-          part.judge(
-              new Voters(part.group, replica.voters(), self, heard, witnesses),
-              replica.lacksRoomForCopy());
+          part.judge(verdicts, replica.voters(), replica.lacksRoomForCopy());
           if (part.standsAside()) {
             next.addAside(part.group);
           } else if (replica.isBehind()) {

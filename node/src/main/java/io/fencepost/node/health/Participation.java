@@ -64,16 +64,16 @@ public final class Participation {
     return ailment;
   }
 
-  void judge(Voters voters, boolean lacksRoomForCopy) {
-    Ailment found = voters.reasonToStandAside(ailment);
-    judgedUnreachable =
-        voters.isUnreachableAlone(ailment == Ailment.UNREACHABLE) ? judgedUnreachable + 1 : 0;
+  void judge(Verdicts verdicts, List<String> voters, boolean lacksRoomForCopy) {
+    Verdicts.Verdict verdict = verdicts.on(group, voters, ailment);
+    Ailment found = verdict.ailment();
+    judgedUnreachable = verdict.unreachable() ? judgedUnreachable + 1 : 0;
     if (found == Ailment.NONE && judgedUnreachable >= UNREACHABLE_JUDGEMENTS) {
       found = Ailment.UNREACHABLE;
     }
     ailment = found == Ailment.NONE && lacksRoomForCopy ? Ailment.NO_ROOM_FOR_COPY : found;
-    needed = voters.needSelf();
-    lackingRoom = voters.lackingRoom();
-    backlogBudgetBytes = voters.backlogBudgetBytes();
+    needed = verdict.needed();
+    lackingRoom = verdict.lackingRoom();
+    backlogBudgetBytes = verdict.backlogBudgetBytes();
   }
 }

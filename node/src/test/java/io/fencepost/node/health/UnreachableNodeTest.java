@@ -66,8 +66,7 @@ class UnreachableNodeTest {
 
   private void judge(Map<String, NodeHealth> heard) {
     replica.judge(
-        new Voters(GROUP, List.of("a", "b", "c"), "a", heard, Set.of()),
-        /* lacksRoomForCopy= */ false);
+        new Verdicts("a", heard, Set.of()), List.of("a", "b", "c"), /* lacksRoomForCopy= */ false);
   }
 
   private static NodeHealth reaching(String... nodes) {
