@@ -191,6 +191,7 @@ final class BenchCommand implements Callable<Integer> {
     if (machines.leader != null && peer == null) {
       return Bench.join(machines.leader, place) ? ExitCode.OK : ExitCode.SOFTWARE;
     }
+    checkFits(workload());
     Report report = peer == null ? runOnNodes(place) : runOnPeer(Peer.named(peer), place);
     command.commandLine().getOut().println(ReportTable.of(report));
     if (reportFile != null) {
@@ -206,6 +207,7 @@ final class BenchCommand implements Callable<Integer> {
   private Report runOnNodes(Bench.Place place) throws IOException, InterruptedException {
     ClusterSpec.Builder nodes =
         ClusterSpec.builder()
+            .nodes(workload().nodes())
             .secure(secure)
             .nodeHeapMegabytes(heapMegabytes())
             // As a node started by the launcher does; tests and the demo prefer a quick start.
@@ -213,7 +215,9 @@ final class BenchCommand implements Callable<Integer> {
             .addNodeOptions(nodeOptions);
     Workload workload = workload();
     Optional<LocalNodes.Cores> cores =
-        noPinning ? Optional.empty() : BenchCores.suiting(workload.scaled(scale));
+        noPinning || workload.nodes() != Workload.USUAL_NODES
+            ? Optional.empty()
+            : BenchCores.suiting(workload.scaled(scale));
     Subject subject = machines.givenNodes().orElse(new LocalNodes(nodes, cores));
     return new Bench(workload, scale, findRate ? holdSeconds : 0, firstRate, subject).run(place);
   }
@@ -255,6 +259,20 @@ final class BenchCommand implements Callable<Integer> {
             || !Files.isWritable(reportFile.toAbsolutePath().resolveSibling(".")))) {
       throw misuse(
           "cannot write the report to " + reportFile + "; name a file in an existing folder");
+    }
+  }
+
+  private void checkFits(Workload workload) {
+    if (workload.shapesItsCluster() && (peer != null || machines.givenNodes().isPresent())) {
+      throw misuse(
+          "nodes, round_trip_ms and write are for a cluster that bench starts on this machine");
+    }
+    if (peer != null && workload.traffic().stream().anyMatch(it -> it.events().max() > 0)) {
+      throw misuse("a peer takes no events");
+    }
+    if (findRate
+        && workload.databases().stream().anyMatch(it -> it.writing() == Workload.Writing.COLUMNS)) {
+      throw misuse("--find-rate cannot measure the lag of a mapped table");
     }
   }
 

@@ -60,6 +60,38 @@ class RealDatabaseRunsTest {
   }
 
   @Test
+  void benchJudgesEveryWayOfWritingAndEventsAtADistance() throws Exception {
+    Path file = folder.resolve("report.json");
+    String workload =
+        """
+        {"name": "far", "seed": 1, "entities": 50, "clients": 3, "warmup": 1, "duration": 2,
+         "round_trip_ms": {"nodes": 20, "clients": 30.5, "databases": 4},
+         "databases": [{"name": "a", "kind": "postgres", "write": "columns"},
+                       {"name": "b", "kind": "postgres", "write": "statement"},
+                       {"name": "c", "kind": "mariadb", "write": "columns"},
+                       {"name": "d", "kind": "mariadb", "write": "statement"}, {"name": "e"}],
+         "traffic": [{"name": "updates", "op": "update", "rate": 30, "keys": {"zipf": 0.7},
+                      "touches": [3, 5], "bytes": [10, 50], "events": [0, 2]},
+                     {"name": "patches", "op": "patch", "rate": 10, "keys": {"zipf": 0.7},
+                      "touches": [3, 5], "bytes": [10, 50], "events": [1, 2]}]}
+        """;
+
+    CommandRun.of(
+            "bench",
+            Files.writeString(folder.resolve("far.json"), workload),
+            SMALL_HEAP,
+            "--dir",
+            folder,
+            "--report",
+            file)
+        .assertSucceeded();
+
+    JsonNode report = new ObjectMapper().readTree(file.toFile());
+    assertThat(report.at("/verdict/checked_updates").asInt()).isPositive();
+    assertThat(report.at("/streams/patches/p50_ms").asDouble()).isGreaterThan(50);
+  }
+
+  @Test
   void aLoadMachineHostsThemForGivenNodes() throws Exception {
     try (PortBlock ports = PortBlock.claim(0)) {
       String address = "127.0.0.1:" + ports.base();

@@ -7,6 +7,7 @@ import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fencepost.harness.cluster.Polling;
+import io.fencepost.harness.workload.Workload.Writing;
 import io.fencepost.protocol.AppliedWrite;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.RunningHash;
@@ -23,14 +24,15 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * A real database's history: a table to which a trigger adds every change to {@code
- * fencepost_parts}, in the change's own transaction. It is read in plain SQL, so that the verdict
- * owes nothing to the code that it judges.
+ * A real database's history: a table to which a trigger adds every change to the rows, in the
+ * change's own transaction. It is read in plain SQL, so that the verdict owes nothing to the code
+ * that it judges.
  */
 public final class AuditTable implements Ledger {
   /** Entities whose keys begin so are left out of the history. Whoever writes them checks them. */
@@ -59,6 +61,22 @@ public final class AuditTable implements Ledger {
     }
     String script = isPostgres(url) ? "audit-postgres.sql" : "audit-mariadb.sql";
     runScript(url, Resources.getResource(AuditTable.class, script));
+  }
+
+  /** Makes a department's own table with its history, before any cluster has the database. */
+  public static void installOwn(String url, Writing writing) {
+    String script =
+        "%s-%s.sql".formatted(nameOf(writing), isPostgres(url) ? "postgres" : "mariadb");
+    runScript(url, Resources.getResource(AuditTable.class, script));
+  }
+
+  /** The options that have a database write what {@link #installOwn} has made. */
+  public static URL optionsFor(Writing writing) {
+    return Resources.getResource(AuditTable.class, nameOf(writing) + ".json");
+  }
+
+  private static String nameOf(Writing writing) {
+    return writing.name().toLowerCase(Locale.ROOT);
   }
 
   /** Its statements have an empty line between them. */
@@ -106,7 +124,7 @@ public final class AuditTable implements Ledger {
   @Override
   public void scan(Consumer<StoredEntity> visitor) {
     query(
-        "SELECT entity, token, value FROM fencepost_parts WHERE " + IS_OF_WORKLOAD,
+        "SELECT entity, token, value FROM fencepost_audited_rows WHERE " + IS_OF_WORKLOAD,
         row ->
             visitor.accept(
                 StoredEntity.newBuilder()

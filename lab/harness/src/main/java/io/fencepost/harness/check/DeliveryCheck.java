@@ -3,11 +3,14 @@ package io.fencepost.harness.check;
 import io.fencepost.harness.check.Operation.Outcome;
 import io.fencepost.harness.check.StoreContents.Applied;
 import io.fencepost.harness.check.StoreContents.Held;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares one entity's writes with what the databases applied. A write is recognised by its bytes,
@@ -19,6 +22,7 @@ final class DeliveryCheck {
   private final Findings findings;
   private final Long2ObjectMap<Write> writesByPart = new Long2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Held> expected = new Int2ObjectArrayMap<>();
+  private final Int2LongMap lastTokenTold = new Int2LongArrayMap();
 
   DeliveryCheck(int entity, List<String> databases, Findings findings) {
     this.entity = entity;
@@ -29,32 +33,47 @@ final class DeliveryCheck {
   void run(List<Write> writes, List<Applied> applied, List<Held> held) {
     for (Write write : writes) {
       for (int i = 0; i < write.targets.length; i++) {
-        writesByPart.put(RecordDigest.term(write.targets[i], write.valueHashes[i]), write);
+        writesByPart.put(RecordDigest.term(write.targets[i], write.sentHashes[i]), write);
       }
     }
     for (Applied entry : applied) {
-      checkOrder(entry);
-      match(entry);
+      Write write = writesByPart.get(RecordDigest.term(entry.database(), entry.sentHash()));
+      checkOrder(entry, write);
+      match(entry, write);
     }
     writes.forEach(this::checkOutcome);
     checkHeld(held);
   }
 
-  private void checkOrder(Applied entry) {
+  private void checkOrder(Applied entry, @Nullable Write write) {
     Held before = expected.getOrDefault(entry.database(), Held.nothing(entry.database()));
-    if (entry.token() <= before.token() || entry.previous() != before.token()) {
+    if (entry.token() == Ledger.NO_TOKEN) {
+      checkOrderAsTold(entry, write);
+    } else if (entry.token() <= before.token() || entry.previous() != before.token()) {
       report(
           Rule.OUT_OF_ORDER,
           entry.database(),
           "held token " + before.token() + " and applied",
           entry);
     }
-    expected.put(entry.database(), before.after(entry));
+    expected.put(
+        entry.database(),
+        before.after(
+            entry,
+            write == null ? entry.sentHash() : write.valueHashes[write.indexOf(entry.database())]));
   }
 
-  private void match(Applied entry) {
+  private void checkOrderAsTold(Applied entry, @Nullable Write write) {
+    if (write != null && write.token != 0) {
+      long before = lastTokenTold.put(entry.database(), write.token);
+      if (write.token <= before) {
+        report(Rule.OUT_OF_ORDER, entry.database(), "held token " + before + " and applied", write);
+      }
+    }
+  }
+
+  private void match(Applied entry, @Nullable Write write) {
     int database = entry.database();
-    Write write = writesByPart.get(RecordDigest.term(database, entry.valueHash()));
     if (write == null) {
       report(Rule.NEVER_SENT, database, "applied bytes that nobody sent it", entry);
       return;
@@ -66,6 +85,9 @@ final class DeliveryCheck {
     }
     write.appliedMicros[target] = entry.appliedMicros();
     entry.recordAcknowledged(write.acknowledgedMicros());
+    if (entry.token() == Ledger.NO_TOKEN) {
+      return;
+    }
     if (write.token == 0) {
       write.token = entry.token();
     } else if (write.token != entry.token()) {

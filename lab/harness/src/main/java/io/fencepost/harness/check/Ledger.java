@@ -7,6 +7,9 @@ import java.util.function.Consumer;
 
 /** A database's own account of what it applied and holds. Nothing may be writing to it. */
 public interface Ledger extends AutoCloseable {
+  /** In place of each token of a mapped table, whose triggers see none. */
+  long NO_TOKEN = -1;
+
   /** Takes a stand-in store's address, or the URL of a database that has an {@link AuditTable}. */
   static Ledger at(String address) {
     return DatabaseSpec.isJdbc(address) ? new AuditTable(address) : new QuietStore(address);

@@ -71,7 +71,8 @@ public final class StoreContents {
       return chunk.getLong(offset + PREVIOUS);
     }
 
-    long valueHash() {
+    /** Of its part and its events together. */
+    long sentHash() {
       return chunk.getLong(offset + VALUE_HASH);
     }
 
@@ -99,9 +100,9 @@ public final class StoreContents {
       return count == NO_SUMS ? token == sum.token && valueHash == sum.valueHash : equals(sum);
     }
 
-    Held after(Applied write) {
-      long nextHash = RunningHash.next(runningHash, write.token(), write.valueHash());
-      return new Held(database, write.token(), write.valueHash(), count + 1, nextHash);
+    Held after(Applied write, long partHash) {
+      long nextHash = RunningHash.next(runningHash, write.token(), write.sentHash());
+      return new Held(database, write.token(), partHash, count + 1, nextHash);
     }
   }
 
@@ -166,7 +167,13 @@ public final class StoreContents {
   private void add(int database, AppliedWrite write, long appliedMicros) {
     int entity = entityOf(write.getEntity());
     if (entity >= 0) {
-      int row = add(applied, entity, database, write.getToken(), write.getValueHash());
+      int row =
+          add(
+              applied,
+              entity,
+              database,
+              write.getToken(),
+              write.getValueHash() + write.getEventsHash());
       applied
           .chunk(row)
           .putLong(applied.offset(row) + Applied.PREVIOUS, write.getPrevious())

@@ -11,6 +11,9 @@ final class Write {
   final int[] targets;
   final long[] valueHashes;
 
+  /** For each target, of its part and its events together. */
+  final long[] sentHashes;
+
   /** For each target, or 0 if it is not there. */
   final long[] appliedMicros;
 
@@ -22,11 +25,19 @@ final class Write {
     this.token = operation.token();
     this.targets = draws.targets(operation.id(), operation.entity());
     this.valueHashes = new long[targets.length];
+    this.sentHashes = new long[targets.length];
     this.appliedMicros = new long[targets.length];
     for (int i = 0; i < targets.length; i++) {
       byte[] part =
           draws.part(operation.id(), operation.run(), operation.versionShown(), targets[i]);
       valueHashes[i] = RunningHash.ofValue(UnsafeByteOperations.unsafeWrap(part));
+      long eventsHash = 0;
+      for (byte[] event : draws.events(operation.id(), operation.run(), targets, targets[i])) {
+        eventsHash =
+            RunningHash.withEvent(
+                eventsHash, Draws.EVENT_TYPE, UnsafeByteOperations.unsafeWrap(event));
+      }
+      sentHashes[i] = valueHashes[i] + eventsHash;
     }
   }
 

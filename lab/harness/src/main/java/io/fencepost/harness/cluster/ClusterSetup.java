@@ -182,6 +182,10 @@ final class ClusterSetup {
                 stores.stream().map(store -> store.name() + "=" + addressOf(store)),
                 spec.givenDatabases().stream().map(GivenDatabase::toString))
             .collect(Collectors.joining(",", "--databases=", "")));
+    for (Map.Entry<String, ClusterSpec.OwnTables> own : spec.ownTables().entrySet()) {
+      Files.write(folder.config(own.getKey()), Resources.toByteArray(own.getValue().options()));
+      command.add("--options=" + own.getKey() + "=" + folder.config(own.getKey()));
+    }
     for (GivenDatabase given : spec.givenDatabases()) {
       command.addAll(given.savePassword(folder));
     }

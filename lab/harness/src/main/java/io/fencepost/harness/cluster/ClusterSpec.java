@@ -1,12 +1,14 @@
 package io.fencepost.harness.cluster;
 
 import io.fencepost.testbed.DatabaseServer;
+import java.net.URL;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -16,6 +18,7 @@ import java.util.regex.Pattern;
  * @param shards 0 leaves the number to {@code fencepost init}
  * @param databases those that the cluster starts
  * @param realServers which of those are not stand-in stores
+ * @param ownTables which of those servers do not use the ready-made table
  * @param givenDatabases those that run already
  * @param basePort 0 picks a free block of ports
  * @param nodeOptions further options for each node's JVM
@@ -31,6 +34,7 @@ public record ClusterSpec(
     int shards,
     List<String> databases,
     Map<String, DatabaseServer.Kind> realServers,
+    Map<String, OwnTables> ownTables,
     int serverMemoryMegabytes,
     List<GivenDatabase> givenDatabases,
     int basePort,
@@ -54,6 +58,12 @@ public record ClusterSpec(
   /** Names that the cluster's folder has another use for. */
   private static final Pattern RESERVED_NAME = Pattern.compile("config|logs|init|node-\\d+");
 
+  /**
+   * @param create is given the server's URL, before the cluster is founded
+   * @param options as {@code init} takes them
+   */
+  public record OwnTables(Consumer<String> create, URL options) {}
+
   /** What the stand-in stores remember of each write. */
   public enum History {
     OFF,
@@ -76,6 +86,7 @@ public record ClusterSpec(
     require(!secure || !names.contains("tls"), "a secure cluster needs the name tls itself");
     checkNames(names);
     realServers = Map.copyOf(realServers);
+    ownTables = Map.copyOf(ownTables);
     givenDatabases = List.copyOf(givenDatabases);
     databases = List.copyOf(databases);
     nodeOptions = List.copyOf(nodeOptions);
@@ -112,6 +123,7 @@ public record ClusterSpec(
     private int shards;
     private List<String> databases = DEFAULT_DATABASES;
     private final Map<String, DatabaseServer.Kind> realServers = new LinkedHashMap<>();
+    private final Map<String, OwnTables> ownTables = new LinkedHashMap<>();
     private int serverMemoryMegabytes = 64;
     private List<GivenDatabase> givenDatabases = List.of();
     private int basePort;
@@ -160,6 +172,11 @@ public record ClusterSpec(
     /** Has a private server of that kind take the place of the named database's store. */
     public Builder realServer(String name, DatabaseServer.Kind kind) {
       realServers.put(name, kind);
+      return this;
+    }
+
+    public Builder ownTables(String name, OwnTables tables) {
+      ownTables.put(name, tables);
       return this;
     }
 
@@ -219,6 +236,7 @@ public record ClusterSpec(
           shards,
           databases,
           realServers,
+          ownTables,
           serverMemoryMegabytes,
           givenDatabases,
           basePort,

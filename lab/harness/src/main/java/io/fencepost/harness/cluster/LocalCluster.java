@@ -73,7 +73,10 @@ public final class LocalCluster implements AutoCloseable {
       new ClusterSetup(folder, spec, ports).write();
       LocalCluster cluster = new LocalCluster(folder, spec.environment(), spec.detached(), ports);
       cluster.servers.install(spec, folder.read());
-      cluster.up();
+      cluster.up(
+          () ->
+              spec.ownTables()
+                  .forEach((name, own) -> own.create().accept(cluster.addressOf(name))));
       return cluster;
     } catch (RuntimeException e) {
       ports.close();
@@ -174,6 +177,10 @@ public final class LocalCluster implements AutoCloseable {
    * it kills what it started.
    */
   public void up() {
+    up(() -> {});
+  }
+
+  private void up(Runnable beforeFounding) {
     List<ClusterProcess> missing = select(process -> !Processes.isAlive(process));
     try {
       missing.forEach(process -> launch(process.name()));
@@ -183,6 +190,7 @@ public final class LocalCluster implements AutoCloseable {
       for (ClusterProcess process : select(process -> !paused.contains(process.name()))) {
         awaitUp(process, folder.read());
       }
+      beforeFounding.run();
       foundIfNew();
       awaitReady();
       awaitCaughtUp();

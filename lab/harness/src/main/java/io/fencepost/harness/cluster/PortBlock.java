@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * away also while a node is down, and the claim ends with its owner, however that ends.
  */
 public final class PortBlock implements AutoCloseable {
-  static final int MOST_NODES = 49;
+  public static final int MOST_NODES = 49;
   static final int MOST_DATABASES = 100;
 
   static final String HOST = "127.0.0.1";

@@ -21,6 +21,7 @@ import io.fencepost.harness.traffic.Traffic;
 import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Workload;
+import io.fencepost.harness.workload.Workload.Writing;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -73,16 +74,25 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
 
   /** The faults are done in the first round. */
   public LocalCluster start(ClusterSpec.Builder spec, Workload workload) {
-    FaultInjector rigging = new FaultInjector(folder, workload.faults());
+    FaultInjector rigging = new FaultInjector(folder, workload.faults(), workload.roundTrips());
     injector = rigging;
     spec.basePort(setup.port()).history(ClusterSpec.History.BRIEF);
     workload.realDatabases().forEach(spec::realServer);
+    for (Workload.Database database : workload.databases()) {
+      Writing writing = database.writing();
+      if (writing != Writing.PARTS) {
+        spec.ownTables(
+            database.name(),
+            new ClusterSpec.OwnTables(
+                url -> AuditTable.installOwn(url, writing), AuditTable.optionsFor(writing)));
+      }
+    }
     spec.serverMemoryMegabytes(serverMemoryMegabytes(workload));
     LocalCluster started =
         LocalCluster.start(folder, spec.environment(rigging::environment).build());
     cluster = started;
-    for (ClusterProcess database : started.databases()) {
-      if (started.isRealServer(database.name())) {
+    for (Workload.Database database : workload.databases()) {
+      if (database.writing() == Writing.PARTS && started.isRealServer(database.name())) {
         AuditTable.install(started.addressOf(database.name()));
       }
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * caller, but those nodes can be hit like any other, once they have joined.
  *
  * <pre>{@code
- * try (FaultInjector injector = new FaultInjector(folder, workload.faults())) {
+ * try (FaultInjector injector = new FaultInjector(folder, faults, roundTrips)) {
  *   LocalCluster cluster = ...; // Started with injector::environment as its environment hook.
  *   injector.start(cluster, () -> busiestEntity, endOfWarmUpNanos); // As the warm-up begins.
  *   ...
@@ -44,6 +44,7 @@ public final class FaultInjector implements AutoCloseable {
 
   private final List<Fault> faults;
   private final List<Fault> additions;
+  private final RoundTrips roundTrips;
   private final Set<Fault> onAddedNodes = ConcurrentHashMap.newKeySet();
   private final RiggedCluster rigged;
   private final Map<Integer, InjectedFault> happened = new ConcurrentSkipListMap<>();
@@ -51,10 +52,11 @@ public final class FaultInjector implements AutoCloseable {
   private @Nullable OnCall onCall;
 
   /** Keeps its own files under {@code folder}, which is the cluster's folder. */
-  public FaultInjector(Path folder, List<Fault> faults) {
+  public FaultInjector(Path folder, List<Fault> faults, RoundTrips roundTrips) {
+    this.roundTrips = roundTrips;
     this.faults = faults.stream().filter(fault -> !fault.addsNode()).toList();
     this.additions = faults.stream().filter(Fault::addsNode).toList();
-    this.rigged = new RiggedCluster(folder, this::riggingOf, name -> 100);
+    this.rigged = new RiggedCluster(folder, this::riggingOf, name -> 100, roundTrips);
   }
 
   /** What to add to the environment of the named node or store. Empty if no fault needs it. */
@@ -120,6 +122,9 @@ public final class FaultInjector implements AutoCloseable {
 
   private Set<Rigging> riggingOf(ClusterProcess process) {
     Set<Rigging> rigging = EnumSet.noneOf(Rigging.class);
+    if (process.isNode() && !roundTrips.equals(RoundTrips.NONE)) {
+      rigging.add(roundTrips.clientsMillis() > 0 ? Rigging.DELAYS : Rigging.PARTITIONS);
+    }
     for (Fault fault : faults) {
       String named = namedBy(fault);
       boolean mayBeHit = named == null ? process.isNode() : named.equals(process.name());

@@ -26,7 +26,7 @@ public final class Network implements AutoCloseable {
 
   private record Detour(ControlFile control, Direction direction, int port, int relayPort) {}
 
-  private record Way(AtomicInteger cuts, AtomicLong delay) implements Pump.Way {
+  private record Way(AtomicInteger cuts, AtomicLong delay, long distanceNanos) implements Pump.Way {
     @Override
     public boolean isCut() {
       return cuts.get() > 0;
@@ -34,7 +34,7 @@ public final class Network implements AutoCloseable {
 
     @Override
     public long delayNanos() {
-      return delay.get();
+      return distanceNanos + delay.get();
     }
   }
 
@@ -90,13 +90,14 @@ public final class Network implements AutoCloseable {
   }
 
   /** Leads the connections that {@code caller} opens to {@code callee} through relays. */
-  synchronized void relay(String caller, ControlFile control, ClusterProcess callee) {
+  synchronized void relay(
+      String caller, ControlFile control, ClusterProcess callee, long oneWayNanos) {
     Direction there = new Direction(caller, callee.name());
     if (detours.stream().anyMatch(detour -> detour.direction.equals(there))) {
       return;
     }
-    Way out = new Way(cutsOf(there), delayOf(caller));
-    Way back = new Way(cutsOf(new Direction(callee.name(), caller)), delayOf(caller));
+    Way out = new Way(cutsOf(there), delayOf(caller), oneWayNanos);
+    Way back = new Way(cutsOf(new Direction(callee.name(), caller)), delayOf(caller), oneWayNanos);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     for (InetSocketAddress address : addressesOf(callee)) {
       var relay = (InetSocketAddress) relays.open(anyPort, address, out, back).localAddress();
@@ -105,11 +106,11 @@ public final class Network implements AutoCloseable {
     route();
   }
 
-  List<Front> frontsFor(ClusterProcess process) {
-    Way way = new Way(new AtomicInteger(), delayOf(process.name()));
+  List<Front> frontsFor(ClusterProcess process, long toApiNanos) {
     List<Front> fronts = new ArrayList<>();
     for (InetSocketAddress address : addressesOf(process)) {
       boolean api = process.isNode() && fronts.isEmpty();
+      Way way = new Way(new AtomicInteger(), delayOf(process.name()), api ? toApiNanos : 0);
       fronts.add(new Front(relays, address, way, api ? answerWays(way) : () -> way));
     }
     return fronts;

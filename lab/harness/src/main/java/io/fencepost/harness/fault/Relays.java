@@ -9,6 +9,10 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -21,9 +25,12 @@ import java.util.function.Supplier;
 final class Relays implements AutoCloseable {
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
+  /** Only epoll can wait for a fraction of a millisecond. */
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
-          THREADS, new DefaultThreadFactory("relay", true), NioIoHandler.newFactory());
+          THREADS,
+          new DefaultThreadFactory("relay", true),
+          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
   /** Returns the listener. Closing it leaves the connections alone. */
   Channel open(InetSocketAddress listen, InetSocketAddress server, Pump.Way there, Pump.Way back) {
@@ -35,7 +42,8 @@ final class Relays implements AutoCloseable {
       InetSocketAddress listen, InetSocketAddress server, Pump.Way there, Supplier<Pump.Way> back) {
     return new ServerBootstrap()
         .group(loops)
-        .channel(NioServerSocketChannel.class)
+        .channel(
+            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .childOption(ChannelOption.AUTO_READ, false)
         .childHandler(
@@ -54,7 +62,7 @@ final class Relays implements AutoCloseable {
     ChannelFuture connecting =
         new Bootstrap()
             .group(caller.eventLoop())
-            .channel(NioSocketChannel.class)
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(to);
     Channel server = connecting.channel();

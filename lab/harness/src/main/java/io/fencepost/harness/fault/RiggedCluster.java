@@ -27,6 +27,7 @@ public final class RiggedCluster implements AutoCloseable {
   private final Path clusterFolder;
   private final Function<ClusterProcess, Set<Rigging>> rigging;
   private final ToIntFunction<String> clockSpeedPercent;
+  private final RoundTrips roundTrips;
   private final Map<String, Machine> machines = new ConcurrentHashMap<>();
   private final Map<String, Map<String, String>> environments = new ConcurrentHashMap<>();
   private final Map<String, ControlFile> relayedNodes = new HashMap<>();
@@ -40,6 +41,16 @@ public final class RiggedCluster implements AutoCloseable {
       Path clusterFolder,
       Function<ClusterProcess, Set<Rigging>> rigging,
       ToIntFunction<String> clockSpeedPercent) {
+    this(clusterFolder, rigging, clockSpeedPercent, RoundTrips.NONE);
+  }
+
+  /** The round trips hold only for nodes whose rigging has the relays for them. */
+  RiggedCluster(
+      Path clusterFolder,
+      Function<ClusterProcess, Set<Rigging>> rigging,
+      ToIntFunction<String> clockSpeedPercent,
+      RoundTrips roundTrips) {
+    this.roundTrips = roundTrips;
     this.clusterFolder = clusterFolder.toAbsolutePath();
     this.rigging = rigging;
     this.clockSpeedPercent = clockSpeedPercent;
@@ -127,17 +138,31 @@ public final class RiggedCluster implements AutoCloseable {
     boolean delays = wanted.contains(Rigging.DELAYS);
     if (process.isNode()) {
       // It may have been added since they were rigged.
-      relayedNodes.forEach((caller, itsControl) -> network().relay(caller, itsControl, process));
+      relayedNodes.forEach((caller, itsControl) -> relay(caller, itsControl, process));
     }
     if (process.isNode() && (delays || wanted.contains(Rigging.PARTITIONS))) {
       relayedNodes.put(process.name(), control);
       List<ClusterProcess> callees = new ArrayList<>(layout.nodes());
       callees.removeIf(node -> node.name().equals(process.name()));
-      callees.addAll(delays ? layout.databases() : List.of());
-      callees.forEach(callee -> network().relay(process.name(), control, callee));
+      callees.addAll(delays || roundTrips.databasesMillis() > 0 ? layout.databases() : List.of());
+      callees.forEach(callee -> relay(process.name(), control, callee));
     }
     control.set(Dial.LISTEN_ASIDE, delays ? 1 : 0);
-    return delays ? network().frontsFor(process) : List.of();
+    return delays
+        ? network().frontsFor(process, RoundTrips.oneWayNanos(roundTrips.clientsMillis()))
+        : List.of();
+  }
+
+  private void relay(String caller, ControlFile control, ClusterProcess callee) {
+    double millis = roundTrips.databasesMillis();
+    if (callee.isNode()) {
+      millis = zoneOf(caller) == zoneOf(callee.name()) ? 0 : roundTrips.nodesMillis();
+    }
+    network().relay(caller, control, callee, RoundTrips.oneWayNanos(millis));
+  }
+
+  private static int zoneOf(String node) {
+    return Roster.POSSIBLE_NAMES.indexOf(node) % RoundTrips.ZONES;
   }
 
   /** Ends the relays, so close it only when the cluster has nothing more to do. */

@@ -70,11 +70,17 @@ final class Caller {
 
   void patch(Fencepost client, Options options) {
     Patch patch = Patch.create();
-    for (int database : shared.draws().targets(call.id(), call.entity())) {
+    int[] targets = shared.draws().targets(call.id(), call.entity());
+    for (int database : targets) {
       byte[] part = shared.draws().part(call.id(), 0, 0, database);
       patch =
           patch.operations(
               shared.databases().get(database), Bytes.concat(REPLACE_START, part, REPLACE_END));
+      for (byte[] event : shared.draws().events(call.id(), 0, targets, database)) {
+        patch =
+            patch.event(
+                shared.databases().get(database), Draws.EVENT_TYPE, new String(event, US_ASCII));
+      }
     }
     latestRun.recordSent(nowMicros());
     endWith(
@@ -156,9 +162,15 @@ final class Caller {
 
   private Change change(Operation run) {
     Change.Parts change = Change.none();
-    for (int database : shared.draws().targets(call.id(), call.entity())) {
+    int[] targets = shared.draws().targets(call.id(), call.entity());
+    for (int database : targets) {
       byte[] part = shared.draws().part(call.id(), run.run(), run.versionShown(), database);
       change = change.put(shared.databases().get(database), part);
+      for (byte[] event : shared.draws().events(call.id(), run.run(), targets, database)) {
+        change =
+            change.event(
+                shared.databases().get(database), Draws.EVENT_TYPE, new String(event, US_ASCII));
+      }
     }
     return change;
   }

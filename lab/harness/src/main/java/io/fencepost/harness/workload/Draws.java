@@ -3,6 +3,7 @@ package io.fencepost.harness.workload;
 import io.fencepost.harness.workload.TrafficStream.Op;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * Everything that a workload's seed decides about one operation, as pure functions of its id. The
@@ -11,6 +12,8 @@ import java.util.SplittableRandom;
  */
 public final class Draws {
   public static final int HOME_DATABASES = 6;
+
+  public static final String EVENT_TYPE = "noted";
 
   private static final String KEY_PREFIX = "patient/";
 
@@ -120,6 +123,28 @@ public final class Draws {
   public byte[] part(long id, int run, long versionRead, int database) {
     SplittableRandom random = Seeds.PAYLOAD.random(workload.seed(), Seeds.mix(id) + database);
     return Payload.of(id, run, versionRead, shapeOf(id).bytes().drawWhole(random), random);
+  }
+
+  /**
+   * The events that a write gives one database. They all go to the first stand-in among its
+   * targets.
+   */
+  public List<byte[]> events(long id, int run, int[] targets, int database) {
+    TrafficStream shape = shapeOf(id);
+    if (shape.events().max() == 0 || database != firstStandIn(targets)) {
+      return List.of();
+    }
+    SplittableRandom random = Seeds.EVENTS.random(workload.seed(), id);
+    return IntStream.range(0, shape.events().drawWhole(random))
+        .mapToObj(place -> Payload.of(id, run, place, shape.bytes().drawWhole(random), random))
+        .toList();
+  }
+
+  private int firstStandIn(int[] targets) {
+    return IntStream.of(targets)
+        .filter(target -> workload.databases().get(target).kind() == null)
+        .findFirst()
+        .orElse(-1);
   }
 
   public Conduct conduct(long id) {

@@ -16,7 +16,8 @@ enum Seeds {
   PAYLOAD,
   CONDUCT,
   THINK,
-  DECISION;
+  DECISION,
+  EVENTS;
 
   long derive(long seed, long subject) {
     return mix(mix(mix(seed) + ordinal()) + subject);

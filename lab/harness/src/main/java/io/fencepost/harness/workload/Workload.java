@@ -1,6 +1,7 @@
 package io.fencepost.harness.workload;
 
 import io.fencepost.harness.fault.Fault;
+import io.fencepost.harness.fault.RoundTrips;
 import io.fencepost.protocol.TypedJson;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
@@ -19,6 +20,8 @@ public record Workload(
     int entities,
     boolean preload,
     int clients,
+    int nodes,
+    RoundTrips roundTrips,
     List<Database> databases,
     double warmupSeconds,
     double durationSeconds,
@@ -27,7 +30,17 @@ public record Workload(
     Variants variants) {
 
   /** One database, after an entry's {@code count} has been spelled out. A stand-in has no kind. */
-  public record Database(String name, double weight, DatabaseServer.@Nullable Kind kind) {}
+  public record Database(
+      String name, double weight, DatabaseServer.@Nullable Kind kind, Writing writing) {}
+
+  /** How a real database is written. */
+  public enum Writing {
+    PARTS,
+    COLUMNS,
+    STATEMENT
+  }
+
+  public static final int USUAL_NODES = 3;
 
   /** Throws {@link IllegalArgumentException}, naming the key, if the file is not a workload. */
   public static Workload read(Path file) throws IOException {
@@ -53,6 +66,13 @@ public record Workload(
     return kinds;
   }
 
+  /** Whether it says anything about the cluster that only the one who starts that can arrange. */
+  public boolean shapesItsCluster() {
+    return nodes != USUAL_NODES
+        || !roundTrips.equals(RoundTrips.NONE)
+        || databases.stream().anyMatch(it -> it.writing() != Writing.PARTS);
+  }
+
   /** Multiplies rates, entities and clients, but keeps every rank that a stream names. */
   public Workload scaled(double factor) {
     if (!(factor > 0) || entities * factor > WorkloadParser.MAX_ENTITIES) {
@@ -69,6 +89,8 @@ public record Workload(
         (int) Math.max(fewest, Math.round(entities * factor)),
         preload,
         (int) Math.max(1, Math.round(clients * factor)),
+        nodes,
+        roundTrips,
         databases,
         warmupSeconds,
         durationSeconds,
@@ -85,6 +107,8 @@ public record Workload(
         entities,
         preload,
         clients,
+        nodes,
+        roundTrips,
         databases,
         warmup,
         duration,
@@ -110,6 +134,8 @@ public record Workload(
         entities,
         preload,
         clients,
+        nodes,
+        roundTrips,
         databases,
         warmupSeconds,
         durationSeconds,

@@ -1,9 +1,12 @@
 package io.fencepost.harness.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.harness.cluster.PortBlock;
 import io.fencepost.harness.fault.Fault;
+import io.fencepost.harness.fault.RoundTrips;
 import io.fencepost.harness.workload.TrafficStream.Op;
 import io.fencepost.harness.workload.Workload.Database;
+import io.fencepost.harness.workload.Workload.Writing;
 import io.fencepost.protocol.Limits;
 import io.fencepost.testbed.DatabaseServer;
 import java.util.ArrayList;
@@ -15,6 +18,8 @@ final class WorkloadParser {
   static final int MAX_ENTITIES = 1_000_000_000;
 
   private static final int MAX_CALLERS = 1_000_000;
+  private static final int MAX_ROUND_TRIP_MILLIS = 1_000;
+  private static final int MAX_EVENTS = 16;
   private static final int MAX_DATABASES = 500;
   private static final int MAX_SECONDS = 7 * 24 * 3600;
   private static final int DEFAULT_TIMEOUT_MILLIS = 30_000;
@@ -27,6 +32,7 @@ final class WorkloadParser {
     "keys",
     "touches",
     "bytes",
+    "events",
     "think_ms",
     "lease_ms",
     "timeout_ms",
@@ -56,6 +62,8 @@ final class WorkloadParser {
             "entities",
             "preload",
             "clients",
+            "nodes",
+            "round_trip_ms",
             "databases",
             "warmup",
             "duration",
@@ -71,7 +79,8 @@ final class WorkloadParser {
   }
 
   private Workload workload() {
-    file.objects("databases", "name", "count", "weight", "kind").forEach(this::addDatabases);
+    file.objects("databases", "name", "count", "weight", "kind", "write")
+        .forEach(this::addDatabases);
     file.objects("traffic", STREAM_KEYS).forEach(this::addStream);
     if (traffic.size() > WriteIds.MAX_STREAMS) {
       throw file.error("traffic", "may have at most " + WriteIds.MAX_STREAMS + " streams");
@@ -86,6 +95,8 @@ final class WorkloadParser {
         entities,
         file.flag("preload"),
         file.whole("clients", 1, MAX_CALLERS),
+        file.whole("nodes", 1, PortBlock.MOST_NODES, Workload.USUAL_NODES),
+        roundTrips(),
         List.copyOf(databases),
         warmupSeconds,
         durationSeconds,
@@ -103,8 +114,34 @@ final class WorkloadParser {
       if (hasDatabase(name)) {
         throw entry.error("name", "gives a second database named " + name);
       }
-      databases.add(new Database(name, weight, kind));
+      databases.add(new Database(name, weight, kind, writingOf(entry)));
     }
+  }
+
+  private RoundTrips roundTrips() {
+    if (!file.has("round_trip_ms")) {
+      return RoundTrips.NONE;
+    }
+    Fields millis = file.object("round_trip_ms", "nodes", "clients", "databases");
+    return new RoundTrips(
+        millis.number("nodes", 0, MAX_ROUND_TRIP_MILLIS, 0),
+        millis.number("clients", 0, MAX_ROUND_TRIP_MILLIS, 0),
+        millis.number("databases", 0, MAX_ROUND_TRIP_MILLIS, 0));
+  }
+
+  private static Writing writingOf(Fields entry) {
+    if (!entry.has("kind")) {
+      entry.forbid("needs a kind", "write");
+    }
+    if (!entry.has("write")) {
+      return Writing.PARTS;
+    }
+    return switch (entry.text("write")) {
+      case "columns" -> Writing.COLUMNS;
+      case "statement" -> Writing.STATEMENT;
+      default ->
+          throw entry.error("write", "must be columns or statement, not " + entry.text("write"));
+    };
   }
 
   private static DatabaseServer.Kind kindOf(Fields entry) {
@@ -148,6 +185,7 @@ final class WorkloadParser {
             keys(stream.object("keys", "zipf", "hot", "skip", "shift_every")),
             op == Op.READ ? Range.ZERO : touches(stream),
             op == Op.READ ? Range.ZERO : stream.wholeRange("bytes", 0, Limits.MAX_PART_BYTES),
+            stream.has("events") ? stream.wholeRange("events", 0, MAX_EVENTS) : Range.ZERO,
             stream.has("think_ms") ? stream.range("think_ms", 0, 1000.0 * MAX_SECONDS) : Range.ZERO,
             stream.whole("lease_ms", Limits.MIN_LEASE_MILLIS, Limits.MAX_LEASE_MILLIS, 0),
             stream.whole("timeout_ms", 1, 1000 * MAX_SECONDS, DEFAULT_TIMEOUT_MILLIS),
@@ -170,7 +208,7 @@ final class WorkloadParser {
           default -> throw stream.error("op", "must be update, patch or read, not " + word);
         };
     if (op == Op.READ) {
-      stream.forbid("is not for a read", "touches", "bytes");
+      stream.forbid("is not for a read", "touches", "bytes", "events");
     }
     if (op != Op.UPDATE) {
       stream.forbid("is only for an update", "think_ms", "stall", "abandon", "unchanged", "throws");

@@ -21,3 +21,5 @@ CREATE TRIGGER audit_upserts BEFORE INSERT ON fencepost_parts FOR EACH ROW
   INSERT INTO fencepost_audit
   SELECT NULL, entity, NEW.token, token, NEW.value, UNIX_TIMESTAMP(SYSDATE(6)) * 1000000
   FROM fencepost_parts WHERE entity = NEW.entity;
+
+CREATE VIEW fencepost_audited_rows AS SELECT entity, token, value FROM fencepost_parts;

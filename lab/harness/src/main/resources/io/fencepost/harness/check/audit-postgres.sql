@@ -31,3 +31,5 @@ CREATE TRIGGER audit_inserts AFTER INSERT ON fencepost_parts
 CREATE TRIGGER audit_updates AFTER UPDATE ON fencepost_parts
   REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows
   FOR EACH STATEMENT EXECUTE FUNCTION fencepost_audit();
+
+CREATE VIEW fencepost_audited_rows AS SELECT entity, token, value FROM fencepost_parts;
