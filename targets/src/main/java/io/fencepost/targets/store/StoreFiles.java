@@ -11,7 +11,9 @@ import io.fencepost.protocol.AppliedWrites;
 import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.MarkRequest;
+import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.ShardMarks;
 import io.fencepost.protocol.StampRequest;
 import io.fencepost.protocol.StoredEntity;
@@ -196,15 +198,23 @@ final class StoreFiles implements AutoCloseable {
         && !(bears(request.getStamp()) && bearsPause(request.getPause()))) {
       return Optional.empty();
     }
-    ShardMarks after =
-        ShardMarks.newBuilder()
-            .addAllMarks(MarkRule.after(marks.getMarksList(), request.getChangesList()).values())
-            .build();
+    List<MarkChange> changes = request.getChangesList();
+    Map<Integer, ShardMark> byShard = MarkRule.after(marks.getMarksList(), changes);
+    ShardMarks after = ShardMarks.newBuilder().addAllMarks(byShard.values()).build();
     if (!after.equals(marks)) {
       rocks.put(history, synced, MARKS_KEY, after.toByteArray());
       marks = after;
     }
-    return Optional.of(after);
+    if (changes.isEmpty() || !changes.stream().allMatch(MarkChange::hasSeen)) {
+      return Optional.of(after);
+    }
+    ShardMarks.Builder asked = ShardMarks.newBuilder();
+    changes.stream()
+        .map(it -> it.getNext().getShard())
+        .distinct()
+        .map(byShard::get)
+        .forEach(asked::addMarks);
+    return Optional.of(asked.build());
   }
 
   private void saveStamp(FenceStamp newStamp, long newPause) {

@@ -61,7 +61,9 @@ public final class FaultInjector implements AutoCloseable {
 
   /** What to add to the environment of the named node or store. Empty if no fault needs it. */
   public Map<String, String> environment(String process) {
-    return faults.isEmpty() ? Map.of() : rigged.environment(process);
+    return faults.isEmpty() && roundTrips.equals(RoundTrips.NONE)
+        ? Map.of()
+        : rigged.environment(process);
   }
 
   /**

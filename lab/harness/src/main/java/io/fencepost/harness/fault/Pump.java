@@ -87,7 +87,7 @@ final class Pump extends ChannelInboundHandlerAdapter {
   }
 
   private boolean isBlocked() {
-    return way.isCut() || (to.isActive() && !to.isWritable());
+    return way.isCut() || (to.isOpen() && !(to.isActive() && to.isWritable()));
   }
 
   private void wakeUp() {

@@ -66,11 +66,12 @@ final class Relays implements AutoCloseable {
             .handler(new ChannelInboundHandlerAdapter())
             .connect(to);
     Channel server = connecting.channel();
+    // At once, since epoll reads all that a caller sent as soon as that closes.
+    caller.pipeline().addLast(new Pump(caller, server, there));
     connecting.addListener(
         connected -> {
           if (connected.isSuccess()) {
             server.pipeline().addLast(new Pump(server, caller, back));
-            caller.pipeline().addLast(new Pump(caller, server, there));
             caller.config().setAutoRead(true);
           } else {
             caller.close();

@@ -253,6 +253,15 @@ class CheckerTest extends StoryFixture {
     }
 
     @Test
+    void writesInTheWrongOrderInATableThatShowsNoTokens() {
+      Actor first = story.acknowledgedUpdate(0, 1).reaches(LAB, 1);
+      Actor second = story.acknowledgedUpdate(1, 2).reaches(LAB, 2);
+      story.apply(RECORDS, Ledger.NO_TOKEN, Ledger.NO_TOKEN, second.part(RECORDS));
+      story.apply(RECORDS, Ledger.NO_TOKEN, Ledger.NO_TOKEN, first.part(RECORDS));
+      assertBroken(Rule.OUT_OF_ORDER);
+    }
+
+    @Test
     void aWriteLinkedToTheWrongPredecessor() {
       story.deliveredUpdate(0, 1);
       Actor second = story.acknowledgedUpdate(1, 2).reaches(LAB, 2);
