@@ -11,12 +11,16 @@ import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.node.log.Wanted;
 import io.fencepost.node.loop.Lane;
 import io.fencepost.node.loop.Loops;
+import io.fencepost.node.salvage.Seals;
+import io.fencepost.node.salvage.SetAside;
 import io.fencepost.node.transport.Echoes;
 import io.fencepost.node.transport.Switchboard;
 import io.fencepost.node.transport.Transport;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.OverrideGuardResponse;
+import io.fencepost.protocol.SealRequest;
+import io.fencepost.protocol.SealResponse;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.Split;
 import io.fencepost.raft.NodeId;
@@ -63,6 +67,8 @@ public final class Engine implements Logs {
   private final Hosts hosts;
   private final Starts starts;
   private final Wanted wanted;
+  private final Successions successions;
+  private final Sealer sealer;
   private final ExecutorService chores = pool("engine-chore", CHORE_THREADS);
 
   /** Apart from the chores, since opening a replica waits for those. */
@@ -76,7 +82,9 @@ public final class Engine implements Logs {
       Loops loops,
       Transport transport,
       NodeDisk disk,
-      Health health) {
+      Health health,
+      Seals seals,
+      SetAside setAside) {
     this.charter = charter;
     node =
         new Services(
@@ -88,10 +96,13 @@ public final class Engine implements Logs {
             chores,
             new Transfers(),
             settings(),
-            () -> this.charter);
+            () -> this.charter,
+            seals);
     hosts = new Hosts(node);
     starts = new Starts(node, hosts);
     wanted = new Wanted(owners);
+    successions = new Successions(node, hosts, starts, setAside, wanted);
+    sealer = new Sealer(node, hosts, successions, setAside);
   }
 
   /**
@@ -110,6 +121,7 @@ public final class Engine implements Logs {
       Loops loops,
       Path data,
       Optional<Path> noteFolder) {
+    Seals seals = new Seals(data);
     NodeDisk disk = NodeDisk.open(data, health);
     Switchboard transport;
     try {
@@ -119,7 +131,16 @@ public final class Engine implements Logs {
       disk.close();
       throw failed;
     }
-    Engine engine = new Engine(charter, new NodeId(self.getName()), loops, transport, disk, health);
+    Engine engine =
+        new Engine(
+            charter,
+            new NodeId(self.getName()),
+            loops,
+            transport,
+            disk,
+            health,
+            seals,
+            new SetAside(data));
     disk.whenSynced(ticket -> engine.hosts.diskHasSynced());
     disk.whenSnapshotWanted(engine::freeLog);
     engine.starts.hostTombstones();
@@ -136,11 +157,19 @@ public final class Engine implements Logs {
   @Override
   public ReplicatedLog open(
       ShardLayout layout, Path folder, boolean founding, LogListener listener) {
+    return open(layout.getId(), folder, () -> starts.open(layout, founding, listener));
+  }
+
+  private ReplicatedLog open(int group, Path folder, Successions.Work<ReplicaHost> opening) {
     try {
-      return starts.open(layout, founding, listener).log();
+      ReplicaHost host = successions.opening(group, opening);
+      if (host.isStopped()) {
+        sealer.reviewSoon();
+      }
+      return host.log();
     } catch (IOException e) {
       throw new UncheckedIOException(
-          "Cannot open shard %d in %s: %s".formatted(layout.getId(), folder, e.getMessage()), e);
+          "Cannot open shard %d in %s: %s".formatted(group, folder, e.getMessage()), e);
     }
   }
 
@@ -150,6 +179,7 @@ public final class Engine implements Logs {
       charter = newer;
       node.transport().adopt(newer);
       hosts.all().forEach(ReplicaHost::heedCharter);
+      sealer.reviewSoon();
     }
   }
 
@@ -176,12 +206,23 @@ public final class Engine implements Logs {
   @Override
   public ReplicatedLog foundChild(
       ReplicatedLog parent, long recordIndex, Split split, Path folder, LogListener child) {
-    throw new UnsupportedOperationException("This engine cannot split a shard yet.");
+    ReplicaHost host = ((HostedLog) parent).host();
+    return open(split.getChild(), folder, () -> children().found(host, recordIndex, split, child));
+  }
+
+  @Override
+  public boolean beginsHistories() {
+    return true;
+  }
+
+  @Override
+  public SealResponse seal(SealRequest request) {
+    return sealer.seal(request);
   }
 
   @Override
   public OverrideGuardResponse overrideGuard(List<String> unprepared) {
-    throw new UnsupportedOperationException("This engine cannot override its guard yet.");
+    throw new UnsupportedOperationException("This engine begins a new history instead.");
   }
 
   @Override
@@ -202,6 +243,7 @@ public final class Engine implements Logs {
     if (chores.isShutdown()) {
       return;
     }
+    sealer.close();
     MoreExecutors.shutdownAndAwaitTermination(owners, STOP_WAIT);
     hosts.stop().completeOnTimeout(null, STOP_WAIT.toSeconds(), TimeUnit.SECONDS).join();
     node.transport().close();
@@ -209,6 +251,10 @@ public final class Engine implements Logs {
     chores.shutdown();
     Uninterruptibles.awaitTerminationUninterruptibly(chores);
     node.disk().close();
+  }
+
+  private Children children() {
+    return new Children(node, hosts);
   }
 
   private void freeLog(int group) {

@@ -87,6 +87,11 @@ final class HostedLog implements ReplicatedLog {
   }
 
   @Override
+  public long history() {
+    return host.history();
+  }
+
+  @Override
   public Participation participation() {
     return host.participation;
   }

@@ -1,6 +1,10 @@
 package io.fencepost.node.engine;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.log.LogListener;
+import io.fencepost.raft.Envelope;
 import io.fencepost.raft.Start;
 import io.fencepost.raft.StoredReplica;
 import java.util.Collection;
@@ -18,6 +22,8 @@ final class Hosts {
   private final Services node;
   private final List<Crew> crews;
   private final Map<Integer, ReplicaHost> byGroup = new ConcurrentHashMap<>();
+  private final Cache<Integer, Envelope> early =
+      CacheBuilder.newBuilder().maximumSize(Charters.MAX_SHARDS).build();
   private volatile boolean stopped;
 
   Hosts(Services node) {
@@ -57,12 +63,18 @@ final class Hosts {
           ReplicaHost host = new ReplicaHost(node, crew, group, stored, start);
           byGroup.put(group, host);
           host.begin(listener);
-          if (stopped) {
+          if (stopped || !host.isAdmitted()) {
             host.stop();
           }
+          Optional.ofNullable(early.asMap().remove(group)).ifPresent(host::receive);
           return host;
         };
     return Services.outcomeOf(CompletableFuture.supplyAsync(opening, crew.loop));
+  }
+
+  /** A split's child asks for votes a moment before the other nodes have founded it. */
+  void keepForNextHost(int group, Envelope envelope) {
+    early.put(group, envelope);
   }
 
   void diskHasSynced() {

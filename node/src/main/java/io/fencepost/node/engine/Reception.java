@@ -6,6 +6,7 @@ import io.fencepost.node.transport.Receiver.Led;
 import io.fencepost.protocol.PeerWire.Digest;
 import io.fencepost.raft.Envelope;
 import io.fencepost.raft.Lead;
+import io.fencepost.raft.Message;
 import io.fencepost.raft.NodeId;
 import io.fencepost.raft.ReplicaStatus;
 import io.fencepost.raft.Role;
@@ -22,6 +23,8 @@ record Reception(Services node, Hosts hosts, Wanted wanted) implements Receiver 
     ReplicaHost host = hosts.get(group);
     if (host != null) {
       host.receive(envelope);
+    } else if (envelope.message() instanceof Message.VoteRequest) {
+      hosts.keepForNextHost(group, envelope);
     }
     if (envelope.message().callsForReplica()
         && envelope.to().equals(node.self())

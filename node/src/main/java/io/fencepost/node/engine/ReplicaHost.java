@@ -1,5 +1,8 @@
 package io.fencepost.node.engine;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Participation;
@@ -22,7 +25,7 @@ import io.fencepost.raft.Start;
 import io.fencepost.raft.StoredReplica;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -37,8 +40,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaHost implements RaftHost {
   private static final SecureRandom NOISE = new SecureRandom();
-
-  private record SyncWait(long ticket, CompletableFuture<Void> synced) {}
 
   final Services node;
   final Crew crew;
@@ -59,7 +60,6 @@ final class ReplicaHost implements RaftHost {
   private final HostedLog log;
   private final MarkWait marks;
   private final Duty ticking;
-  private final ArrayDeque<SyncWait> syncWaits = new ArrayDeque<>();
   private long storedTicket;
   private long cachedBytes;
   private volatile ReplicaState state;
@@ -137,22 +137,44 @@ final class ReplicaHost implements RaftHost {
     return answer;
   }
 
-  /** Completes once all that it has stored so far is durable. A stop cancels it. */
-  CompletableFuture<Void> whenSynced() {
-    return ask(raft -> {
-          if (!raft.awaitsSync()) {
-            return CompletableFuture.<Void>completedFuture(null);
-          }
-          syncWaits.add(new SyncWait(storedTicket, new CompletableFuture<>()));
-          return syncWaits.getLast().synced();
-        })
-        .thenCompose(synced -> synced);
+  /** Waits for the answer, which even a stopped host gives. No loop may call it. */
+  <T> T inspect(Function<RaftReplica, T> question) {
+    return Services.outcomeOf(
+        CompletableFuture.supplyAsync(() -> question.apply(replica), crew.loop));
+  }
+
+  /** Returns once all that it has stored so far is durable. No loop may call it. */
+  void awaitSync() {
+    long ticket = inspect(raft -> storedTicket);
+    while (node.disk().syncedTicket() < ticket) {
+      checkState(!latch.isTripped(), "The disk has failed.");
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+    }
+  }
+
+  /** Stops it, and returns what the disk then holds. No loop may call it. */
+  StoredReplica halt() {
+    crew.loop.execute(this::stop);
+    awaitSync();
+    return inspect(RaftReplica::stored);
+  }
+
+  boolean isAdmitted() {
+    return node.admits(group, history());
   }
 
   /** For a host that has no listener. The listener's state must be empty. */
   void attach(LogListener listener) {
     listener.opened(log);
-    run(raft -> feed.attach(listener, 0));
+    // Even a stopped one takes it, and tells it when it is replaced.
+    Runnable attaching =
+        () -> {
+          feed.attach(listener, 0);
+          if (stopped) {
+            feed.stop();
+          }
+        };
+    Services.outcomeOf(CompletableFuture.runAsync(attaching, crew.loop));
     heedCharter();
   }
 
@@ -205,7 +227,6 @@ final class ReplicaHost implements RaftHost {
     ticking.wakeIn(Long.MAX_VALUE);
     feed.stop();
     fetcher.callOff();
-    syncWaits.forEach(wait -> wait.synced().cancel(false));
   }
 
   /** As {@link #run}, but at once. The replica must not be in the middle of a call. */
@@ -239,9 +260,6 @@ final class ReplicaHost implements RaftHost {
   /** Says whether all that it has stored is now synced. */
   boolean synced(long ticket) {
     now(raft -> raft.synced(ticket));
-    while (!syncWaits.isEmpty() && syncWaits.element().ticket() <= ticket) {
-      syncWaits.remove().synced().complete(null);
-    }
     return storedTicket <= ticket;
   }
 

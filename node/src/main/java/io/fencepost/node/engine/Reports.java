@@ -26,6 +26,8 @@ final class Reports {
     ReplicaReport.Builder report =
         ReplicaReport.newBuilder()
             .setShard(host.group)
+            .setHistory(host.history())
+            .setSealed(host.node.seals().hold(host.node.charter().get(), host.group))
             .setTerm(status.term())
             .setLeader(host.log().leader().map(ShardLeader::getNode).orElse(""))
             .setCommittedIndex(status.commitIndex())
@@ -37,7 +39,7 @@ final class Reports {
           .addAllLostDisks(Services.names(status.lostDisks()));
     }
     boolean takesPart = !host.participation.standsAside();
-    if (status.role() == Role.RECOVERING || status.role() == Role.REMOVED) {
+    if (host.isStopped() || status.role() == Role.RECOVERING || status.role() == Role.REMOVED) {
       report.setRole(ReplicaReport.Role.WAITING);
     } else if (takesPart && status.role() == Role.LEADER) {
       report

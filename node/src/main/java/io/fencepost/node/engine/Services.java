@@ -1,10 +1,12 @@
 package io.fencepost.node.engine;
 
+import io.fencepost.node.charter.Histories;
 import io.fencepost.node.disk.NodeDisk;
 import io.fencepost.node.disk.Snapshots;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.loop.Loop;
 import io.fencepost.node.loop.Loops;
+import io.fencepost.node.salvage.Seals;
 import io.fencepost.node.transport.Transport;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ShardLayout;
@@ -33,10 +35,17 @@ record Services(
     Executor chores,
     Transfers transfers,
     RaftSettings settings,
-    Supplier<Charter> charter) {
+    Supplier<Charter> charter,
+    Seals seals) {
 
   Snapshots snapshots() {
     return disk.snapshots();
+  }
+
+  /** False while an override has sealed the group, and once it has ended that history. */
+  boolean admits(int group, long history) {
+    Charter latest = charter.get();
+    return !seals.hold(latest, group) && Histories.admits(latest, group, history);
   }
 
   /** Where the charter wants that group. It has only the id if the charter does not know it. */

@@ -14,6 +14,7 @@ import io.fencepost.raft.StoredReplica;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,16 @@ final class Starts {
 
   boolean knows(int group) {
     return hosts.get(group) != null || found.containsKey(group);
+  }
+
+  /** What can be used of the replica on the disk, for a group that has had no host yet. */
+  Optional<StoredReplica> unopened(int group) {
+    return Optional.ofNullable(found.get(group))
+        .map(
+            own ->
+                own.damage() != null || Damage.isMarkedIn(node.disk().folderOf(group))
+                    ? own.stored().damaged()
+                    : own.stored());
   }
 
   boolean holdsReplica(int group) {
@@ -95,7 +106,7 @@ final class Starts {
     StoredReplica founder = StoredReplica.of(ReplicaState.founder(history, blank, true));
     ReplicaHost host = hosts.open(group, founder, Start.GUARDED, listener);
     host.run(raft -> raft.marked(Position.NONE));
-    Services.outcomeOf(host.whenSynced());
+    host.awaitSync();
     return host;
   }
 

@@ -10,7 +10,8 @@ package io.fencepost.node.log;
 public final class EngineChoice {
   private EngineChoice() {}
 
+  /** The property is for tests whose nodes run in their own process. */
   public static boolean isOwn() {
-    return "own".equals(System.getenv("FENCEPOST_ENGINE"));
+    return "own".equals(System.getProperty("fencepost.engine", System.getenv("FENCEPOST_ENGINE")));
   }
 }

@@ -4,7 +4,9 @@ import com.google.common.io.MoreFiles;
 import io.fencepost.protocol.Charter;
 import io.fencepost.targets.rocks.DurableFolders;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -19,10 +21,14 @@ public final class Seals {
   private final Path folder;
   private final Set<String> names = ConcurrentHashMap.newKeySet();
 
-  public Seals(Path shards) throws IOException {
+  public Seals(Path shards) {
     folder = shards.resolve("sealed");
-    if (Files.exists(folder)) {
+    try {
       MoreFiles.listFiles(folder).forEach(file -> names.add(file.getFileName().toString()));
+    } catch (NoSuchFileException neverSealed) {
+      // The first seal makes the folder.
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + folder, e);
     }
   }
 

@@ -35,13 +35,12 @@ public final class SetAside {
   private static final String PREFIX = "shard-";
   private static final String LIST = "copies";
   private static final String CHECKSUM = "checksum";
+  private static final long MEMORY_BYTES = 128 << 20;
 
   private final Path root;
-  private final Stores stores;
 
-  public SetAside(Path shards, Stores stores) {
+  public SetAside(Path shards) {
     this.root = shards.resolve("set-aside");
-    this.stores = stores;
   }
 
   /**
@@ -59,7 +58,8 @@ public final class SetAside {
     delete(draft);
     DurableFolders.create(tables);
     SalvagedCopies copies;
-    try (StateStore store = new StateStore(tables, stores)) {
+    try (Stores stores = new Stores(MEMORY_BYTES);
+        StateStore store = new StateStore(tables, stores)) {
       copies = new Salvage(log, store, draft).run(listed);
     } finally {
       delete(tables);

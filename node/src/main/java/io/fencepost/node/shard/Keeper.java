@@ -276,6 +276,9 @@ final class Keeper implements Replica.Owner, AutoCloseable {
    * would then copy gigabytes that this node has, and count as a lost disk until it had.
    */
   private boolean mayYetBeFounded(int shard) {
+    if (replication.beginsHistories() && replication.knows(shard, folderOf(shard).log())) {
+      return false;
+    }
     // A split is recorded only once the child has a leader, which may have to wait for this node.
     Optional<Long> at = Charters.firstHashOf(charter, shard);
     if (at.isPresent()) {

@@ -9,10 +9,12 @@ import com.google.protobuf.ByteString;
 import io.fencepost.node.Node;
 import io.fencepost.node.NodeConfig;
 import io.fencepost.node.charter.Charters;
+import io.fencepost.node.history.Conductor;
 import io.fencepost.node.replication.ClaimedPorts;
 import io.fencepost.node.replication.Overrides;
 import io.fencepost.node.routing.AnswerRoom;
 import io.fencepost.node.routing.Peers;
+import io.fencepost.protocol.BeginHistoryRequest;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.DescribePlacementRequest;
 import io.fencepost.protocol.Member;
@@ -40,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 
@@ -156,6 +159,33 @@ final class Nodes implements AutoCloseable {
     running.values().forEach(node -> node.share(next).join());
     running.keySet().forEach(node -> override(node, "n" + silent));
     eventually().until(() -> describe().getCharter().getShutOutCount() == 0);
+  }
+
+  /** An override on our own engine, which gives up the nodes that do not run. */
+  void beginHistory() {
+    BeginHistoryRequest.Builder request = BeginHistoryRequest.newBuilder();
+    for (Node node : running.values()) {
+      eventually().until(() -> node.router().isPresent());
+      request.addAnswering(node.identity().getMember().getName());
+    }
+    new Conductor(anyMember().router().orElseThrow(), request.build()).run();
+  }
+
+  /** Until that node has replayed all that is committed by now. */
+  void awaitLogsAt(int node) {
+    List<ReplicaReport> all =
+        running.values().stream()
+            .flatMap(it -> it.report().join().getReplicasList().stream())
+            .toList();
+    Predicate<ReplicaReport> isBehind =
+        own ->
+            all.stream()
+                .anyMatch(
+                    it ->
+                        it.getShard() == own.getShard()
+                            && it.getReplayedIndex() > own.getReplayedIndex());
+    eventually()
+        .until(() -> get(node).report().join().getReplicasList().stream().noneMatch(isBehind));
   }
 
   private static boolean waitsOnlyFor(List<String> names, NodeReport node) {

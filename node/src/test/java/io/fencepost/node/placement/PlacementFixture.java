@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
  * which Maven runs side by side.
  */
 abstract class PlacementFixture {
-  private static final int ENTITIES = 24;
+  static final int ENTITIES = 24;
 
   Nodes nodes;
   private int rounds;

@@ -1,0 +1,61 @@
+package io.fencepost.node.engine;
+
+import com.google.common.collect.Lists;
+import io.fencepost.node.charter.Histories;
+import io.fencepost.node.log.LogListener;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.Split;
+import io.fencepost.raft.Founding;
+import io.fencepost.raft.Members;
+import io.fencepost.raft.NodeId;
+import io.fencepost.raft.RaftReplica;
+import io.fencepost.raft.ReplicaState;
+import io.fencepost.raft.Snapshot;
+import io.fencepost.raft.Start;
+import io.fencepost.raft.StoredReplica;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Founds this node's replica of a split's child. Any thread but a loop may call it. */
+record Children(Services node, Hosts hosts) {
+
+  /**
+   * Returns once the child is durable. It exists from the moment that its state is in the log, so a
+   * crash before that leaves only a snapshot, which the next founding would make just so.
+   */
+  ReplicaHost found(ReplicaHost parent, long recordIndex, Split split, LogListener child)
+      throws IOException {
+    int group = split.getChild();
+    ReplicaHost ofAnOverride = hosts.get(group);
+    if (ofAnOverride != null) {
+      ofAnOverride.attach(child);
+      return ofAnOverride;
+    }
+    List<NodeId> voters = Services.ids(Lists.transform(split.getVotersList(), Member::getName));
+    Snapshot first = Snapshot.founding(Starts.ORIGIN, Members.of(voters));
+    ReplicaState founder = ReplicaState.founder(parent.history(), first, true);
+    Founding founding = parent.inspect(raft -> raft.foundChild(founder, recordIndex));
+
+    Path draft = node.snapshots().draft(group);
+    Services.outcomeOf(child.saveSnapshot(draft));
+    node.snapshots().keep(group, parent.history(), first.index(), draft);
+    ReplicaHost host = hosts.open(group, founding.stored(), founding.start(), child);
+    if (parent.feed.ledTerm() != 0) {
+      host.run(RaftReplica::stand);
+    }
+    host.awaitSync();
+    return host;
+  }
+
+  /** For a voter that has skipped the split. It has no data, but has lost none. */
+  ReplicaHost beginEmpty(int group) {
+    ReplicaHost host = hosts.get(group);
+    if (host == null) {
+      ReplicaState empty = ReplicaState.empty(Histories.of(node.charter().get(), group));
+      host = hosts.open(group, StoredReplica.of(empty.withLoss(null)), Start.GUARDED, null);
+    }
+    host.awaitSync();
+    return host;
+  }
+}

@@ -1,0 +1,68 @@
+package io.fencepost.node.engine;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import io.fencepost.node.salvage.StoppedLog;
+import io.fencepost.protocol.CopySource;
+import io.fencepost.raft.Entry;
+import io.fencepost.raft.Snapshot;
+import io.fencepost.raft.StoredReplica;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What the disk holds of a replica that has stopped. No loop may read it. */
+record Remains(Services node, int group, StoredReplica stored) {
+  private static final int BYTES_AT_ONCE = 4 << 20;
+
+  /**
+   * Empty if it has no data.
+   *
+   * @throws io.fencepost.node.base.DamagedDataException if its snapshot is not what was written
+   */
+  Optional<StoppedLog> read() throws IOException {
+    Snapshot snapshot = stored.state().snapshot();
+    if (snapshot == null) {
+      return Optional.empty();
+    }
+    long history = stored.state().history();
+    Path folder = node.snapshots().folderOf(group, history, snapshot.index());
+    node.snapshots().verify(folder);
+    CopySource source =
+        CopySource.newBuilder()
+            .setHistory(history)
+            .setGroup(group)
+            .setTerm(stored.last().term())
+            .setIndex(stored.last().index())
+            .build();
+    Iterable<List<Entry>> batches = () -> batchesAfter(snapshot.index());
+    return Optional.of(
+        new StoppedLog(
+            source,
+            node.snapshots().isBlank(folder) ? Optional.empty() : Optional.of(folder),
+            snapshot.configuration().members(),
+            Iterables.concat(batches)));
+  }
+
+  private Iterator<List<Entry>> batchesAfter(long snapshotIndex) {
+    return new AbstractIterator<>() {
+      private long index = snapshotIndex;
+
+      @Override
+      protected @Nullable List<Entry> computeNext() {
+        if (index >= stored.last().index()) {
+          return endOfData();
+        }
+        List<Entry> batch = Services.outcomeOf(node.disk().read(group, index + 1, BYTES_AT_ONCE));
+        checkState(!batch.isEmpty(), "The log of shard %s ends at entry %s.", group, index);
+        index += batch.size();
+        return batch;
+      }
+    };
+  }
+}
