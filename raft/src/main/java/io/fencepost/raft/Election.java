@@ -145,7 +145,7 @@ final class Election {
   }
 
   long nanosLeft(long nowNanos) {
-    return timer.nanosLeft(nowNanos);
+    return Math.min(timer.nanosLeft(nowNanos), repeat.nanosLeft(nowNanos));
   }
 
   boolean mayStand() {

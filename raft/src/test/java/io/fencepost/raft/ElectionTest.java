@@ -66,6 +66,17 @@ class ElectionTest extends Scene {
   }
 
   @Test
+  void aRefusedPreCandidateAsksToBeWokenForItsNextTry() {
+    begin(3, RaftSettings.DEFAULTS);
+    lineUp(a, b, c);
+    stage.cut(a, b);
+    stage.pass(30);
+
+    assertThat(b.role()).isEqualTo(Role.PRE_CANDIDATE);
+    assertThat(b.nanosToNextTick).isLessThanOrEqualTo(stage.settings.retryNanos());
+  }
+
+  @Test
   void nobodyWaitsForAnHeirThatCannotWin() {
     begin(3, RaftSettings.DEFAULTS);
     lineUp(a, b, c);
