@@ -59,10 +59,16 @@ class CachedRecordsTest {
       records.snapshot(newFolder()).join();
 
       assertThat(folds).containsExactly(KEYS / 2);
-      for (int key = 0; key < KEYS; key += 2) {
+      // A reader is the first to meet half of the stale entries, and the writer the others.
+      for (int key = 0; key < KEYS; key += 4) {
+        assertThat(records.get(key(key))).containsExactly(1, 2);
+        append(records, key + 2, 3);
+      }
+      records.snapshot(newFolder()).join();
+      for (int key = 2; key < KEYS; key += 4) {
         assertThat(records.get(key(key)))
             .as("the record after a stale entry")
-            .containsExactly(1, 2);
+            .containsExactly(1, 2, 3);
       }
     }
   }

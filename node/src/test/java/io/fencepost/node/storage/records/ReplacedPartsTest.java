@@ -247,16 +247,17 @@ class ReplacedPartsTest {
   void aSmallFileDoesNotKeepTheCleanerFromRowsThatFillAFileAlone() throws IOException {
     write(100, part(1, 10_000));
     for (int parts : List.of(8, 7)) {
+      int bytes = parts == 8 ? MIB - 8 : 100; // Large changes would fold, and leave no row to copy.
       for (int key = 0; key < 6; key++) {
         write(
             key,
-            IntStream.range(0, parts).mapToObj(it -> part(it, MIB - 8)).toArray(StoredPart[]::new));
+            IntStream.range(0, parts).mapToObj(it -> part(it, bytes)).toArray(StoredPart[]::new));
       }
     }
     snapshot().names().join();
 
-    // 48 MiB are live, of 90 written.
-    await().atMost(Duration.ofMinutes(1)).until(() -> records.bytes() < 85 * MIB);
+    // 6 MiB are live, of 48 written.
+    await().atMost(Duration.ofMinutes(1)).until(() -> records.bytes() < 26 * MIB);
     checkReloaded(snapshot());
   }
 
