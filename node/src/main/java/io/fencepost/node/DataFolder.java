@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
+import io.fencepost.node.disk.NodeDisk;
+import io.fencepost.node.log.EngineChoice;
 import io.fencepost.protocol.Identity;
 import io.fencepost.targets.rocks.DurableFolders;
 import io.fencepost.targets.rocks.PrivateFolders;
@@ -35,10 +37,12 @@ final class DataFolder implements AutoCloseable {
 
   private final Path root;
   private final FileChannel lock;
+  private volatile boolean oneLog;
 
   private DataFolder(Path root, FileChannel lock) {
     this.root = root;
     this.lock = lock;
+    oneLog = EngineChoice.isOwn() || NodeDisk.isIn(root.resolve("shards"));
   }
 
   static DataFolder lock(Path root) {
@@ -80,9 +84,11 @@ final class DataFolder implements AutoCloseable {
   private Optional<Identity> read(String name) {
     try {
       Path stamp = root.resolve(name);
-      return Files.exists(stamp)
-          ? IdentityFile.decode(Files.readAllBytes(stamp))
-          : Optional.empty();
+      byte[] bytes = Files.exists(stamp) ? Files.readAllBytes(stamp) : new byte[0];
+      if (IdentityFile.saysOneLog(bytes)) {
+        oneLog = true;
+      }
+      return IdentityFile.decode(bytes);
     } catch (IOException unreadable) {
       throw new StartException(
           "Cannot read the stamp in %s. Check the disk and the permissions.".formatted(root),
@@ -96,12 +102,28 @@ final class DataFolder implements AutoCloseable {
    */
   void mendStamp(Identity identity) {
     try {
-      byte[] bytes = IdentityFile.encode(identity);
+      byte[] bytes = IdentityFile.encode(identity, oneLog);
       if (identity.getFounded() && !(holds(STAMP, bytes) && holds(COPY, bytes))) {
         writeStamp(identity);
       }
     } catch (IOException | UncheckedIOException failed) {
       LOG.warn("Could not mend the stamp or its copy in {}: {}", root, failed.toString());
+    }
+  }
+
+  /** Whether it is for our own engine. Ask after {@link #readStamp}. */
+  boolean usesOneLog() {
+    return oneLog;
+  }
+
+  /** Before the node's one log is made, the stamp must keep out all versions that lack it. */
+  void shutOutEarlierVersions(Identity identity) {
+    try {
+      if (oneLog && !IdentityFile.saysOneLog(Files.readAllBytes(root.resolve(STAMP)))) {
+        writeStamp(identity);
+      }
+    } catch (IOException failed) {
+      throw new UncheckedIOException("Cannot read the stamp in " + root, failed);
     }
   }
 
@@ -131,7 +153,7 @@ final class DataFolder implements AutoCloseable {
 
   private void replace(String name, Identity identity) throws IOException {
     Path next = root.resolve("stamp.next");
-    Files.write(next, IdentityFile.encode(identity), CREATE, TRUNCATE_EXISTING, WRITE);
+    Files.write(next, IdentityFile.encode(identity, oneLog), CREATE, TRUNCATE_EXISTING, WRITE);
     sync(next);
     Files.move(next, root.resolve(name), StandardCopyOption.ATOMIC_MOVE);
   }

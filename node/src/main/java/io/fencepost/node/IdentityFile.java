@@ -12,28 +12,34 @@ import java.util.zip.CRC32C;
 
 /**
  * Says whose a data folder is: a CRC-32C of the rest, a format number, then an Identity. The number
- * is the format that the cluster has reached, so a version that is too old for it does not start.
+ * is the format that the cluster has reached, so a version that is too old for it does not start. A
+ * folder of the node's one log adds 100, which no version that lacks that log can read.
  */
 final class IdentityFile {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int ONE_LOG = 100;
 
   private IdentityFile() {}
 
   static byte[] encode(Identity identity) {
+    return encode(identity, false);
+  }
+
+  static byte[] encode(Identity identity, boolean oneLog) {
     ByteBuffer stamp = ByteBuffer.allocate(HEADER_BYTES + identity.getSerializedSize());
     int format =
         Ints.constrainToRange(identity.getCharter().getFormat(), Formats.USUAL, Formats.NEWEST);
-    stamp.putInt(0).putInt(format).put(identity.toByteArray());
+    stamp.putInt(0).putInt(oneLog ? ONE_LOG + format : format).put(identity.toByteArray());
     return stamp.putInt(0, checksum(stamp.array())).array();
   }
 
   /** Empty if the stamp is damaged. */
   static Optional<Identity> decode(byte[] bytes) {
-    ByteBuffer stamp = ByteBuffer.wrap(bytes);
-    if (bytes.length < HEADER_BYTES || stamp.getInt() != checksum(bytes)) {
+    if (!isSound(bytes)) {
       return Optional.empty();
     }
-    int format = stamp.getInt();
+    ByteBuffer stamp = ByteBuffer.wrap(bytes).position(Integer.BYTES);
+    int format = stamp.getInt() - (saysOneLog(bytes) ? ONE_LOG : 0);
     if (format < Formats.USUAL || format > Formats.NEWEST) {
       throw new StartException(
           "The data folder has format %d, and this version reads only %d to %d. Run the version that wrote it."
@@ -45,6 +51,14 @@ final class IdentityFile {
     } catch (InvalidProtocolBufferException damaged) {
       return Optional.empty();
     }
+  }
+
+  static boolean saysOneLog(byte[] stamp) {
+    return isSound(stamp) && ByteBuffer.wrap(stamp).getInt(Integer.BYTES) > ONE_LOG;
+  }
+
+  private static boolean isSound(byte[] stamp) {
+    return stamp.length >= HEADER_BYTES && ByteBuffer.wrap(stamp).getInt() == checksum(stamp);
   }
 
   private static int checksum(byte[] stamp) {

@@ -5,11 +5,9 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.api.ApiServer;
 import io.fencepost.node.api.Host;
-import io.fencepost.node.disk.NodeDisk;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Room;
-import io.fencepost.node.log.EngineChoice;
 import io.fencepost.node.log.Logs;
 import io.fencepost.node.loop.Loops;
 import io.fencepost.node.placement.Placement;
@@ -93,7 +91,7 @@ public final class Node implements Host, AutoCloseable {
     this.membership = new Membership(config, folder, peers);
     this.engines =
         new Engines(
-            EngineChoice.isOwn() || NodeDisk.isIn(config.data().resolve("shards")),
+            folder.usesOneLog(),
             Loops.countFor(
                 Runtime.getRuntime().availableProcessors(), config.reservedCores().size()),
             config.member(),
@@ -166,6 +164,7 @@ public final class Node implements Host, AutoCloseable {
         later(JOIN_INTERVAL, this::tryToOpen);
         return;
       }
+      folder.shutOutEarlierVersions(identity());
       shardsFolder = folder.shards();
       Optional<Path> notes = NoteFolder.prepare(NoteFolder.place(), config.data());
       logs = engines.start(identity().getCharter(), shardsFolder, notes);

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
+import io.fencepost.node.base.DurableFiles;
 import io.fencepost.raft.log.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,8 +15,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 
-/** A real folder. */
-record FileDisk(Path folder) implements Disk {
+/** A real folder. An interrupt closes the file that is in use, so its threads must get none. */
+public record FileDisk(Path folder) implements Disk {
+  /** The JDK keeps a native buffer for each thread, as large as its largest read or write. */
+  private static final int STEP_BYTES = 1 << 20;
+
   private record Opened(FileChannel channel) implements Disk.File {
     @Override
     public long size() throws IOException {
@@ -25,7 +29,8 @@ record FileDisk(Path folder) implements Disk {
     @Override
     public void read(long offset, ByteBuffer into) throws IOException {
       long at = offset;
-      for (int read; into.hasRemaining() && (read = channel.read(into, at)) >= 0; ) {
+      for (int read; into.hasRemaining() && (read = channel.read(nextStep(into), at)) >= 0; ) {
+        into.position(into.position() + read);
         at += read;
       }
     }
@@ -33,7 +38,9 @@ record FileDisk(Path folder) implements Disk {
     @Override
     public void write(long offset, ByteBuffer from) throws IOException {
       for (long at = offset; from.hasRemaining(); ) {
-        at += channel.write(from, at);
+        int written = channel.write(nextStep(from), at);
+        from.position(from.position() + written);
+        at += written;
       }
     }
 
@@ -45,12 +52,6 @@ record FileDisk(Path folder) implements Disk {
     @Override
     public void close() throws IOException {
       channel.close();
-    }
-  }
-
-  static void sync(Path fileOrFolder) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
-      channel.force(true);
     }
   }
 
@@ -76,6 +77,10 @@ record FileDisk(Path folder) implements Disk {
 
   @Override
   public void syncFolder() throws IOException {
-    sync(folder);
+    DurableFiles.sync(folder);
+  }
+
+  private static ByteBuffer nextStep(ByteBuffer bytes) {
+    return bytes.slice(bytes.position(), Math.min(bytes.remaining(), STEP_BYTES));
   }
 }

@@ -1,30 +1,37 @@
 package io.fencepost.node.disk;
 
-import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.charter.Charters;
+import io.fencepost.node.disk.LogOpening.Opened;
 import io.fencepost.node.health.Activity;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Watchdog;
+import io.fencepost.node.log.SoleReplica;
+import io.fencepost.node.traffic.LogSyncs;
+import io.fencepost.protocol.Charter;
 import io.fencepost.raft.Entry;
 import io.fencepost.raft.LogRecord;
-import io.fencepost.raft.Start;
+import io.fencepost.raft.Note;
+import io.fencepost.raft.log.DamagedLogException;
+import io.fencepost.raft.log.Disk;
 import io.fencepost.raft.log.LogSettings;
 import io.fencepost.raft.log.SegmentedLog;
-import io.fencepost.targets.rocks.DurableFolders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,6 +41,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,18 +53,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeDisk implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDisk.class);
-  private static final String FOLDER = "log";
-
-  /** Beyond it, the groups that hold the oldest file are asked for snapshots. */
-  private static final long BUDGET_BYTES = 2L << 30;
-
+  private static final Pattern SHARD_FOLDER = Pattern.compile("shard-([0-9]{1,9})");
   private static final long UPKEEP_MILLIS = 250;
 
   private final Path data;
   private final SegmentedLog log;
   private final FailureLatch latch;
   private final Snapshots snapshots = new Snapshots(this::folderOf);
-  private final Map<Integer, Found> found = new TreeMap<>();
+  private final Map<Integer, Found> found;
+  private final Notes notes;
+  private final LogNotes logNotes;
+  private final LogUpkeep files;
   private final Activity writing = new Activity();
   private final Watchdog.Watch watch;
   private final Thread writer = new Thread(this::write, "log-writer");
@@ -67,46 +75,75 @@ public final class NodeDisk implements AutoCloseable {
   private volatile long syncedTicket;
   private volatile boolean closed;
 
-  private NodeDisk(Path data, SegmentedLog log, Health health) {
+  private NodeDisk(Path data, Opened opened, Notes notes, LogOpening opening, Health health) {
     this.data = data;
-    this.log = log;
+    this.notes = notes;
+    log = opened.log();
+    found = opened.found();
+    syncedTicket = opened.syncedTicket();
+    logNotes = opening.notes();
     latch = health.latch();
-    syncedTicket = log.recovered().end().ticket();
+    files = new LogUpkeep(log, opening.settings().segmentBytes(), health::room, this::hasStopped);
     watch = health.watchdog().watch("a write to the log", writing);
-    log.recovered()
-        .replicas()
-        .forEach((group, stored) -> found.put(group, new Found(stored, Start.GUARDED, null)));
   }
 
   /** Whether that folder of shards has such a log. */
   public static boolean isIn(Path data) {
-    return Files.exists(data.resolve(FOLDER));
+    return Files.exists(logIn(data));
+  }
+
+  public static Path logIn(Path data) {
+    return data.resolve("log");
+  }
+
+  /** Those that may have a folder there. */
+  public static List<Integer> groupsIn(Path data) throws IOException {
+    Stream<Integer> shards =
+        MoreFiles.listFiles(data).stream()
+            .map(folder -> SHARD_FOLDER.matcher(folder.getFileName().toString()))
+            .filter(Matcher::matches)
+            .map(name -> Integer.valueOf(name.group(1)));
+    return Stream.concat(shards.sorted(), Stream.of(Charters.PLACEMENT_GROUP)).toList();
+  }
+
+  public static Path folderOf(Path data, int group) {
+    return data.resolve(
+        group == Charters.PLACEMENT_GROUP ? "placement" : "shard-" + group + "/replica");
   }
 
   /**
    * @param data the folder of the node's shards
-   * @throws UncheckedIOException if the disk fails
+   * @param noteFolder in memory, and this node's alone. Without one, every start is guarded.
+   * @throws UncheckedIOException if the disk fails, or a group's only replica is damaged
    */
-  public static NodeDisk open(Path data, Health health) {
+  public static NodeDisk open(
+      Path data, Charter charter, String self, Optional<Path> noteFolder, Health health) {
+    String node = charter.getClusterId() + " " + charter.getFoundingId() + " " + self;
+    Notes notes = Notes.open(noteFolder, Hashing.sha256().hashString(node, UTF_8).asLong());
+    Disk files = new FileDisk(logIn(data));
+    return open(
+        data, files, LogSettings.DEFAULTS, notes, SoleReplica.groupsOf(self, charter), health);
+  }
+
+  static NodeDisk open(
+      Path data,
+      Disk files,
+      LogSettings settings,
+      Notes notes,
+      Set<Integer> soleGroups,
+      Health health) {
+    health.latch().whenTripped(notes::vouchForNothing);
+    LogOpening opening =
+        new LogOpening(logIn(data), files, settings, new LogNotes(notes), soleGroups);
     try {
-      try (Stream<Path> files = Files.walk(data, 3)) {
-        checkState(
-            isIn(data) || files.noneMatch(file -> file.endsWith("vote")),
-            "%s holds replicas of the other engine. Start the node without FENCEPOST_ENGINE.",
-            data);
-      }
-      DurableFolders.create(data.resolve(FOLDER));
-      FileDisk files = new FileDisk(data.resolve(FOLDER));
-      SegmentedLog log =
-          SegmentedLog.open(files, LogSettings.DEFAULTS, new SecureRandom()::nextLong);
-      return new NodeDisk(data, log, health).start();
+      return new NodeDisk(data, opening.open(), notes, opening, health).start();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot open the log in " + data + ": " + e.getMessage(), e);
     }
   }
 
   public Map<Integer, Found> found() {
-    return Collections.unmodifiableMap(found);
+    return found;
   }
 
   public Snapshots snapshots() {
@@ -115,8 +152,18 @@ public final class NodeDisk implements AutoCloseable {
 
   /** For that group's files, apart from its records in the log. */
   public Path folderOf(int group) {
-    return data.resolve(
-        group == Charters.PLACEMENT_GROUP ? "placement" : "shard-" + group + "/replica");
+    return folderOf(data, group);
+  }
+
+  public Notes notes() {
+    return notes;
+  }
+
+  /** It is kept, in memory, when this returns. */
+  public void note(int group, long history, Note note) {
+    if (!closed) {
+      logNotes.keep(group, history, note);
+    }
   }
 
   /** Returns the record's ticket. It is written after the next {@link #wake}. */
@@ -141,11 +188,14 @@ public final class NodeDisk implements AutoCloseable {
     onSnapshotWanted = listener;
   }
 
+  /** It fails with a {@link DamagedDataException} for an entry that is not what was written. */
   public CompletableFuture<List<Entry>> read(int group, long fromIndex, int maxBytes) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
             return log.read(group, fromIndex, maxBytes);
+          } catch (DamagedLogException e) {
+            throw new DamagedDataException("an entry in the node's log fails its check", e);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -173,7 +223,7 @@ public final class NodeDisk implements AutoCloseable {
 
   private NodeDisk start() {
     try {
-      for (int group : found.keySet()) {
+      for (int group : groupsIn(data)) {
         snapshots.deleteDrafts(group);
       }
     } catch (IOException e) {
@@ -187,11 +237,14 @@ public final class NodeDisk implements AutoCloseable {
 
   private void write() {
     try {
-      while (!closed && !latch.isTripped()) {
+      while (!hasStopped()) {
+        long startNanos = System.nanoTime();
         writing.begin();
         long ticket = log.flush();
         writing.end();
         if (ticket > syncedTicket) {
+          LogSyncs.countSince(startNanos);
+          logNotes.synced(ticket);
           syncedTicket = ticket;
           onSynced.accept(ticket);
         } else {
@@ -206,15 +259,17 @@ public final class NodeDisk implements AutoCloseable {
 
   private void keepUp() {
     try {
-      if (!latch.isTripped()) {
-        log.prepareSpare();
-      }
-      if (log.bytes() > BUDGET_BYTES) {
-        log.shardsHoldingOldestSegment().forEach(onSnapshotWanted::accept);
+      if (!hasStopped()) {
+        files.keepWithinBudget().forEach(onSnapshotWanted::accept);
+        files.prepareNextFile();
       }
     } catch (IOException | RuntimeException | Error e) {
       fail(e);
     }
+  }
+
+  private boolean hasStopped() {
+    return closed || latch.isTripped();
   }
 
   private void fail(Throwable cause) {

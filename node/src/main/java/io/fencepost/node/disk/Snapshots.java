@@ -4,16 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.base.DurableFiles;
 import io.fencepost.targets.rocks.DurableFolders;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
@@ -28,7 +27,7 @@ public final class Snapshots {
 
   private final IntFunction<Path> folderOfGroup;
 
-  Snapshots(IntFunction<Path> folderOfGroup) {
+  public Snapshots(IntFunction<Path> folderOfGroup) {
     this.folderOfGroup = folderOfGroup;
   }
 
@@ -48,22 +47,33 @@ public final class Snapshots {
   }
 
   public void abandon(Path draft) throws IOException {
-    delete(draft);
+    DurableFiles.deleteTree(draft);
   }
 
-  /** Makes a draft, whose files are synced, that snapshot. If there is one already, it stays. */
+  /**
+   * Makes a draft, whose files are synced, that snapshot. If a sound one is there already, it
+   * stays.
+   *
+   * @throws DamagedDataException if the draft brings a list of its files, and differs from it
+   */
   public void keep(int group, long history, long index, Path draft) throws IOException {
     Path kept = folderOf(group, history, index);
-    if (Files.exists(kept)) {
-      delete(draft);
-    } else {
-      if (Files.notExists(draft.resolve(LIST))) {
-        FileDisk.sync(Files.writeString(draft.resolve(LIST), listOf(draft)));
-      }
-      FileDisk.sync(draft);
-      Files.move(draft, kept, StandardCopyOption.ATOMIC_MOVE);
+    if (isSound(kept)) {
+      DurableFiles.deleteTree(draft);
+      DurableFiles.sync(rootOf(group));
+      return;
     }
-    FileDisk.sync(rootOf(group));
+    Path list = draft.resolve(LIST);
+    if (Files.exists(list)) {
+      verify(draft);
+      Files.delete(list); // It may be a link to that of another snapshot.
+    }
+    DurableFiles.sync(Files.writeString(list, listOf(draft) + kept.getFileName()));
+    DurableFiles.sync(draft);
+    if (Files.exists(kept)) {
+      discard(group, kept);
+    }
+    DurableFiles.rename(draft, kept);
   }
 
   /**
@@ -72,14 +82,9 @@ public final class Snapshots {
    * @throws DamagedDataException if the folder is not what was kept
    */
   public void verify(Path snapshot) throws IOException {
-    try {
-      if (!Arrays.equals(
-          Files.readAllBytes(snapshot.resolve(LIST)), listOf(snapshot).getBytes(UTF_8))) {
-        throw new DamagedDataException(
-            "a file of " + snapshot.getFileName() + " is missing or fails its checksum");
-      }
-    } catch (NoSuchFileException e) {
-      throw new DamagedDataException("a file of " + snapshot.getFileName() + " is missing", e);
+    if (!isSound(snapshot)) {
+      throw new DamagedDataException(
+          "a file of " + snapshot.getFileName() + " is missing or fails its checksum");
     }
   }
 
@@ -88,34 +93,45 @@ public final class Snapshots {
     return MoreFiles.listFiles(snapshot).equals(List.of(snapshot.resolve(LIST)));
   }
 
-  /** Each becomes a draft first, so that a crash leaves no half of one under its name. */
   public void discardBefore(int group, long history, long index) throws IOException {
     for (Path kept : named(group, prefixOf(history))) {
       Long own =
           Longs.tryParse(kept.getFileName().toString().substring(prefixOf(history).length()));
       if (own != null && own < index) {
-        Path going = Files.move(kept, draft(group), StandardCopyOption.ATOMIC_MOVE);
-        FileDisk.sync(rootOf(group));
-        delete(going);
+        discard(group, kept);
       }
     }
   }
 
   /** Keeps the group's files, if it has any, for inspection in place of any kept before. */
   public Path setAside(int group) throws IOException {
-    Path folder = folderOfGroup.apply(group);
-    Path aside = folder.resolveSibling(folder.getFileName() + ".damaged");
-    if (Files.exists(folder)) {
-      delete(aside);
-      Files.move(folder, aside, StandardCopyOption.ATOMIC_MOVE);
-    }
-    return aside;
+    return DurableFiles.setAside(folderOfGroup.apply(group));
   }
 
   void deleteDrafts(int group) throws IOException {
     for (Path draft : named(group, DRAFT)) {
-      delete(draft);
+      DurableFiles.deleteTree(draft);
     }
+  }
+
+  /** The list ends with the snapshot's name, so that none can pass for that of another index. */
+  private static boolean isSound(Path snapshot) throws IOException {
+    try {
+      String list = new String(Files.readAllBytes(snapshot.resolve(LIST)), UTF_8);
+      String name = snapshot.getFileName().toString();
+      return name.startsWith(DRAFT)
+          ? list.startsWith(listOf(snapshot))
+          : list.equals(listOf(snapshot) + name);
+    } catch (NoSuchFileException missing) {
+      return false;
+    }
+  }
+
+  /** It becomes a draft first, so that a crash leaves no half of it under its name. */
+  private void discard(int group, Path kept) throws IOException {
+    Path going = rootOf(group).resolve(DRAFT + UUID.randomUUID());
+    DurableFiles.rename(kept, going);
+    DurableFiles.deleteTree(going);
   }
 
   private Path rootOf(int group) {
@@ -145,11 +161,5 @@ public final class Snapshots {
       }
     }
     return list.append("end\n").toString();
-  }
-
-  private static void delete(Path tree) throws IOException {
-    if (Files.exists(tree)) {
-      MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
   }
 }

@@ -3,6 +3,7 @@ package io.fencepost.node.engine;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.convert.Conversion;
 import io.fencepost.node.disk.NodeDisk;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.log.LogListener;
@@ -13,7 +14,6 @@ import io.fencepost.node.loop.Lane;
 import io.fencepost.node.loop.Loops;
 import io.fencepost.node.salvage.Seals;
 import io.fencepost.node.salvage.SetAside;
-import io.fencepost.node.transport.Echoes;
 import io.fencepost.node.transport.Switchboard;
 import io.fencepost.node.transport.Transport;
 import io.fencepost.protocol.Charter;
@@ -48,20 +48,6 @@ public final class Engine implements Logs {
   private static final Duration HAND_OVER_WAIT = Duration.ofSeconds(2);
   private static final Duration STOP_WAIT = Duration.ofSeconds(10);
   private static final int CHORE_THREADS = 4;
-
-  /** The disk keeps no notes yet, so every start is guarded, as after a boot. */
-  private static final class NoMemory implements Echoes.Memory {
-    @Override
-    public long[] echoes() {
-      return new long[0];
-    }
-
-    @Override
-    public void keepEchoes(long[] numbers) {}
-
-    @Override
-    public void vouchForNothing() {}
-  }
 
   private final Services node;
   private final Hosts hosts;
@@ -122,11 +108,11 @@ public final class Engine implements Logs {
       Path data,
       Optional<Path> noteFolder) {
     Seals seals = new Seals(data);
-    NodeDisk disk = NodeDisk.open(data, health);
+    Conversion.runIfDue(data, charter, self.getName());
+    NodeDisk disk = NodeDisk.open(data, charter, self.getName(), noteFolder, health);
     Switchboard transport;
     try {
-      transport =
-          Switchboard.open(charter, self, listenHost, policy, health, loops, new NoMemory());
+      transport = Switchboard.open(charter, self, listenHost, policy, health, loops, disk.notes());
     } catch (RuntimeException failed) {
       disk.close();
       throw failed;

@@ -353,7 +353,7 @@ final class ReplicaHost implements RaftHost {
 
   @Override
   public void note(Note note) {
-    // The disk keeps none yet.
+    node.disk().note(group, history(), note);
   }
 
   @Override

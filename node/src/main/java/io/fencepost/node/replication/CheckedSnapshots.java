@@ -10,15 +10,11 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
-import com.google.common.hash.Funnels;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.convert.OldSnapshot;
 import java.io.File;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -149,18 +145,6 @@ final class CheckedSnapshots extends LocalSnapshotStorage {
   }
 
   private static String checksum(SnapshotMeta meta, int fileCount, Path file) throws IOException {
-    String name = file.getFileName().toString();
-    Hasher hasher = Hashing.crc32c().newHasher();
-    hasher
-        .putBytes(meta.toByteArray())
-        .putInt(fileCount)
-        .putString(name, UTF_8)
-        .putLong(Files.size(file));
-    if (!name.endsWith(".sst") && !name.endsWith(".blob")) {
-      try (InputStream content = new FileInputStream(file.toFile())) {
-        content.transferTo(Funnels.asOutputStream(hasher));
-      }
-    }
-    return hasher.hash().toString();
+    return OldSnapshot.checksum(meta.toByteString(), fileCount, file);
   }
 }

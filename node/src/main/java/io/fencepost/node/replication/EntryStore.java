@@ -14,6 +14,9 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.util.NamedThreadFactory;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.convert.LogRecord;
+import io.fencepost.node.convert.LogRecovery;
+import io.fencepost.node.convert.SyncedEnd;
 import io.fencepost.node.health.Activity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -63,7 +66,7 @@ final class EntryStore implements LogStorage {
       throw e;
     }
     try {
-      syncedEnd = new SyncedEnd(folder, log.syncedEnd());
+      syncedEnd = new SyncedEnd(folder.syncedEnd(), log.syncedEnd());
     } catch (IOException e) {
       stopBackground();
       log.abandon();

@@ -3,6 +3,8 @@ package io.fencepost.node.replication;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.convert.LogIndex;
+import io.fencepost.node.convert.LogRecovery;
 import io.fencepost.node.log.LogListener;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,6 @@
 package io.fencepost.node.replication;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,13 +8,14 @@ import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.base.DurableFiles;
 import io.fencepost.node.base.Fatal;
+import io.fencepost.node.convert.MarkFile;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.protocol.NamedNode;
 import io.fencepost.protocol.ReplicaMark;
 import io.fencepost.targets.rocks.DurableFolders;
 import java.io.IOException;
-import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -300,11 +300,8 @@ final class ReplicaFolder {
     sync(root);
   }
 
-  /** JRaft interrupts its threads. That closes a plain channel, which would pass for a bad disk. */
   static void sync(Path fileOrFolder) throws IOException {
-    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(fileOrFolder, READ)) {
-      channel.force(true);
-    }
+    DurableFiles.sync(fileOrFolder);
   }
 
   @Override

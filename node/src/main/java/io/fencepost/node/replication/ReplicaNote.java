@@ -1,5 +1,7 @@
 package io.fencepost.node.replication;
 
+import io.fencepost.node.disk.NoteFile;
+import io.fencepost.node.disk.Notes;
 import io.fencepost.node.replication.RestartGuard.Standing;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,10 @@ final class ReplicaNote {
     this.file = file;
     this.epoch = epoch;
     found = file.read().filter(numbers -> numbers.length == NUMBERS).map(Content::of);
+  }
+
+  static ReplicaNote of(Notes notes, int group) {
+    return new ReplicaNote(notes.file("group-" + group, NUMBERS), notes.epoch());
   }
 
   /** For files that are only inspected. */

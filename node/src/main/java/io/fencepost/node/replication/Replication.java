@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.disk.Notes;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.Logs;
@@ -222,7 +223,14 @@ public final class Replication implements Logs {
     // From here on only the replica can tell whether its tombstone still holds.
     tombstonesByGroup.remove(group.id());
     return new Replica(
-        group, folder, notes.ofGroup(group.shard()), listener, copyLimit, ticker, health, start);
+        group,
+        folder,
+        ReplicaNote.of(notes, group.shard()),
+        listener,
+        copyLimit,
+        ticker,
+        health,
+        start);
   }
 
   private Replica run(Group group, Replica replica, Path folder, LogListener listener) {

@@ -4,6 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.convert.LogBounds;
+import io.fencepost.node.convert.LogIndex;
+import io.fencepost.node.convert.LogRecord;
+import io.fencepost.node.convert.LogRecovery;
+import io.fencepost.node.convert.Segment;
+import io.fencepost.node.convert.SyncedEnd;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -2,6 +2,8 @@ package io.fencepost.node.replication;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fencepost.node.convert.LogRecord;
+import io.fencepost.node.convert.Segment;
 import io.fencepost.node.traffic.LogSyncs;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,7 @@
 package io.fencepost.node.replication;
 
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.convert.MarkFile;
 import io.fencepost.protocol.ReplicaMark;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,29 +1,20 @@
 package io.fencepost.node.replication;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.convert.OldVote;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.zip.CRC32C;
 
-/**
- * The term and the vote. It replaces JRaft's own file, which has no checksum.
- *
- * <p>Layout: CRC-32C of the rest (4 bytes), format (1), term (8), the address voted for (UTF-8).
- */
+/** The term and the vote. It replaces JRaft's own file, which has no checksum. */
 final class VoteFile implements RaftMetaStorage {
-  private static final byte FORMAT = 1;
-  private static final int HEADER_BYTES = Integer.BYTES + 1 + Long.BYTES;
 
   private final ReplicaFolder folder;
   private volatile ReplicaNote note = ReplicaNote.none();
@@ -36,8 +27,14 @@ final class VoteFile implements RaftMetaStorage {
    */
   VoteFile(ReplicaFolder folder) throws IOException {
     this.folder = folder;
-    if (Files.exists(folder.vote())) {
-      decode(Files.readAllBytes(folder.vote()));
+    OldVote stored = OldVote.read(folder.vote());
+    term = stored.term();
+    if (!stored.address().isEmpty()) {
+      PeerId vote = PeerId.parsePeer(stored.address());
+      if (vote == null) {
+        throw new DamagedDataException("the vote file names no node");
+      }
+      votedFor = vote;
     }
   }
 
@@ -63,37 +60,6 @@ final class VoteFile implements RaftMetaStorage {
     return ballot / 2;
   }
 
-  private void decode(byte[] bytes) throws IOException {
-    ByteBuffer fields = ByteBuffer.wrap(bytes);
-    if (bytes.length < HEADER_BYTES || fields.getInt() != checksum(bytes)) {
-      throw new DamagedDataException("the vote file fails its checksum");
-    }
-    if (fields.get() != FORMAT) {
-      throw new IOException(folder.vote() + " was written by a newer version of Fencepost.");
-    }
-    term = fields.getLong();
-    if (fields.hasRemaining()) {
-      PeerId vote = PeerId.parsePeer(UTF_8.decode(fields).toString());
-      if (vote == null) {
-        throw new DamagedDataException("the vote file names no node");
-      }
-      votedFor = vote;
-    }
-  }
-
-  private static byte[] encode(long term, PeerId vote) {
-    byte[] address = (vote.isEmpty() ? "" : vote.toString()).getBytes(UTF_8);
-    ByteBuffer fields = ByteBuffer.allocate(HEADER_BYTES + address.length);
-    fields.putInt(0).put(FORMAT).putLong(term).put(address);
-    return fields.putInt(0, checksum(fields.array())).array();
-  }
-
-  private static int checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
-    return (int) crc.getValue();
-  }
-
   @Override
   public boolean setTermAndVotedFor(long newTerm, PeerId vote) {
     if (folder.hasFailed()) {
@@ -103,7 +69,7 @@ final class VoteFile implements RaftMetaStorage {
     Path draft = folder.vote().resolveSibling("vote.new");
     try {
       try (FileOutputStream out = new FileOutputStream(draft.toFile())) {
-        out.write(encode(newTerm, vote));
+        out.write(new OldVote(newTerm, vote.isEmpty() ? "" : vote.toString()).encode());
         out.getFD().sync();
       }
       Files.move(draft, folder.vote(), StandardCopyOption.ATOMIC_MOVE);

@@ -12,6 +12,10 @@ public final class LogSyncs {
   public static void force(FileChannel log) throws IOException {
     long startNanos = System.nanoTime();
     log.force(false);
+    countSince(startNanos);
+  }
+
+  public static void countSince(long startNanos) {
     TIMES.add((System.nanoTime() - startNanos) / 1_000, 1);
   }
 }

@@ -2,6 +2,7 @@ package io.fencepost.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.node.disk.Notes;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;

@@ -13,6 +13,8 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import com.google.protobuf.ByteString;
+import io.fencepost.node.convert.LogRecord;
+import io.fencepost.node.convert.Segment;
 import io.fencepost.node.health.FailureLatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;

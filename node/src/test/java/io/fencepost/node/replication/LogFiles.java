@@ -1,5 +1,7 @@
 package io.fencepost.node.replication;
 
+import io.fencepost.node.convert.LogRecord;
+import io.fencepost.node.convert.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

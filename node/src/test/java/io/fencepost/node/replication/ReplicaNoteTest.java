@@ -2,6 +2,7 @@ package io.fencepost.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.node.disk.Notes;
 import io.fencepost.node.replication.RestartGuard.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,7 +122,7 @@ class ReplicaNoteTest {
   }
 
   private static ReplicaNote onDisk(Notes notes, long ballot, long lastIndex) {
-    ReplicaNote note = notes.ofGroup(0);
+    ReplicaNote note = ReplicaNote.of(notes, 0);
     note.ballotIs(ballot);
     note.logEndsAt(entry(lastIndex));
     return note;

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.convert.LogBounds;
+import io.fencepost.node.convert.LogRecord;
+import io.fencepost.node.convert.LogRecovery;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -7,6 +7,8 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.convert.LogRecord;
+import io.fencepost.node.convert.LogRecovery;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +35,9 @@ final class Folder {
   /** Guarded by itself. */
   private final ArrayDeque<String> spares = new ArrayDeque<>();
 
+  /** Whether {@link #deleteSpares} is being called, so that the writer need delete none. */
+  private volatile boolean keepsAllSpares;
+
   private @Nullable String rangeName;
   private int slotBytes;
   private long first = 1;
@@ -51,7 +55,7 @@ final class Folder {
     }
     if (rangeName == null) {
       if (names.stream().anyMatch(SEGMENT.asMatchPredicate())) {
-        throw new IOException("The log has lost the file that names its segments");
+        throw new DamagedLogException("The log has lost the file that names its segments");
       }
       setRange(first, last);
     }
@@ -64,6 +68,8 @@ final class Folder {
         free(name);
       } else if (name.startsWith(SPARE)) {
         spares.add(name);
+      } else if (name.equals(DRAFT)) {
+        disk.delete(name);
       }
     }
   }
@@ -90,10 +96,7 @@ final class Folder {
   Segment begin() throws IOException {
     long stamp = random.getAsLong();
     String name = nameOf(last + 1, stamp);
-    String spare;
-    synchronized (spares) {
-      spare = spares.poll();
-    }
+    String spare = takeSpare();
     if (spare != null) {
       disk.rename(spare, name);
     }
@@ -122,18 +125,28 @@ final class Folder {
   }
 
   /** Fills a file with zeros in small synced steps, unless there is a spare one. */
-  void prepareSpare() throws IOException {
+  void prepareSpare(BooleanSupplier goesOn) throws IOException {
     if (spareCount() > 0) {
       return;
     }
     try (Disk.File draft = disk.open(DRAFT)) {
       ByteBuffer zeros = ByteBuffer.allocate(Math.min(ZEROS_BYTES, segmentBytes));
       for (long offset = 0; offset < segmentBytes; offset += zeros.capacity()) {
+        if (!goesOn.getAsBoolean()) {
+          return;
+        }
         draft.write(offset, zeros.clear());
         draft.sync();
       }
     }
     free(DRAFT);
+  }
+
+  void deleteSpares(BooleanSupplier tooMany) throws IOException {
+    keepsAllSpares = true;
+    for (String spare; tooMany.getAsBoolean() && (spare = takeSpare()) != null; ) {
+      disk.delete(spare);
+    }
   }
 
   int spareCount() {
@@ -142,8 +155,14 @@ final class Folder {
     }
   }
 
+  private @Nullable String takeSpare() {
+    synchronized (spares) {
+      return spares.poll();
+    }
+  }
+
   private void free(String name) throws IOException {
-    if (spareCount() >= MOST_SPARES) {
+    if (!keepsAllSpares && spareCount() >= MOST_SPARES) {
       disk.delete(name);
       return;
     }
@@ -164,7 +183,7 @@ final class Folder {
       throw new IOException("The log has " + name + ", but this version reads format " + FORMAT);
     }
     if (rangeName != null) {
-      throw new IOException("The folder mixes two logs: " + rangeName + " and " + name);
+      throw new DamagedLogException("The folder mixes two logs: " + rangeName + " and " + name);
     }
     rangeName = name;
     slotBytes = Integer.parseInt(bounds.group(1));

@@ -6,6 +6,7 @@ import io.fencepost.raft.StoredReplica;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 /** What the synced batches say, of all shards. Its owner guards it. */
 final class Index {
   private final Map<Integer, ShardIndex> shards = new TreeMap<>();
+  private boolean hasGaps;
 
   /**
    * @param justWritten whether its records need no check
@@ -42,10 +44,13 @@ final class Index {
   }
 
   void missedAnything() {
+    hasGaps = true;
     shards.values().forEach(ShardIndex::missedAnything);
   }
 
-  Map<Integer, StoredReplica> recover() {
+  NodeLog.Recovered recover(LogEnd end) {
+    Set<Integer> damaged =
+        ImmutableSortedSet.copyOf(Maps.filterValues(shards, ShardIndex::isDamaged).keySet());
     Map<Integer, StoredReplica> replicas = new TreeMap<>();
     shards.forEach(
         (id, shard) -> {
@@ -55,7 +60,7 @@ final class Index {
           }
         });
     shards.keySet().retainAll(replicas.keySet());
-    return replicas;
+    return new NodeLog.Recovered(Collections.unmodifiableMap(replicas), end, damaged, hasGaps);
   }
 
   List<Batch.Item> states() {

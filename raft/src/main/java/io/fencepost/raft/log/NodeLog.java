@@ -23,8 +23,15 @@ public interface NodeLog extends Closeable {
    * @param replicas by shard. One whose records were damaged has no data, and a {@link
    *     ReplicaState#loss}.
    * @param end to be compared with the node's notes
+   * @param damaged the shards whose records this opening found damaged
+   * @param hasGaps whether records are missing of which nobody can tell whose they were
    */
-  record Recovered(Map<Integer, StoredReplica> replicas, LogEnd end) {}
+  record Recovered(
+      Map<Integer, StoredReplica> replicas, LogEnd end, Set<Integer> damaged, boolean hasGaps) {
+    public boolean isDamaged(int shard) {
+      return damaged.contains(shard) || (hasGaps && !replicas.containsKey(shard));
+    }
+  }
 
   Recovered recovered();
 

@@ -20,7 +20,7 @@ final class Segment {
 
   final Disk.File file;
   private final int slotBytes;
-  private int end;
+  private volatile int end;
   private int nextSlot;
 
   Segment(long sequence, long stamp, Disk.File file, int slotBytes) {

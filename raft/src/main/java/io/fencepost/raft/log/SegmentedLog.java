@@ -8,9 +8,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,6 +20,11 @@ import java.util.function.LongSupplier;
  * an old one is needed only for its entries, and an idle shard holds none back.
  */
 public final class SegmentedLog implements NodeLog {
+  /** Sees what was found before the new run writes anything, and may call the opening off. */
+  public interface Inspector {
+    void inspect(Recovered recovered, long run) throws IOException;
+  }
+
   private final Folder folder;
   private final int segmentBytes;
   private final long run;
@@ -33,6 +39,7 @@ public final class SegmentedLog implements NodeLog {
   private final List<Batch.Item> queue = new ArrayList<>();
 
   private long queuedTicket;
+  private final AtomicLong writtenBytes = new AtomicLong();
 
   // The writer's own.
   private long syncedTicket;
@@ -48,7 +55,7 @@ public final class SegmentedLog implements NodeLog {
     number = recovery.number;
     queuedTicket = recovery.end.ticket();
     syncedTicket = recovery.end.ticket();
-    recovered = new Recovered(Collections.unmodifiableMap(index.recover()), recovery.end);
+    recovered = index.recover(recovery.end);
   }
 
   /**
@@ -58,11 +65,18 @@ public final class SegmentedLog implements NodeLog {
    */
   public static SegmentedLog open(Disk disk, LogSettings settings, LongSupplier random)
       throws IOException {
+    return open(disk, settings, random, (recovered, run) -> {});
+  }
+
+  public static SegmentedLog open(
+      Disk disk, LogSettings settings, LongSupplier random, Inspector inspector)
+      throws IOException {
     Folder folder = new Folder(disk, settings, random);
     Recovery recovery = new Recovery();
     try {
       recovery.read(folder);
       SegmentedLog log = new SegmentedLog(folder, recovery, settings, random.getAsLong());
+      inspector.inspect(log.recovered, log.run);
       log.beginSegment();
       log.freeSegments();
       return log;
@@ -123,7 +137,27 @@ public final class SegmentedLog implements NodeLog {
    * time. One thread that is not the writer should call this now and then.
    */
   public void prepareSpare() throws IOException {
-    folder.prepareSpare();
+    prepareSpare(() -> true);
+  }
+
+  /**
+   * @param goesOn is asked before each small step, and may wait to set the pace
+   */
+  public void prepareSpare(BooleanSupplier goesOn) throws IOException {
+    folder.prepareSpare(goesOn);
+  }
+
+  /**
+   * Deletes spare files while the log takes more than that. From the first call on, the writer
+   * keeps every file that it frees, since deleting one would hold up all syncs.
+   */
+  public void keepSparesWithin(long logBytes) throws IOException {
+    folder.deleteSpares(() -> bytes() > logBytes);
+  }
+
+  /** Of the batches since it was opened, without their copies in the slots. */
+  public long writtenBytes() {
+    return writtenBytes.get();
   }
 
   @Override
@@ -173,7 +207,7 @@ public final class SegmentedLog implements NodeLog {
   private static Entry read(ShardIndex.Place place) throws IOException {
     ByteBuffer body = place.segment().read(place.offset(), place.length());
     if (body.limit() != place.length() || Batch.checksum(body) != place.checksum()) {
-      throw new IOException(
+      throw new DamagedLogException(
           "Entry " + place.position() + " in segment " + place.segment().sequence + " is damaged");
     }
     return RecordCodec.decodeEntry(place.position(), body);
@@ -189,6 +223,7 @@ public final class SegmentedLog implements NodeLog {
     synchronized (index) {
       index.add(segment, batch, true);
     }
+    writtenBytes.addAndGet(batch.length());
   }
 
   private void beginSegment() throws IOException {

@@ -57,6 +57,13 @@ final class ShardIndex {
     places.clear();
   }
 
+  boolean isDamaged() {
+    return state == null
+        || !stateIsLatest
+        || places.size() != lastIndex - state.base().index()
+        || places.stream().anyMatch(Place::damaged);
+  }
+
   /** Ends recovery. Returns null if nothing of the replica can be read. */
   @Nullable StoredReplica recover() {
     if (state == null) {
@@ -65,8 +72,7 @@ final class ShardIndex {
     if (!stateIsLatest) {
       return restart(StoredReplica.of(ReplicaState.empty(state.history())));
     }
-    if (places.size() != lastIndex - state.base().index()
-        || places.stream().anyMatch(Place::damaged)) {
+    if (isDamaged()) {
       Position last = places.isEmpty() ? null : places.get(places.size() - 1).position;
       return restart(StoredReplica.of(state.damaged(last)));
     }

@@ -1,38 +1,38 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.convert;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Arrays;
 
 /** Where each entry of the log lies, in eight bytes an entry. Not safe for several threads. */
-final class LogIndex {
+public final class LogIndex {
   private static final int LEAST_CAPACITY = 1024;
 
   private long firstIndex = 1;
   private long[] places = new long[LEAST_CAPACITY];
   private int count;
 
-  long firstIndex() {
+  public long firstIndex() {
     return firstIndex;
   }
 
-  long nextIndex() {
+  public long nextIndex() {
     return firstIndex + count;
   }
 
-  boolean contains(long index) {
+  public boolean contains(long index) {
     return index >= firstIndex && index < nextIndex();
   }
 
-  long segmentOf(long index) {
+  public long segmentOf(long index) {
     return places[(int) (index - firstIndex)] >>> Integer.SIZE;
   }
 
-  int offsetOf(long index) {
+  public int offsetOf(long index) {
     return (int) places[(int) (index - firstIndex)];
   }
 
-  void add(long index, long segment, int offset) {
+  public void add(long index, long segment, int offset) {
     checkArgument(index == nextIndex(), "Entry %s came in place of %s", index, nextIndex());
     if (count == places.length) {
       places = Arrays.copyOf(places, 2 * count);
@@ -41,7 +41,7 @@ final class LogIndex {
   }
 
   /** Keeps the entries within the bounds. If there are none, it goes on from the next index. */
-  void keep(LogBounds bounds) {
+  public void keep(LogBounds bounds) {
     long from = Math.max(firstIndex, bounds.firstIndex());
     long until = Math.min(nextIndex(), bounds.nextIndex());
     if (from >= until) {

@@ -1,6 +1,7 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.convert;
 
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.base.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -18,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * its records repeats. So a new name is all it takes to void what the file held before, and no
  * entry's bytes can pose as a record.
  */
-final class Segment {
+public final class Segment {
   private static final Pattern NAME = Pattern.compile("([0-9]{10})-([0-9a-f]{16})\\.segment");
   private static final SecureRandom STAMPS = new SecureRandom();
 
-  final Path file;
-  final long sequence;
-  final long stamp;
+  public final Path file;
+  public final long sequence;
+  public final long stamp;
 
   /** Not a channel, which an interrupt would close. JRaft interrupts threads that read. */
   private @Nullable RandomAccessFile reader;
@@ -38,13 +39,13 @@ final class Segment {
   }
 
   /** Only a name: the file is yet to be made. */
-  static Segment newName(Path folder, long sequence) {
+  public static Segment newName(Path folder, long sequence) {
     long stamp = STAMPS.nextLong();
     return new Segment(
         folder.resolve("%010d-%016x.segment".formatted(sequence, stamp)), sequence, stamp);
   }
 
-  static Optional<Segment> at(Path file) {
+  public static Optional<Segment> at(Path file) {
     Matcher name = NAME.matcher(file.getFileName().toString());
     return name.matches()
         ? Optional.of(
@@ -54,10 +55,10 @@ final class Segment {
   }
 
   /** Empties the segment by giving it a new stamp, durably. */
-  Segment renew(Path folder, long newSequence) throws IOException {
+  public Segment renew(Path folder, long newSequence) throws IOException {
     Segment renewed = newName(folder, newSequence);
     Files.move(file, renewed.file, StandardCopyOption.ATOMIC_MOVE);
-    ReplicaFolder.sync(folder);
+    DurableFiles.sync(folder);
     return renewed;
   }
 
@@ -66,7 +67,7 @@ final class Segment {
    *
    * @throws DamagedDataException if the record is not what was written
    */
-  synchronized @Nullable LogRecord read(int offset) throws IOException {
+  public synchronized @Nullable LogRecord read(int offset) throws IOException {
     if (closed) {
       return null;
     }
@@ -93,12 +94,12 @@ final class Segment {
     return record;
   }
 
-  DamagedDataException damagedAt(int offset) {
+  public DamagedDataException damagedAt(int offset) {
     return new DamagedDataException(
         "the log's file " + file.getFileName() + " fails its check at byte " + offset);
   }
 
-  synchronized void close() throws IOException {
+  public synchronized void close() throws IOException {
     closed = true;
     if (reader != null) {
       reader.close();

@@ -1,4 +1,4 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.convert;
 
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -20,17 +20,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param body shared between threads, so its position must never move
  */
-record LogRecord(byte kind, long index, long term, ByteBuffer body) {
+public record LogRecord(byte kind, long index, long term, ByteBuffer body) {
   /** An entry that a shard proposed. */
-  static final byte DATA = 1;
+  public static final byte DATA = 1;
 
   /** An entry of JRaft's own, in its encoding. */
-  static final byte ENGINE = 2;
+  public static final byte ENGINE = 2;
 
   /** No entry, but {@link LogBounds}. */
-  static final byte BOUNDS = 3;
+  public static final byte BOUNDS = 3;
 
-  static final int HEADER_BYTES = 37;
+  public static final int HEADER_BYTES = 37;
   private static final int LENGTH_AT = 8;
   private static final int CHECKSUM_AT = 12;
   private static final int BATCH_AT = 16;
@@ -38,11 +38,11 @@ record LogRecord(byte kind, long index, long term, ByteBuffer body) {
   private static final int INDEX_AT = 21;
   private static final int TERM_AT = 29;
 
-  int bytes() {
+  public int bytes() {
     return HEADER_BYTES + body.remaining();
   }
 
-  ByteBuffer header(long stamp, int batchOffset) {
+  public ByteBuffer header(long stamp, int batchOffset) {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header.putLong(stamp).putInt(body.remaining()).putInt(0).putInt(batchOffset);
     header.put(kind).putLong(index).putLong(term);
@@ -53,7 +53,7 @@ record LogRecord(byte kind, long index, long term, ByteBuffer body) {
   }
 
   /** Null unless a whole, intact record with that stamp begins there. It shares the bytes. */
-  static @Nullable LogRecord parse(ByteBuffer bytes, int offset, long stamp) {
+  public static @Nullable LogRecord parse(ByteBuffer bytes, int offset, long stamp) {
     int room = bytes.limit() - offset - HEADER_BYTES;
     if (room < 0 || bytes.getLong(offset) != stamp) {
       return null;
@@ -74,11 +74,11 @@ record LogRecord(byte kind, long index, long term, ByteBuffer body) {
         bytes.slice(offset + HEADER_BYTES, length));
   }
 
-  static int bodyBytes(ByteBuffer bytes, int offset) {
+  public static int bodyBytes(ByteBuffer bytes, int offset) {
     return bytes.getInt(offset + LENGTH_AT);
   }
 
-  static int batchOffset(ByteBuffer bytes, int offset) {
+  public static int batchOffset(ByteBuffer bytes, int offset) {
     return bytes.getInt(offset + BATCH_AT);
   }
 }

@@ -1,4 +1,4 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,14 +17,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a node keeps in memory that outlives its process, and not its machine's next boot: a {@link
- * ReplicaNote} for each replica, and its {@link Echoes} (journal/evidence-outside-the-disks.md).
- * Any thread may call.
+ * What a node keeps in memory that outlives its process, and not its machine's next boot: a note
+ * for each replica, and its {@link Echoes} (journal/evidence-outside-the-disks.md). Any thread may
+ * call.
  *
  * <p>The node's own note begins with an epoch. Only a replica's note of that epoch vouches for a
  * disk, so one write withdraws them all, even those of replicas that are not open.
  */
-final class Notes implements Echoes.Memory {
+public final class Notes implements Echoes.Memory {
   private static final Logger LOG = LoggerFactory.getLogger(Notes.class);
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
@@ -51,7 +51,7 @@ final class Notes implements Echoes.Memory {
   /**
    * @param node differs for each node of each founding of a cluster. Another's notes are not read.
    */
-  static Notes open(Optional<Path> folder, long node) {
+  public static Notes open(Optional<Path> folder, long node) {
     if (folder.isPresent()) {
       try {
         String owner = FORMAT + " " + node + " " + Files.readString(BOOT_ID);
@@ -63,8 +63,9 @@ final class Notes implements Echoes.Memory {
     return new Notes(null, 0);
   }
 
-  ReplicaNote ofGroup(int group) {
-    return new ReplicaNote(file("group-" + group, ReplicaNote.NUMBERS), epochAtStart);
+  /** Only a note that names it may vouch at this start, and new notes must name it. */
+  public long epoch() {
+    return epochAtStart;
   }
 
   /** The files or the memory may hold less than was promised, so the next start is guarded. */
@@ -89,7 +90,7 @@ final class Notes implements Echoes.Memory {
     own.write(Longs.concat(new long[] {epoch}, echoes));
   }
 
-  private NoteFile file(String name, int mostNumbers) {
+  public NoteFile file(String name, int mostNumbers) {
     return new NoteFile(folder == null ? null : folder.resolve(name), owner, mostNumbers);
   }
 }

@@ -1,4 +1,4 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.convert;
 
 import io.fencepost.node.base.DamagedDataException;
 import java.io.IOException;
@@ -13,17 +13,18 @@ import java.nio.ByteBuffer;
  * @param firstSegment the sequence of the oldest segment that is needed
  * @param previousSegmentBytes where the records of the segment before this one end
  */
-record LogBounds(long firstIndex, long nextIndex, long firstSegment, int previousSegmentBytes) {
+public record LogBounds(
+    long firstIndex, long nextIndex, long firstSegment, int previousSegmentBytes) {
   private static final byte FORMAT = 1;
   private static final int BODY_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
 
-  LogRecord toRecord() {
+  public LogRecord toRecord() {
     ByteBuffer body = ByteBuffer.allocate(BODY_BYTES);
     body.put(FORMAT).putLong(firstIndex).putLong(firstSegment).putInt(previousSegmentBytes);
     return new LogRecord(LogRecord.BOUNDS, nextIndex, 0, body.flip());
   }
 
-  static LogBounds of(LogRecord record) throws IOException {
+  public static LogBounds of(LogRecord record) throws IOException {
     ByteBuffer body = record.body().duplicate();
     if (body.hasRemaining() && body.get() != FORMAT) {
       throw new IOException("The log was written by a newer version of Fencepost.");

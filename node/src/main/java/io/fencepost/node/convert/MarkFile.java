@@ -1,6 +1,7 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.convert;
 
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.base.DurableFiles;
 import io.fencepost.protocol.ReplicaMark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,26 +12,26 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /** One mark in a file: CRC-32C of the rest (4 bytes), format (1), the mark in protobuf. */
-final class MarkFile {
+public final class MarkFile {
   private static final byte FORMAT = 1;
   private static final int HEADER_BYTES = Integer.BYTES + 1;
 
   private MarkFile() {}
 
   /** All at once, and durably. */
-  static void write(Path file, ReplicaMark mark) throws IOException {
+  public static void write(Path file, ReplicaMark mark) throws IOException {
     ByteBuffer fields = ByteBuffer.allocate(HEADER_BYTES + mark.getSerializedSize());
     fields.putInt(0).put(FORMAT).put(mark.toByteArray()).putInt(0, checksum(fields.array()));
     Path draft = Files.write(file.resolveSibling(file.getFileName() + ".new"), fields.array());
-    ReplicaFolder.sync(draft);
+    DurableFiles.sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    ReplicaFolder.sync(file.resolveSibling("."));
+    DurableFiles.sync(file.resolveSibling("."));
   }
 
   /**
    * @throws DamagedDataException if it is not what was written
    */
-  static Optional<ReplicaMark> read(Path file) throws IOException {
+  public static Optional<ReplicaMark> read(Path file) throws IOException {
     if (!Files.exists(file)) {
       return Optional.empty();
     }

@@ -1,8 +1,9 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.convert;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fencepost.node.base.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,13 +19,13 @@ import java.util.zip.CRC32C;
  * torn merely says nothing. It holds a segment's sequence (8 bytes), the bytes synced in that (4),
  * and their CRC-32C (4). The log's writer owns it.
  */
-final class SyncedEnd implements AutoCloseable {
+public final class SyncedEnd implements AutoCloseable {
   private static final int CHECKSUM_AT = Long.BYTES + Integer.BYTES;
   private static final int BYTES = CHECKSUM_AT + Integer.BYTES;
 
   /** A place in the log's files. The end only ever moves on, since a cut is a record too. */
-  record Position(long segment, int offset) {
-    static final Position START = new Position(0, 0);
+  public record Position(long segment, int offset) {
+    public static final Position START = new Position(0, 0);
 
     boolean isBefore(Position other) {
       return segment != other.segment ? segment < other.segment : offset < other.offset;
@@ -34,18 +35,18 @@ final class SyncedEnd implements AutoCloseable {
   private final FileChannel channel;
 
   /** Returns once the file and its name are durable. */
-  SyncedEnd(ReplicaFolder folder, Position end) throws IOException {
-    channel = FileChannel.open(folder.syncedEnd(), CREATE, WRITE);
+  public SyncedEnd(Path file, Position end) throws IOException {
+    channel = FileChannel.open(file, CREATE, WRITE);
     try {
       write(end);
-      folder.syncNames();
+      DurableFiles.sync(file.resolveSibling("."));
     } catch (IOException e) {
       channel.close();
       throw e;
     }
   }
 
-  static Position read(Path file) throws IOException {
+  public static Position read(Path file) throws IOException {
     if (!Files.exists(file) || Files.size(file) != BYTES) {
       return Position.START;
     }
@@ -56,7 +57,7 @@ final class SyncedEnd implements AutoCloseable {
   }
 
   /** Returns once it is durable: the power cut that damages a last batch must not take this too. */
-  void write(Position end) throws IOException {
+  public void write(Position end) throws IOException {
     ByteBuffer fields = ByteBuffer.allocate(BYTES).putLong(end.segment()).putInt(end.offset());
     fields.putInt(checksum(fields)).flip();
     while (fields.hasRemaining()) {

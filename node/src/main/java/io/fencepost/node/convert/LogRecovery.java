@@ -1,9 +1,9 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.convert;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.fencepost.node.base.DamagedDataException;
-import io.fencepost.node.replication.SyncedEnd.Position;
+import io.fencepost.node.convert.SyncedEnd.Position;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -24,16 +24,16 @@ import org.jspecify.annotations.Nullable;
  * batch alone, in any pattern. A bad record is therefore damage if a record of a later batch
  * follows it, or if {@link SyncedEnd} lies beyond it. Otherwise it is the end of the log.
  */
-final class LogRecovery {
+public final class LogRecovery {
   /** Below every segment of the log. */
   private static final long RETIRED = 0;
 
   private static final int READ_BYTES = 1 << 20;
 
-  final LogIndex index = new LogIndex();
-  final NavigableSet<Long> engineIndexes = new TreeSet<>();
-  final List<Segment> live = new ArrayList<>();
-  final List<Segment> retired = new ArrayList<>();
+  public final LogIndex index = new LogIndex();
+  public final NavigableSet<Long> engineIndexes = new TreeSet<>();
+  public final List<Segment> live = new ArrayList<>();
+  public final List<Segment> retired = new ArrayList<>();
 
   private final Path folder;
   private ByteBuffer content = ByteBuffer.allocate(0);
@@ -44,7 +44,7 @@ final class LogRecovery {
    *
    * @throws DamagedDataException if the log is not what was written
    */
-  LogRecovery(Path folder, Path syncedEnd) throws IOException {
+  public LogRecovery(Path folder, Path syncedEnd) throws IOException {
     this.folder = folder;
     List<Segment> segments = list();
     List<Segment> unused = new ArrayList<>();
@@ -69,12 +69,12 @@ final class LogRecovery {
     }
   }
 
-  long nextSequence() {
+  public long nextSequence() {
     return live.isEmpty() ? 1 : last(live).sequence + 1;
   }
 
   /** Where the records of the last segment end. */
-  int endOffset() {
+  public int endOffset() {
     return endOffset;
   }
 

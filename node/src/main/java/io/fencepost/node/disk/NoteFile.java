@@ -1,4 +1,4 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.disk;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * CRC-32C of the rest (4 bytes), the count of numbers (4), the owner (8), the write's turn (8), and
  * the numbers (8 each).
  */
-final class NoteFile {
+public final class NoteFile {
   private static final Logger LOG = LoggerFactory.getLogger(NoteFile.class);
   private static final int COUNT_AT = 4;
   private static final int OWNER_AT = 8;
@@ -41,14 +41,14 @@ final class NoteFile {
    * @param file null for a note that is not kept
    * @param owner what another owner wrote is not read
    */
-  NoteFile(@Nullable Path file, long owner, int mostNumbers) {
+  public NoteFile(@Nullable Path file, long owner, int mostNumbers) {
     this.file = file;
     this.owner = owner;
     this.slotBytes = HEADER_BYTES + mostNumbers * Long.BYTES;
   }
 
   /** The last whole write, if there is one. */
-  Optional<long[]> read() {
+  public Optional<long[]> read() {
     try {
       if (file == null || Files.size(file) != 2L * slotBytes) {
         return Optional.empty();
@@ -63,7 +63,7 @@ final class NoteFile {
     }
   }
 
-  void write(long... numbers) {
+  public void write(long... numbers) {
     if (mapped != null) {
       fill(mapped, numbers);
     } else if (file != null) {
@@ -72,7 +72,7 @@ final class NoteFile {
   }
 
   /** A later write makes it anew. */
-  void delete() {
+  public void delete() {
     mapped = null;
     try {
       if (file != null) {

@@ -1,0 +1,122 @@
+package io.fencepost.node.disk;
+
+import io.fencepost.raft.Note;
+import io.fencepost.raft.Position;
+import io.fencepost.raft.Start;
+import io.fencepost.raft.StoredReplica;
+import io.fencepost.raft.log.LogEnd;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * What the {@link Notes} say of the node's log and of each replica in it, and the verdict of a
+ * start. A log that reaches the noted end has forgotten nothing. One that does not is an old copy.
+ *
+ * <p>The starts between which the log never went back form a <em>streak</em>, with a random number.
+ * A replica's note vouches only within its streak, since the replica may not open at every start.
+ */
+final class LogNotes {
+  private static final int END_NUMBERS = 4;
+
+  private record Kept(long epoch, long streak, long history, Note note) {
+    static final int NUMBERS = 7;
+
+    static Kept of(long[] numbers) {
+      Note note = new Note(numbers[3], new Position(numbers[4], numbers[5]), numbers[6] == 1);
+      return new Kept(numbers[0], numbers[1], numbers[2], note);
+    }
+
+    long[] numbers() {
+      Position last = note.last();
+      return new long[] {
+        epoch, streak, history, note.term(), last.term(), last.index(), note.sound() ? 1 : 0
+      };
+    }
+  }
+
+  private final Notes notes;
+
+  /** The streak, the synced ticket, and the two runs of which the log's last batch may be. */
+  private final NoteFile end;
+
+  private final Map<Integer, NoteFile> filesByGroup = new ConcurrentHashMap<>();
+
+  // Set while the log opens, before any other thread has this object.
+  private long streak = new SecureRandom().nextLong();
+  private long run;
+  private boolean wentBack;
+
+  LogNotes(Notes notes) {
+    this.notes = notes;
+    end = notes.file("log", END_NUMBERS);
+  }
+
+  /**
+   * Before the new run writes anything. It is announced, or a crash during the start would make a
+   * sound log look like a copy. The note that shows an old copy stays until {@link #synced}.
+   */
+  void compareWith(LogEnd found, long newRun) {
+    run = newRun;
+    long[] noted = end.read().filter(it -> it.length == END_NUMBERS).orElse(null);
+    if (noted == null) {
+      return;
+    }
+    long ticket = noted[1];
+    wentBack =
+        !found.reaches(new LogEnd(noted[2], ticket))
+            && !found.reaches(new LogEnd(noted[3], ticket));
+    if (!wentBack) {
+      streak = noted[0];
+      end.write(streak, ticket, found.run(), run);
+    }
+  }
+
+  /** The same replica, with a loss if its note shows one. That must be synced before it opens. */
+  StoredReplica judge(int group, StoredReplica stored) {
+    return keptOf(group, stored)
+        .map(Kept::note)
+        .filter(note -> wentBack && !isAhead(stored, note))
+        .map(stored::behind)
+        .orElse(stored);
+  }
+
+  Start startOf(int group, StoredReplica stored) {
+    return keptOf(group, stored)
+            .filter(it -> it.epoch == notes.epoch() && it.streak == streak && it.note.sound())
+            .isPresent()
+        ? Start.TRUSTED
+        : Start.GUARDED;
+  }
+
+  /** For the log's writer, before any replica hears of that sync. */
+  void synced(long ticket) {
+    end.write(streak, ticket, run, run);
+  }
+
+  /** Any thread may call. */
+  void keep(int group, long history, Note note) {
+    NoteFile file = fileOf(group);
+    synchronized (file) {
+      file.write(new Kept(notes.epoch(), streak, history, note).numbers());
+    }
+  }
+
+  /** It may then have run without notes, and this one bounds nothing. */
+  private static boolean isAhead(StoredReplica stored, Note note) {
+    return stored.state().term() > note.term() || note.last().isBehind(stored.last());
+  }
+
+  private Optional<Kept> keptOf(int group, StoredReplica stored) {
+    return fileOf(group)
+        .read()
+        .filter(numbers -> numbers.length == Kept.NUMBERS)
+        .map(Kept::of)
+        .filter(it -> it.history == stored.state().history());
+  }
+
+  private NoteFile fileOf(int group) {
+    return filesByGroup.computeIfAbsent(group, id -> notes.file("replica-" + id, Kept.NUMBERS));
+  }
+}
