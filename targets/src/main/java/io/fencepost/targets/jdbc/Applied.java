@@ -1,6 +1,8 @@
 package io.fencepost.targets.jdbc;
 
 import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,5 +50,15 @@ record Applied(long token, long dataToken, @Nullable RowDigest row) {
         + dataToken
         + " "
         + (row == null ? UNKNOWN : row.hasRow() ? row.encoded() : DELETED);
+  }
+
+  /** As {@link FenceTable#update} takes it, for a row that holds that token. */
+  Write asWrite(String entity, long heldToken) {
+    return Write.newBuilder()
+        .setEntity(entity)
+        .setToken(token)
+        .setPrevious(heldToken)
+        .setValue(ByteString.copyFromUtf8(text()))
+        .build();
   }
 }

@@ -48,7 +48,7 @@ record AppliedTable(FenceTable table, boolean isFence) {
     if (!isFence && !table.isReadable(connection)) {
       throw new Unmigrated(table.name());
     }
-    return table.entries(connection, sortedEntities, Detail.APPLIED, locking);
+    return table.entries(connection, sortedEntities, Detail.APPLIED, locking).get();
   }
 
   /**
@@ -65,7 +65,7 @@ record AppliedTable(FenceTable table, boolean isFence) {
       throws SQLException {
     Map<String, Entry> entries =
         migration(connection).isEmpty()
-            ? table.entries(connection, List.copyOf(digests.keySet()), Detail.APPLIED, false)
+            ? table.entries(connection, List.copyOf(digests.keySet()), Detail.APPLIED, false).get()
             : Map.of();
     List<HeldRow> judged = new ArrayList<>();
     for (HeldRow row : rows) {

@@ -47,8 +47,18 @@ final class Attempt {
     tokens = new LockedTokens(strategy, writes);
   }
 
+  /** After a failure the caller must roll back. Nothing that was still queued is sent then. */
   List<Answer> commit(Connection connection) throws SQLException {
+    try {
+      return run(connection);
+    } finally {
+      Transactions.of(connection).abandon();
+    }
+  }
+
+  private List<Answer> run(Connection connection) throws SQLException {
     atomicity.requireBeforeWriting(connection);
+    tokens.lookAhead(connection);
     boolean neverHadRows = stamps.holdFor(connection, writes);
     tokens.lock(connection);
     RowChanges rows = strategy.changes(connection, tokens, writes);
@@ -89,6 +99,7 @@ final class Attempt {
     }
     write(connection, rows, passed, withData);
     tokens.note(connection, rows.finish(passed));
+    events.finish(connection);
     restores.requireRepaired();
     if (neverHadRows) {
       stamps.noteRows(connection);
@@ -98,6 +109,7 @@ final class Attempt {
     } else {
       atomicity.requireBeforeCommit(connection);
     }
+    Sql.flush(connection);
     inDoubt = !passed.isEmpty();
     strategy.fence().commit(connection);
     inDoubt = false;
@@ -123,6 +135,8 @@ final class Attempt {
       throws SQLException {
     if (!tokens.areWithValues()) {
       tokens.advance(connection, passed);
+      // MariaDB would run the department's statements even if a rival had won a first row.
+      Sql.flush(connection);
     }
     for (List<Write> stage : EventStages.of(passed)) {
       if (tokens.areWithValues()) {

@@ -76,7 +76,7 @@ interface Dialect {
     return false;
   }
 
-  /** Runs a department's statement once for each list of arguments, in order. */
+  /** Queues a department's statement once for each list of arguments, in order. */
   void runEach(Connection connection, String sql, List<List<JsonNode>> runs) throws SQLException;
 
   /** For a department's statement, which decides the parameter's type. */
@@ -91,7 +91,8 @@ interface Dialect {
   default void forbidWritesUntilRollback(Connection connection) throws SQLException {}
 
   /** Takes a description of the key column and then the mapped ones. Fails on a refused type. */
-  TableSql rows(Connection connection, Layout layout, String keyPrefix, ResultSetMetaData columns)
+  TableSql rows(
+      Connection connection, Layout layout, String keyPrefix, Sql.Reply<ResultSetMetaData> columns)
       throws SQLException;
 
   /** The statement that makes {@link Layout#deleted}, if it is missing. */

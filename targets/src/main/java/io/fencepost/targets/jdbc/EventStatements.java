@@ -73,6 +73,10 @@ final class EventStatements {
     runner.run(connection, steps.stream().map(Step::run).toList());
   }
 
+  void finish(Connection connection) throws SQLException {
+    runner.finish(connection);
+  }
+
   private NamedStatement statementFor(QueuedEvent event) throws RejectedValue {
     NamedStatement statement = byType.get(event.getType());
     if (statement == null) {

@@ -17,7 +17,10 @@ import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
-/** The table of each entity's token. In the default way of writing it keeps the value too. */
+/**
+ * The table of each entity's token. In the default way of writing it keeps the value too. What
+ * writes to it is only {@linkplain Sql#queue queued}, and fails later.
+ */
 interface FenceTable {
   /** No more of a value is fetched. It is then too large for a part, and so matches none. */
   int MAX_VALUE_CHARS = Limits.MAX_PART_BYTES + 1;
@@ -37,6 +40,8 @@ interface FenceTable {
 
   /** As quoted. */
   String name();
+
+  boolean keepsValues();
 
   /** Statements that make whatever is missing. */
   List<String> definition();
@@ -59,10 +64,19 @@ interface FenceTable {
   /** The statements that a delivery needs the rights for. */
   List<String> statements();
 
+  /** At the start of a delivery: queues the questions whose answers make the rest cheaper. */
+  default void lookAhead(Connection connection) throws SQLException {}
+
   /** Of the rows that exist. Sorted entities are locked in one order for all couriers. */
-  Map<String, Entry> entries(
+  Sql.Reply<Map<String, Entry>> entries(
       Connection connection, List<String> entities, Detail detail, boolean locking)
       throws SQLException;
+
+  /** The rows that this transaction has written, as they are now, with their values' hashes. */
+  default Map<String, Entry> readBack(Connection connection, List<String> entities)
+      throws SQLException {
+    return entries(connection, entities, Detail.HASH_OF_VALUE, /* locking= */ false).get();
+  }
 
   /** The statement with which {@link #note} writes that many rows. */
   String noting(int rows);
@@ -76,8 +90,11 @@ interface FenceTable {
   /**
    * Changes locked rows, round after round. No entity comes twice in a round. Fails unless each row
    * holds its write's {@code previous}.
+   *
+   * @param column which gets each write's value, if any does
    */
-  void update(Connection connection, List<List<Write>> rounds) throws SQLException;
+  void update(Connection connection, List<List<Write>> rounds, @Nullable String column)
+      throws SQLException;
 
   /** Makes the commit of a transaction that advanced no token wait until what it saw is durable. */
   void syncAtCommit(Connection connection) throws SQLException;
@@ -103,7 +120,8 @@ interface FenceTable {
   Comparator<String> order();
 
   /**
-   * Gives each write's token to its entity's row. Takes the tokens of the rows that were locked.
+   * Gives each write's token to its entity's row, or only the last write's if there are no values
+   * for a trigger to see. Takes the tokens of the rows that were locked.
    */
   default void advance(Connection connection, Map<String, Entry> locked, List<Write> writes)
       throws SQLException {
@@ -113,7 +131,13 @@ interface FenceTable {
     List<Write> firsts = new ArrayList<>();
     List<Write> others = new ArrayList<>();
     Map<String, Long> held = new HashMap<>(Maps.transformValues(locked, Entry::token));
-    for (Write write : sorted) {
+    for (int i = 0; i < sorted.size(); i++) {
+      Write write = sorted.get(i);
+      if (!keepsValues()
+          && i + 1 < sorted.size()
+          && sorted.get(i + 1).getEntity().equals(write.getEntity())) {
+        continue;
+      }
       Long before = held.put(write.getEntity(), write.getToken());
       if (before == null) {
         firsts.add(write);
@@ -123,7 +147,7 @@ interface FenceTable {
       }
     }
     insert(connection, firsts);
-    update(connection, Rounds.of(others));
+    update(connection, Rounds.of(others), keepsValues() ? PartsRows.COLUMN : null);
   }
 
   /** Null for a deletion. */

@@ -21,6 +21,12 @@ record Layout(String table, String key, List<String> columns, String deleted) {
 
   /** As it is spelled now, which is the key column's old name if that has been renamed. */
   String deletedKey(Connection connection, UnaryOperator<String> quote) throws SQLException {
+    return Transactions.of(connection)
+        .once(this, String.class, () -> lookUpDeletedKey(connection, quote));
+  }
+
+  private String lookUpDeletedKey(Connection connection, UnaryOperator<String> quote)
+      throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet none = statement.executeQuery("SELECT * FROM " + deleted + " WHERE 1 = 0")) {
       return quote.apply(none.getMetaData().getColumnName(1));

@@ -6,6 +6,7 @@ import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -41,21 +42,32 @@ final class LockedTokens {
     entities = writes.stream().map(Write::getEntity).sorted().distinct().toList();
   }
 
+  /** Before the transaction's first round trip. */
+  void lookAhead(Connection connection) throws SQLException {
+    fence.lookAhead(connection);
+    if (applied != null && !applied.isFence()) {
+      applied.table().lookAhead(connection);
+    }
+  }
+
   void lock(Connection connection) throws SQLException {
     if (applied != null && applied.isFence()) {
       inFence = applied.require(connection, entities, /* locking= */ true);
       inApplied = inFence;
       return;
     }
-    inFence = fence.entries(connection, entities, Detail.NONE, /* locking= */ true);
+    Detail detail = fence.keepsValues() ? Detail.HASH_OF_VALUE : Detail.NONE;
+    Sql.Reply<Map<String, Entry>> locked =
+        fence.entries(connection, entities, detail, /* locking= */ true);
     // A write that needs the table has to miss it, so that its failure says so. Any other may be a
     // late copy of an update that was given up, and still follow the fence's own token.
     if (givenUp != null
         && (writes.stream().anyMatch(LockedTokens::goesBesideValue)
             || givenUp.mayShowRows(connection))) {
       soughtInGivenUp = entities;
-      inGivenUp = givenUp.entries(connection, entities, Detail.NONE, /* locking= */ true);
+      inGivenUp = givenUp.entries(connection, entities, Detail.NONE, /* locking= */ true).get();
     }
+    inFence = locked.get();
     if (applied != null) {
       inApplied = applied.require(connection, entities, /* locking= */ false);
     }
@@ -64,6 +76,11 @@ final class LockedTokens {
   long of(String entity) {
     return Math.max(
         inFence.getOrDefault(entity, NONE).token(), inGivenUp.getOrDefault(entity, NONE).token());
+  }
+
+  /** Null if the fence has no value for it. */
+  @Nullable String hashOfValue(String entity) {
+    return inFence.getOrDefault(entity, NONE).detail();
   }
 
   /** Null unless it was noted under the token that the entity has. */
@@ -85,10 +102,22 @@ final class LockedTokens {
             .collect(Collectors.toSet());
   }
 
+  /** Takes a fact for each entity that has passed, if the way of writing keeps any. */
   void note(Connection connection, SortedMap<String, Applied> facts) throws SQLException {
-    if (applied != null && !facts.isEmpty()) {
-      applied.table().note(connection, facts);
+    if (applied == null || facts.isEmpty()) {
+      return;
     }
+    if (!applied.isFence()) {
+      applied.table().note(connection, facts);
+      return;
+    }
+    List<Write> notes = new ArrayList<>();
+    facts.forEach(
+        (entity, fact) -> {
+          Entry held = advancedInFence.getOrDefault(entity, inFence.getOrDefault(entity, NONE));
+          notes.add(fact.asWrite(entity, held.token()));
+        });
+    fence.update(connection, List.of(notes), Applied.COLUMN);
   }
 
   /** Whether advancing a token is what writes its value. */
@@ -100,7 +129,11 @@ final class LockedTokens {
   void advance(Connection connection, List<Write> passed) throws SQLException {
     List<Write> withData =
         passed.stream().filter(it -> it.getKind() != Write.Kind.TOKEN_ONLY).toList();
-    advance(connection, fence, inFence, advancedInFence, givenUp == null ? passed : withData);
+    // A row that is locked need not be written twice, so it gets its token with its note.
+    boolean isNoted = applied != null && applied.isFence();
+    List<Write> due =
+        passed.stream().filter(it -> !isNoted || !inFence.containsKey(it.getEntity())).toList();
+    advance(connection, fence, inFence, advancedInFence, givenUp == null ? due : withData);
     List<Write> beside = passed.stream().filter(LockedTokens::goesBesideValue).toList();
     if (givenUp != null && !beside.isEmpty()) {
       advance(connection, givenUp, inGivenUp, advancedInGivenUp, beside);

@@ -133,6 +133,12 @@ final class MappedRows implements LockedRows {
     return adopting.contains(nameOfColumn(place));
   }
 
+  /** Takes all that may be written. */
+  void prepareFor(List<Write> writes) throws SQLException {
+    table.prepareFor(
+        writes.stream().map(Write::getValue).filter(it -> !it.isEmpty()).map(this::fieldsOf));
+  }
+
   RowDigest noRow() {
     return RowDigest.of(identity, List.of());
   }

@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,10 +16,9 @@ import io.fencepost.protocol.Write;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.TableSql.Row;
 import java.sql.Connection;
-import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Savepoint;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -100,8 +100,9 @@ final class MappedTable implements WriteStrategy {
   @Override
   public RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
       throws SQLException {
-    return new RowGuard(
-        new MappedRows(open(connection), layout, fields, adopting), beganEmpty, tokens, writes);
+    MappedRows rows = new MappedRows(open(connection), layout, fields, adopting);
+    rows.prepareFor(writes);
+    return new RowGuard(rows, beganEmpty, tokens, writes);
   }
 
   @Override
@@ -142,15 +143,22 @@ final class MappedTable implements WriteStrategy {
   @Override
   public void keepListed(Connection connection, List<String> entities) throws SQLException {
     TableSql table = open(connection);
-    for (String key : table.key().keysOf(entities)) {
-      Savepoint before = connection.setSavepoint();
-      try {
-        table.noteDeleted(List.of(key));
-      } catch (SQLException failure) {
-        if (dialect.troubleOf(failure) != FailureKind.REJECTION) {
-          throw failure;
-        }
-        connection.rollback(before);
+    List<String> keys = table.key().keysOf(entities);
+    if (keys.isEmpty()) {
+      return;
+    }
+    Savepoint before = connection.setSavepoint();
+    try {
+      table.noteDeleted(keys);
+      Sql.flush(connection);
+    } catch (SQLException failure) {
+      if (dialect.troubleOf(failure) != FailureKind.REJECTION) {
+        throw failure;
+      }
+      connection.rollback(before);
+      if (entities.size() > 1) {
+        keepListed(connection, entities.subList(0, entities.size() / 2));
+        keepListed(connection, entities.subList(entities.size() / 2, entities.size()));
       }
     }
   }
@@ -363,10 +371,16 @@ final class MappedTable implements WriteStrategy {
 
   /** The query also keeps the table from being altered until the transaction ends. */
   private TableSql open(Connection connection) throws SQLException {
+    return Transactions.of(connection).once(this, TableSql.class, () -> describe(connection));
+  }
+
+  private TableSql describe(Connection connection) throws SQLException {
     String sql = "SELECT %s FROM %s WHERE 1 = 0".formatted(layout.allColumns(), layout.table());
-    try (Statement statement = connection.createStatement();
-        ResultSet none = statement.executeQuery(sql)) {
-      return dialect.rows(connection, layout, prefix, none.getMetaData());
-    }
+    List<ResultSetMetaData> columns = new ArrayList<>();
+    Sql.queue(
+        connection,
+        Step.of(sql).then((none, rowsMet) -> columns.add(requireNonNull(none).getMetaData())));
+    return dialect.rows(
+        connection, layout, prefix, () -> Sql.onceAnswered(connection, columns).get().get(0));
   }
 }

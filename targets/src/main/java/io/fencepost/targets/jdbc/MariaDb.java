@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   private static final long LONGEST_ROW_WAIT_NANOS = 2_500_000_000L;
 
   /** Only MariaDB reads the comment. MySQL always waits a second. */
-  private static final String NO_WAIT = "1 /*M! - 1 */";
+  static final String NO_WAIT = "1 /*M! - 1 */";
 
   /**
    * Where a statement begins, and so not the DO of a loop. Before a dot, or before the next word of
@@ -131,7 +130,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     properties.setProperty("allowLocalInfile", "false");
     // A server could send the driver, with its password, to a host that is not allowed.
     properties.setProperty("permitRedirect", "false");
-    properties.setProperty("socketFactory", MariaDbSockets.class.getName());
+    properties.setProperty("socketFactory", DriverSockets.class.getName());
     return properties;
   }
 
@@ -210,14 +209,12 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     if (runs.isEmpty()) {
       return;
     }
-    Optional<String> refusal = new MariaDbEngines(this).refusal(connection, sql);
-    if (refusal.isPresent()) {
-      throw new SQLException(refusal.get());
-    }
+    String sent =
+        Transactions.of(connection).once(sql, String.class, () -> vetted(connection, sql));
     Supplier<List<Boolean>> storedWhole =
         Suppliers.memoize(
             () -> new Destinations(sql, NamedStatement.outline(this, sql)).storedWhole());
-    List<List<@Nullable Object>> bound = new ArrayList<>();
+
     for (List<JsonNode> run : runs) {
       List<@Nullable Object> arguments = new ArrayList<>();
       for (JsonNode value : run) {
@@ -225,18 +222,22 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
         boolean asNumber = isBeyondLong(value) && !keepsSpelling;
         arguments.add(asNumber ? numberOf(value) : bound(value));
       }
-      bound.add(arguments);
+      Sql.queue(connection, Step.of(sent, arguments).failingAs(it -> withoutSplicedData(sql, it)));
     }
-    try {
-      updateEach(connection, withoutDo(sql), bound);
-    } catch (SQLException failure) {
-      throw withoutSplicedData(sql, failure);
+  }
+
+  /** A department's statement as it is sent. */
+  private String vetted(Connection connection, String sql) throws SQLException {
+    Optional<String> refusal = new MariaDbEngines(this).refusal(connection, sql);
+    if (refusal.isPresent()) {
+      throw new SQLException(refusal.get());
     }
+    return withoutDo(sql);
   }
 
   @Override
   public TableSql rows(
-      Connection connection, Layout layout, String keyPrefix, ResultSetMetaData columns)
+      Connection connection, Layout layout, String keyPrefix, Sql.Reply<ResultSetMetaData> columns)
       throws SQLException {
     return new MariaDbRows(connection, layout, keyPrefix, columns);
   }
@@ -316,7 +317,8 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
 
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
-    requireOff(Transactions.of(connection).beginSnapshot(READ_ONLY));
+    Transactions.of(connection).beginSnapshot();
+    requireWritable(connection);
   }
 
   /** The server takes this only at a transaction's start. The settings and isolation stay. */
@@ -344,29 +346,6 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   /** The session's time-outs cover every wait for a node. */
   @Override
   public void endStalledTransactions(Connection connection, FenceTable stamp) {}
-
-  /**
-   * The server goes on with a pipeline after an error, and would wait out each locked row in turn.
-   * So only the first run waits, which is enough to queue for a row that all runs share.
-   *
-   * @return how many rows the runs met in all
-   */
-  static int updateEach(Connection connection, String sql, List<? extends List<?>> runs)
-      throws SQLException {
-    if (runs.size() < TABLE_WAIT_SECONDS / LOCK_WAIT_SECONDS) {
-      return IntStream.of(Sql.updateEach(connection, sql, runs)).sum();
-    }
-    int first = Sql.updateEach(connection, sql, runs.subList(0, 1))[0];
-    Sql.run(
-        connection,
-        "SET @fencepost_wait = @@innodb_lock_wait_timeout, innodb_lock_wait_timeout = " + NO_WAIT);
-    try {
-      return first
-          + IntStream.of(Sql.updateEach(connection, sql, runs.subList(1, runs.size()))).sum();
-    } finally {
-      Sql.run(connection, "SET innodb_lock_wait_timeout = @fencepost_wait, @fencepost_wait = NULL");
-    }
-  }
 
   @Override
   public void requirePrimary(Connection connection) throws SQLException {

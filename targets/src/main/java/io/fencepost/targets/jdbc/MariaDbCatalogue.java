@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -70,7 +72,26 @@ final class MariaDbCatalogue {
   private MariaDbCatalogue() {}
 
   static Entry statement(Connection connection, String sql) throws SQLException {
-    return new Entry(Sql.text(connection, "SELECT DATABASE()"), "", sql);
+    String query = "SELECT DATABASE()";
+    String schema =
+        Transactions.of(connection)
+            .once(MariaDbCatalogue.class, String.class, () -> Sql.text(connection, query));
+    return new Entry(schema, "", sql);
+  }
+
+  /** Takes quoted names. It gives a row if that column is the first of the table's primary key. */
+  static Sql.Reply<List<Boolean>> leadsPrimaryKey(
+      Connection connection, String table, String column) {
+    String query =
+        """
+        SELECT 1 FROM information_schema.statistics
+        WHERE table_schema = IF(? = '', DATABASE(), ?) AND table_name = ?
+          AND index_name = 'PRIMARY' AND seq_in_index = 1 AND column_name = ? AND sub_part IS NULL""";
+    List<String> names = Splitter.on('.').splitToList(table.replace("`", ""));
+    String schema = names.size() > 1 ? names.get(0) : "";
+    List<String> parameters =
+        List.of(schema, schema, Iterables.getLast(names), column.replace("`", ""));
+    return Sql.queryLater(connection, query, parameters, row -> true);
   }
 
   static List<Entry> tablesWithoutTransactions(Connection connection) throws SQLException {
@@ -110,7 +131,8 @@ final class MariaDbCatalogue {
 
   static List<Enumeration> enumerations(Connection connection, Entry statement)
       throws SQLException {
-    return enumerations(connection, statement, COLUMNS + " UNION ALL " + PARAMETERS, List.of());
+    return enumerations(connection, statement, COLUMNS + " UNION ALL " + PARAMETERS, List.of())
+        .get();
   }
 
   /** With these conditions the server opens few tables, and reads few routines. */
@@ -123,26 +145,29 @@ final class MariaDbCatalogue {
       called.add(List.of(schema.isEmpty() ? statement.schema : schema, name));
     }
     String columns = COLUMNS + " AND LOCATE(LOWER(CONVERT(table_name USING utf8mb4)), LOWER(?))";
-    List<Enumeration> found =
-        new ArrayList<>(enumerations(connection, statement, columns, List.of(statement.text)));
+    List<Sql.Reply<List<Enumeration>>> replies = new ArrayList<>();
+    replies.add(enumerations(connection, statement, columns, List.of(statement.text)));
     for (List<String> routine : called) {
       String parameters = PARAMETERS + " AND specific_schema = ? AND specific_name = ?";
-      found.addAll(enumerations(connection, statement, parameters, routine));
+      replies.add(enumerations(connection, statement, parameters, routine));
+    }
+    List<Enumeration> found = new ArrayList<>();
+    for (Sql.Reply<List<Enumeration>> reply : replies) {
+      found.addAll(reply.get());
     }
     return found;
   }
 
-  private static List<Enumeration> enumerations(
-      Connection connection, Entry statement, String query, List<String> arguments)
-      throws SQLException {
+  private static Sql.Reply<List<Enumeration>> enumerations(
+      Connection connection, Entry statement, String query, List<String> arguments) {
     Sql.RowReader<Optional<Enumeration>> ifNamed =
         row ->
             statement.mayName(new Entry(row.getString(1), row.getString(2), ""))
                 ? Optional.of(Enumeration.of(row.getString(2), row.getString(3), row.getString(4)))
                 : Optional.empty();
-    return Sql.query(connection, query, arguments, ifNamed).stream()
-        .flatMap(Optional::stream)
-        .toList();
+    Sql.Reply<List<Optional<Enumeration>>> rows =
+        Sql.queryLater(connection, query, arguments, ifNamed);
+    return () -> rows.get().stream().flatMap(Optional::stream).toList();
   }
 
   /** Each query ends in the name of its schema's column. */

@@ -42,6 +42,11 @@ final class MariaDbFence implements FenceTable {
     return name;
   }
 
+  @Override
+  public boolean keepsValues() {
+    return keepsValues;
+  }
+
   /**
    * Keys are bytes, since even a binary collation ignores trailing spaces. Values are text, since
    * MariaDB's JSON refuses deep nesting and MySQL's reorders fields.
@@ -98,13 +103,16 @@ final class MariaDbFence implements FenceTable {
 
   @Override
   public List<String> statements() {
-    return List.of(selectIn(1, keepsValues), insert(1), update(1), sync());
+    return List.of(
+        selectIn(1, keepsValues),
+        insert(1),
+        update(1, keepsValues ? PartsRows.COLUMN : null),
+        sync());
   }
 
   @Override
-  public Map<String, Entry> entries(
-      Connection connection, List<String> entities, Detail detail, boolean locking)
-      throws SQLException {
+  public Sql.Reply<Map<String, Entry>> entries(
+      Connection connection, List<String> entities, Detail detail, boolean locking) {
     String third =
         switch (detail) {
           case NONE -> "NULL";
@@ -113,21 +121,23 @@ final class MariaDbFence implements FenceTable {
               "IF(LENGTH(value) > 0, SHA2(CONVERT(value USING utf8mb4), 256), NULL)";
         };
     Map<String, Entry> entries = new HashMap<>();
-    try {
-      for (List<String> piece : Sql.pieces(entities)) {
-        Sql.query(
-            connection,
-            "SELECT entity, token, %s FROM %s FORCE INDEX (PRIMARY) WHERE entity IN (%s)%s"
-                .formatted(
-                    third, name, Sql.repeat("?", piece.size()), locking ? " FOR UPDATE" : ""),
-            Lists.transform(piece, MariaDbFence::keyOf),
-            row -> entries.put(entityOf(row), new Entry(row.getLong(2), row.getString(3))));
-      }
-    } catch (SQLException failure) {
-      boolean lacksColumn = detail == Detail.APPLIED && failure.getErrorCode() == NO_SUCH_COLUMN;
-      throw lacksColumn ? new Unmigrated(name) : failure;
+    for (List<String> piece : Sql.pieces(entities)) {
+      String sql =
+          "SELECT entity, token, %s FROM %s FORCE INDEX (PRIMARY) WHERE entity IN (%s)%s"
+              .formatted(third, name, Sql.repeat("?", piece.size()), locking ? " FOR UPDATE" : "");
+      Sql.queue(
+          connection,
+          Step.of(sql, Lists.transform(piece, MariaDbFence::keyOf))
+              .eachRow(
+                  row -> entries.put(entityOf(row), new Entry(row.getLong(2), row.getString(3))))
+              .failingAs(failure -> explained(failure, detail)));
     }
-    return entries;
+    return Sql.onceAnswered(connection, entries);
+  }
+
+  private SQLException explained(SQLException failure, Detail detail) {
+    boolean lacksColumn = detail == Detail.APPLIED && failure.getErrorCode() == NO_SUCH_COLUMN;
+    return lacksColumn ? new Unmigrated(name) : failure;
   }
 
   @Override
@@ -137,40 +147,35 @@ final class MariaDbFence implements FenceTable {
   }
 
   @Override
-  public void note(Connection connection, SortedMap<String, Applied> applied) throws SQLException {
+  public void note(Connection connection, SortedMap<String, Applied> applied) {
     for (List<Map.Entry<String, Applied>> piece : Sql.pieces(List.copyOf(applied.entrySet()))) {
       List<Object> parameters = new ArrayList<>();
       piece.forEach(
           it ->
               parameters.addAll(
                   List.of(keyOf(it.getKey()), it.getValue().token(), it.getValue().text())));
-      Sql.update(connection, noting(piece.size()), parameters);
+      Sql.queue(connection, Step.of(noting(piece.size()), parameters));
     }
   }
 
   @Override
-  public void insert(Connection connection, List<Write> writes) throws SQLException {
+  public void insert(Connection connection, List<Write> writes) {
     for (List<Write> piece : Sql.pieces(writes)) {
-      Sql.update(connection, insert(piece.size()), parameters(piece));
+      Sql.queue(connection, Step.of(insert(piece.size()), parameters(piece)));
     }
   }
 
   /** Not an upsert, which would fire the table's BEFORE INSERT triggers too. */
   @Override
-  public void update(Connection connection, List<List<Write>> rounds) throws SQLException {
-    List<List<Write>> pieces =
-        rounds.stream()
-            .flatMap(round -> Lists.partition(round, MAX_CASES).stream())
-            .flatMap(some -> Sql.pieces(some).stream())
-            .toList();
-    // Neighbours of one size share a statement, and travel together.
-    for (int from = 0, until = 0; from < pieces.size(); from = until) {
-      int rows = pieces.get(from).size();
-      while (until < pieces.size() && pieces.get(until).size() == rows) {
-        until++;
+  public void update(Connection connection, List<List<Write>> rounds, @Nullable String column) {
+    Map<Integer, String> bySize = new HashMap<>();
+    for (List<Write> round : rounds) {
+      for (List<Write> some : Lists.partition(round, MAX_CASES)) {
+        for (List<Write> piece : Sql.pieces(some)) {
+          String sql = bySize.computeIfAbsent(piece.size(), rows -> update(rows, column));
+          Sql.queue(connection, Step.of(sql, cases(piece, column != null)));
+        }
       }
-      MariaDb.updateEach(
-          connection, update(rows), Lists.transform(pieces.subList(from, until), this::cases));
     }
   }
 
@@ -188,10 +193,12 @@ final class MariaDbFence implements FenceTable {
       throws SQLException {
     List<HeldRow> rows = new ArrayList<>();
     ReadBudget ration = new ReadBudget(withValues);
+    List<Step> steps = new ArrayList<>();
     for (List<String> piece : Sql.pieces(entities)) {
       List<byte[]> keys = Lists.transform(piece, MariaDbFence::keyOf);
-      rows.addAll(rows(connection, selectIn(piece.size(), withValues), keys, withValues, ration));
+      steps.add(reading(selectIn(piece.size(), withValues), keys, withValues, ration, rows));
     }
+    Sql.await(connection, steps);
     return rows;
   }
 
@@ -201,8 +208,12 @@ final class MariaDbFence implements FenceTable {
     String sql =
         "%s WHERE entity > ? AND (token > 0%s) ORDER BY entity LIMIT ?"
             .formatted(select(withValues), keepsValues ? " OR value IS NOT NULL" : "");
-    return rows(
-        connection, sql, List.of(keyOf(after), mostRows), withValues, new ReadBudget(withValues));
+    List<HeldRow> rows = new ArrayList<>();
+    List<?> parameters = List.of(keyOf(after), mostRows);
+    Sql.await(
+        connection,
+        List.of(reading(sql, parameters, withValues, new ReadBudget(withValues), rows)));
+    return rows;
   }
 
   @Override
@@ -230,14 +241,18 @@ final class MariaDbFence implements FenceTable {
    * A row with another token would get NULL, which the server refuses. A mere condition would not
    * stop a driver that replays a transaction, and looks at no count.
    */
-  private String update(int rows) {
+  private String update(int rows, @Nullable String column) {
     String token = "CASE" + " WHEN entity = ? AND token = ? THEN ?".repeat(rows) + " END";
     String choice = "CASE entity" + " WHEN ? THEN ?".repeat(rows) + " END";
     return "UPDATE %s FORCE INDEX (PRIMARY) SET token = %s%s WHERE entity IN (%s)"
-        .formatted(name, token, keepsValues ? ", value = " + choice : "", Sql.repeat("?", rows));
+        .formatted(
+            name,
+            token,
+            column == null ? "" : ", " + column + " = " + choice,
+            Sql.repeat("?", rows));
   }
 
-  private List<@Nullable Object> cases(List<Write> writes) {
+  private List<@Nullable Object> cases(List<Write> writes, boolean withValues) {
     List<byte[]> keys = writes.stream().map(write -> keyOf(write.getEntity())).toList();
     List<@Nullable Object> parameters = new ArrayList<>();
     for (int i = 0; i < keys.size(); i++) {
@@ -245,7 +260,7 @@ final class MariaDbFence implements FenceTable {
       parameters.add(writes.get(i).getPrevious());
       parameters.add(writes.get(i).getToken());
     }
-    for (int i = 0; keepsValues && i < keys.size(); i++) {
+    for (int i = 0; withValues && i < keys.size(); i++) {
       parameters.add(keys.get(i));
       parameters.add(FenceTable.valueOf(writes.get(i)));
     }
@@ -270,14 +285,11 @@ final class MariaDbFence implements FenceTable {
     return parameters;
   }
 
-  private static List<HeldRow> rows(
-      Connection connection, String sql, List<?> parameters, boolean withValues, ReadBudget ration)
-      throws SQLException {
-    return ration.query(
-        connection,
-        sql,
-        parameters,
-        row -> FenceTable.heldRow(entityOf(row), row, withValues, ration));
+  private static Step reading(
+      String sql, List<?> parameters, boolean withValues, ReadBudget ration, List<HeldRow> into) {
+    Sql.RowReader<HeldRow> reader =
+        ration.guarding(row -> FenceTable.heldRow(entityOf(row), row, withValues, ration));
+    return Step.of(sql, parameters).streaming().eachRow(row -> into.add(reader.read(row)));
   }
 
   private static byte[] keyOf(String entity) {

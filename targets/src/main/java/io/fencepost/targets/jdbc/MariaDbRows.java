@@ -12,8 +12,7 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,12 +38,22 @@ final class MariaDbRows implements TableSql {
   private final KeyColumn key;
   private final List<MariaDbColumn> columns = new ArrayList<>();
   private final MariaDbTimestamps timestamps;
+  private final boolean keyIsPrimary;
+  private final String allSelected;
 
-  MariaDbRows(Connection connection, Layout layout, String prefix, ResultSetMetaData result)
+  private Set<String> unspellable = Set.of();
+
+  MariaDbRows(
+      Connection connection, Layout layout, String prefix, Sql.Reply<ResultSetMetaData> reply)
       throws SQLException {
     this.connection = connection;
     this.layout = layout;
-    Map<String, Description> described = describe(connection, layout.table());
+    Sql.Reply<List<Boolean>> primary =
+        MariaDbCatalogue.leadsPrimaryKey(connection, layout.table(), layout.key());
+    Sql.Reply<List<MariaDbTimestamps>> zone = MariaDbTimestamps.of(connection);
+    Map<String, Description> described = describe(connection, layout.table()).get();
+    ResultSetMetaData result = reply.get();
+    keyIsPrimary = !primary.get().isEmpty();
     keyColumn = column(described, layout.key(), false);
     key = new KeyColumn(prefix, kindOf(keyColumn), result.getPrecision(1));
     for (String name : layout.columns()) {
@@ -52,12 +61,18 @@ final class MariaDbRows implements TableSql {
       columns.add(column(described, name, isJson));
     }
     boolean hasTimestamp = columns.stream().anyMatch(it -> it.encoding() == Encoding.TIMESTAMP);
-    timestamps = hasTimestamp ? MariaDbTimestamps.of(connection) : MariaDbTimestamps.NONE;
+    timestamps = hasTimestamp ? zone.get().get(0) : MariaDbTimestamps.NONE;
+    allSelected = keyColumn.selected() + ", " + eachColumn(i -> columns.get(i).selected());
   }
 
   @Override
   public KeyColumn key() {
     return key;
+  }
+
+  @Override
+  public Connection connection() {
+    return connection;
   }
 
   @Override
@@ -89,45 +104,56 @@ final class MariaDbRows implements TableSql {
   @Override
   public <T> List<T> read(List<String> keys, ReadBudget ration, Function<Row, T> kept)
       throws SQLException {
-    return select(
-        allSelected(), layout.table(), keys, ration, row -> kept.apply(rowOf(row, ration)));
-  }
-
-  @Override
-  public void visit(List<String> keys, boolean locking, RowVisitor visitor) throws SQLException {
-    ReadBudget ration = ReadBudget.inPassing();
-    select(
-        allSelected(),
-        layout.table(),
-        locking ? lock(keys) : keys,
-        ration,
-        row -> {
-          visitor.visit(rowOf(row, ration));
-          return true;
-        });
+    return select(allSelected, layout.table(), keys, ration, row -> kept.apply(rowOf(row, ration)));
   }
 
   /**
-   * Each key is locked by a query of its own, and all go as one. For a list of keys the planner may
-   * scan the table, and so wait for rows that are none of this batch's.
+   * For a list of keys the planner may scan the table, and so wait for rows that are none of this
+   * batch's. Unless it can be held to the primary key, each key is locked by a query of its own.
    */
-  private List<String> lock(List<String> keys) throws SQLException {
-    String one =
-        "(SELECT %s FROM %s WHERE %s = %s FOR UPDATE)"
-            .formatted(keyColumn.selected(), layout.table(), layout.key(), keyToFind());
-    Set<String> locked = new HashSet<>();
-    for (List<String> piece : Sql.pieces(keys.stream().sorted().toList())) {
-      String sql = String.join(" UNION ALL ", Collections.nCopies(piece.size(), one));
-      locked.addAll(Sql.query(connection, sql, Lists.transform(piece, this::bound), this::keyIn));
+  @Override
+  public void visit(List<String> keys, boolean locking, RowVisitor visitor) throws SQLException {
+    List<String> sorted = keys.stream().sorted().toList();
+    boolean oneByOne = locking && !keyIsPrimary;
+    queueVisit(
+        oneByOne ? Lists.partition(sorted, 1) : Sql.pieces(sorted),
+        locking ? " FOR UPDATE" : "",
+        visitor);
+    Sql.flush(connection);
+  }
+
+  @Override
+  public void readBack(List<String> keys, RowVisitor visitor) {
+    queueVisit(Sql.pieces(keys), "", visitor);
+  }
+
+  private void queueVisit(List<List<String>> pieces, String lock, RowVisitor visitor) {
+    String table = layout.table() + (keyIsPrimary ? " FORCE INDEX (PRIMARY)" : "");
+    Map<Integer, String> bySize = new HashMap<>();
+    for (List<String> piece : pieces) {
+      String sql =
+          bySize.computeIfAbsent(piece.size(), size -> selectSql(allSelected, table, size) + lock);
+      Sql.queue(
+          connection,
+          Step.of(sql, Lists.transform(piece, this::bound))
+              .streaming()
+              .eachRow(row -> visitor.visit(rowOf(row, ReadBudget.inPassing()))));
     }
-    return List.copyOf(locked);
+  }
+
+  @Override
+  public void prepareFor(Stream<List<JsonNode>> rows) throws SQLException {
+    if (!timestamps.equals(MariaDbTimestamps.NONE)) {
+      unspellable =
+          MariaDbTimestamps.unspellable(connection, rows.flatMap(this::timestampsOf).toList());
+    }
   }
 
   @Override
   public boolean sortsLikeDeleted() throws SQLException {
     // This query waits for a node that is just making the table, where a description would fail.
     String deletedKey = deletedKey();
-    Description copy = describe(connection, layout.deleted()).get(deletedKey);
+    Description copy = describe(connection, layout.deleted()).get().get(deletedKey);
     return copy == null
         || orderOf(copy.declared(), copy.collation())
             .equals(orderOf(keyColumn.declared(), keyColumn.collation()));
@@ -168,29 +194,30 @@ final class MariaDbRows implements TableSql {
         for (Row row : piece) {
           parameters.addAll(parametersOf(row, Set.of()));
         }
-        Sql.update(connection, prefix + insertSql(piece.size()), parameters);
+        Sql.queue(connection, Step.of(prefix + insertSql(piece.size()), parameters));
       }
     }
   }
 
   /** Not an upsert, which would want the unmapped columns and could hit another unique key. */
   @Override
-  public int update(List<Row> rows, Set<Integer> unchanged) throws SQLException {
-    int updated = 0;
+  public void update(List<Row> rows, Set<Integer> unchanged, MetCheck check) throws SQLException {
     for (Stretch stretch : stretchesOf(rows)) {
-      List<List<@Nullable Object>> runs = new ArrayList<>();
+      String sql = stretch.prefix() + updateSql(unchanged);
       for (Row row : stretch.rows()) {
-        runs.add(parametersOf(row, unchanged));
+        Step update = Step.of(sql, parametersOf(row, unchanged));
+        Sql.queue(connection, update.counting(met -> check.check(met, 1)));
       }
-      updated += MariaDb.updateEach(connection, stretch.prefix() + updateSql(unchanged), runs);
     }
-    return updated;
   }
 
   @Override
-  public int delete(List<String> keys) throws SQLException {
-    return MariaDb.updateEach(
-        connection, deleteSql(), Lists.transform(keys, each -> List.of(bound(each))));
+  public void delete(List<String> keys, MetCheck check) {
+    String sql = deleteSql();
+    for (String each : keys) {
+      Sql.queue(
+          connection, Step.of(sql, List.of(bound(each))).counting(met -> check.check(met, 1)));
+    }
   }
 
   @Override
@@ -198,23 +225,21 @@ final class MariaDbRows implements TableSql {
     String sql =
         "INSERT INTO %1$s VALUES (?) ON DUPLICATE KEY UPDATE %2$s = VALUES(%2$s)"
             .formatted(layout.deleted(), deletedKey());
-    MariaDb.updateEach(connection, sql, Lists.transform(keys, each -> List.of(bound(each))));
+    keys.forEach(each -> Sql.queue(connection, Step.of(sql, List.of(bound(each)))));
   }
 
   @Override
   public List<String> statements() {
     return List.of(
-        selectSql(allSelected(), layout.table(), 1),
-        insertSql(1),
-        updateSql(Set.of()),
-        deleteSql());
+        selectSql(allSelected, layout.table(), 1), insertSql(1), updateSql(Set.of()), deleteSql());
   }
 
   /** See {@link Dialect#alignDeleted}. */
   static List<String> alignDeleted(Connection connection, Layout layout) throws SQLException {
     // Both are described before any query takes a lock, so that a description waits for an ALTER.
-    Description wanted = describe(connection, layout.table()).get(layout.key());
-    Map<String, Description> copy = describe(connection, layout.deleted());
+    Sql.Reply<Map<String, Description>> original = describe(connection, layout.table());
+    Map<String, Description> copy = describe(connection, layout.deleted()).get();
+    Description wanted = original.get().get(layout.key());
     if (wanted == null || copy.size() != 1) {
       return List.of();
     }
@@ -249,10 +274,9 @@ final class MariaDbRows implements TableSql {
   }
 
   /** By their quoted names, whose case does not count. */
-  private static Map<String, Description> describe(Connection connection, String table)
-      throws SQLException {
+  private static Sql.Reply<Map<String, Description>> describe(Connection connection, String table) {
     Map<String, Description> described = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    Sql.query(
+    Sql.queryLater(
         connection,
         "SHOW FULL COLUMNS FROM " + table,
         List.of(),
@@ -263,7 +287,7 @@ final class MariaDbRows implements TableSql {
                     row.getString("Type"),
                     Objects.toString(row.getString("Collation"), ""),
                     row.getString("Extra"))));
-    return described;
+    return Sql.onceAnswered(connection, described);
   }
 
   private static MariaDbColumn column(
@@ -291,10 +315,13 @@ final class MariaDbRows implements TableSql {
       String selected, String table, List<String> keys, ReadBudget ration, Sql.RowReader<T> reader)
       throws SQLException {
     List<T> rows = new ArrayList<>();
+    Step.RowVisitor keep = row -> rows.add(ration.guarding(reader).read(row));
+    List<Step> steps = new ArrayList<>();
     for (List<String> piece : Sql.pieces(keys)) {
       String sql = selectSql(selected, table, piece.size());
-      rows.addAll(ration.query(connection, sql, Lists.transform(piece, this::bound), reader));
+      steps.add(Step.of(sql, Lists.transform(piece, this::bound)).streaming().eachRow(keep));
     }
+    Sql.await(connection, steps);
     return rows;
   }
 
@@ -319,10 +346,6 @@ final class MariaDbRows implements TableSql {
     return "CONVERT(%1$s USING %2$s) COLLATE %2$s_nopad_bin".formatted(text, keyColumn.charset());
   }
 
-  private String allSelected() {
-    return keyColumn.selected() + ", " + eachColumn(i -> columns.get(i).selected());
-  }
-
   private String selectSql(String selected, String table, int keys) {
     return "SELECT %s FROM %s WHERE %s IN (%s)"
         .formatted(selected, table, layout.key(), Sql.repeat(keyToFind(), keys));
@@ -335,14 +358,13 @@ final class MariaDbRows implements TableSql {
         : "CONVERT(? USING %s) COLLATE %s".formatted(keyColumn.charset(), keyColumn.collation());
   }
 
-  private List<Stretch> stretchesOf(List<Row> rows) throws SQLException {
-    Set<String> unspellable =
-        MariaDbTimestamps.unspellable(
-            connection, rows.stream().flatMap(this::timestampsOf).toList());
+  private List<Stretch> stretchesOf(List<Row> rows) {
     List<Stretch> stretches = new ArrayList<>();
     for (Row row : rows) {
       String prefix =
-          timestampsOf(row).anyMatch(unspellable::contains) ? timestamps.statementPrefix() : "";
+          timestampsOf(row.values()).anyMatch(unspellable::contains)
+              ? timestamps.statementPrefix()
+              : "";
       if (stretches.isEmpty() || !stretches.get(stretches.size() - 1).prefix().equals(prefix)) {
         stretches.add(new Stretch(prefix, new ArrayList<>()));
       }
@@ -351,10 +373,10 @@ final class MariaDbRows implements TableSql {
     return stretches;
   }
 
-  private Stream<String> timestampsOf(Row row) {
+  private Stream<String> timestampsOf(List<JsonNode> values) {
     return IntStream.range(0, columns.size())
         .filter(i -> columns.get(i).encoding() == Encoding.TIMESTAMP)
-        .mapToObj(i -> row.values().get(i).asText());
+        .mapToObj(i -> values.get(i).asText());
   }
 
   private String insertSql(int rows) {

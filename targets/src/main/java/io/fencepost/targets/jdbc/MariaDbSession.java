@@ -19,9 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.mariadb.jdbc.client.Completion;
-import org.mariadb.jdbc.message.ClientMessage;
-import org.mariadb.jdbc.message.client.QueryPacket;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This server has no setting that ends with a transaction. So each is set after a transaction has
@@ -52,8 +50,9 @@ final class MariaDbSession implements Session {
   private static final String ISOLATE = "SET SESSION TRANSACTION ISOLATION LEVEL ";
 
   private final org.mariadb.jdbc.Connection connection;
-  private final Socket socket = MariaDbSockets.takeLatest();
+  private final Socket socket = DriverSockets.takeLatest();
   private final Optional<String> mark;
+  private final MariaDbPipelines pipelines;
   private final String settings;
   private final String usualSettings;
   private final String usualIsolation;
@@ -61,6 +60,7 @@ final class MariaDbSession implements Session {
   /** Takes the connection that this thread has just made. */
   MariaDbSession(Connection made) throws SQLException {
     connection = made.unwrap(org.mariadb.jdbc.Connection.class);
+    pipelines = new MariaDbPipelines(connection);
     Map<String, Object> changed = wantedLimits();
     Map<String, String> found = describe(Iterables.concat(changed.keySet(), KEPT));
     // Only MySQL needs wait_timeout, since it cannot tell an idle transaction from an idle session.
@@ -84,11 +84,12 @@ final class MariaDbSession implements Session {
 
   /** A transaction keeps the isolation that it began with, so it is begun once more. */
   @Override
-  public String begin(Isolation isolation, String first) throws SQLException {
-    Completion answer =
-        pipeline(
-            "START TRANSACTION", settings, ISOLATE + isolation.sql, "START TRANSACTION", first);
-    return answer instanceof ResultSet rows ? Sql.firstOf(rows) : "";
+  public void send(@Nullable Isolation beginning, Pipeline pipeline) throws SQLException {
+    pipelines.send(
+        beginning == null
+            ? List.of()
+            : List.of("START TRANSACTION", settings, ISOLATE + beginning.sql, "START TRANSACTION"),
+        pipeline);
   }
 
   @Override
@@ -141,32 +142,11 @@ final class MariaDbSession implements Session {
 
   /** The time-outs must hold until the locks are gone. */
   private void end(String how) throws SQLException {
-    pipeline(
+    pipelines.run(
         how + " AND CHAIN NO RELEASE",
         usualSettings,
         ISOLATE + usualIsolation,
         "ROLLBACK AND NO CHAIN NO RELEASE");
-  }
-
-  /** The server runs them all, even if one fails. Returns the last answer. */
-  private Completion pipeline(String... statements) throws SQLException {
-    ClientMessage[] messages =
-        Stream.of(statements).map(QueryPacket::new).toArray(ClientMessage[]::new);
-    try (var statement = connection.createStatement()) {
-      List<Completion> answers =
-          connection
-              .getClient()
-              .executePipeline(
-                  messages,
-                  statement,
-                  /* fetchSize= */ 0,
-                  /* maxRows= */ 0,
-                  ResultSet.CONCUR_READ_ONLY,
-                  ResultSet.TYPE_FORWARD_ONLY,
-                  /* closeOnCompletion= */ false,
-                  /* canRedo= */ false);
-      return answers.get(answers.size() - 1);
-    }
   }
 
   /** A limit that the server sets for every SELECT would stop a department's statement short. */

@@ -39,14 +39,13 @@ record MariaDbTimestamps(String sessionZone, String statementPrefix) {
 
   private static final int MOST_MINUTES = 780;
 
-  static MariaDbTimestamps of(Connection connection) throws SQLException {
+  static Sql.Reply<List<MariaDbTimestamps>> of(Connection connection) {
     String sql = "SELECT @@time_zone, TIMESTAMPDIFF(MINUTE, UTC_TIMESTAMP(), NOW())";
-    return Sql.query(
-            connection,
-            sql,
-            List.of(),
-            row -> new MariaDbTimestamps(row.getString(1), prefixFor(row.getInt(2))))
-        .get(0);
+    return Sql.queryLater(
+        connection,
+        sql,
+        List.of(),
+        row -> new MariaDbTimestamps(row.getString(1), prefixFor(row.getInt(2))));
   }
 
   /** Those of the fields for whose moment the session's zone has no local time of its own. */
@@ -62,12 +61,16 @@ record MariaDbTimestamps(String sessionZone, String statementPrefix) {
         parameters.addAll(List.of(inUtc(second), second.toEpochSecond()));
       }
       String sql = "SELECT CONCAT(" + Sql.repeat(comesBack, piece.size()) + ")";
-      String answers = Sql.text(connection, sql, parameters.toArray());
-      IntStream.range(0, piece.size())
-          .filter(i -> answers.charAt(i) == 'n')
-          .forEach(i -> found.add(piece.get(i)));
+      Step.RowVisitor keep =
+          row -> {
+            String answers = row.getString(1);
+            IntStream.range(0, piece.size())
+                .filter(i -> answers.charAt(i) == 'n')
+                .forEach(i -> found.add(piece.get(i)));
+          };
+      Sql.queue(connection, Step.of(sql, parameters).eachRow(keep));
     }
-    return found;
+    return moments.isEmpty() ? found : Sql.onceAnswered(connection, found).get();
   }
 
   /** Takes what {@link #SELECTED} gives. */

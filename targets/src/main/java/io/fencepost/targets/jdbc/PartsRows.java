@@ -4,7 +4,6 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
-import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -19,16 +18,17 @@ import org.jspecify.annotations.Nullable;
  * The ready-made table's rows within one transaction. They are the fence's own, and so are locked
  * and written with it. The server hashes their values, which therefore need not be fetched.
  */
-record PartsRows(Connection connection, FenceTable fence) implements LockedRows {
+record PartsRows(Connection connection, FenceTable fence, LockedTokens tokens)
+    implements LockedRows {
   static final String COLUMN = "value";
 
   private final class FoundRow implements Found {
     private final String entity;
     private final RowDigest digest;
 
-    FoundRow(String entity, @Nullable Entry entry) {
+    FoundRow(String entity) {
       this.entity = entity;
-      digest = digestOf(entity, entry == null ? null : entry.detail());
+      digest = digestOf(entity, tokens.hashOfValue(entity));
     }
 
     @Override
@@ -62,9 +62,9 @@ record PartsRows(Connection connection, FenceTable fence) implements LockedRows 
 
   @Override
   public void visit(List<String> entities, boolean locking, Visitor visitor) throws SQLException {
-    Map<String, Entry> held = fence.entries(connection, entities, Detail.HASH_OF_VALUE, false);
+
     for (String entity : entities) {
-      visitor.visit(entity, new FoundRow(entity, held.get(entity)));
+      visitor.visit(entity, new FoundRow(entity));
     }
   }
 
@@ -77,8 +77,7 @@ record PartsRows(Connection connection, FenceTable fence) implements LockedRows 
   public Map<String, RowDigest> finish(List<Write> writes) throws SQLException {
     Map<String, Long> wanted = new HashMap<>();
     writes.forEach(write -> wanted.put(write.getEntity(), write.getToken()));
-    Map<String, Entry> held =
-        fence.entries(connection, List.copyOf(wanted.keySet()), Detail.HASH_OF_VALUE, false);
+    Map<String, Entry> held = fence.readBack(connection, List.copyOf(wanted.keySet()));
     Map<String, RowDigest> written = new HashMap<>();
     for (Map.Entry<String, Long> each : wanted.entrySet()) {
       Entry row = held.getOrDefault(each.getKey(), new Entry(0, null));

@@ -56,7 +56,8 @@ final class PartsTable implements WriteStrategy {
   @Override
   public RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
       throws SQLException {
-    return new RowGuard(new PartsRows(connection, fence), /* beganEmpty= */ false, tokens, writes);
+    return new RowGuard(
+        new PartsRows(connection, fence, tokens), /* beganEmpty= */ false, tokens, writes);
   }
 
   @Override

@@ -4,18 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
+import io.fencepost.targets.jdbc.PostgresPipelines.Untyped;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGStatement;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -51,9 +53,11 @@ record Postgres(String url) implements Dialect {
   private static final Pattern ABOUT_THE_SERVER =
       Pattern.compile("08|25|28|3D|40|42501|53|55P03|57|58");
 
-  /** However few of its rows are fetched. */
-  private static final Pattern RUNS_TO_ITS_END =
-      Pattern.compile("(?i)\\s*(INSERT|UPDATE|DELETE|MERGE|CALL)\\b");
+  /** One statement that may stand within another, and what follows it. */
+  private static final Pattern QUERY =
+      Pattern.compile(
+          "(?is)(?=[\\s(]*+(?:SELECT|WITH|VALUES)\\b)(?!.*\\b(?:INTO|DELETE|(?<!(?:FOR|KEY)\\s)UPDATE)\\b)"
+              + "(?<query>[^;]*+)[\\s;]*+");
 
   private static final Pattern ROW_ADDRESS = Pattern.compile("\\(\\d+,\\d+\\)");
 
@@ -90,6 +94,7 @@ record Postgres(String url) implements Dialect {
     properties.setProperty("prepareThreshold", "0");
     // One that outlived its transaction would keep its parameters' types when a column is altered.
     properties.setProperty("preparedStatementCacheQueries", "0");
+    properties.setProperty("socketFactory", DriverSockets.class.getName());
     return properties;
   }
 
@@ -144,36 +149,41 @@ record Postgres(String url) implements Dialect {
   /**
    * Arguments go as text of no type, so that the server gives each the type that its place needs.
    *
-   * <p>In a batch the driver asks for one row, and the server stops a query there. So a query is
-   * run by itself, and read to its end.
+   * <p>A query is run for its effects, and may give any number of rows. So the server only counts
+   * them, in a way that makes it compute every column.
    */
   @Override
   public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      statement.unwrap(PGStatement.class).setPrepareThreshold(1);
-      boolean isQuery = !RUNS_TO_ITS_END.matcher(NamedStatement.outline(this, sql)).lookingAt();
-      for (List<JsonNode> arguments : runs) {
-        for (int i = 0; i < arguments.size(); i++) {
-          bindText(statement, i + 1, Fields.text(arguments.get(i)));
-        }
-        if (isQuery) {
-          Sql.drain(statement);
-        } else {
-          statement.addBatch();
-        }
+    String sent = Transactions.of(connection).once(sql, String.class, () -> withoutRows(sql));
+    for (List<JsonNode> arguments : runs) {
+      List<Untyped> parameters = new ArrayList<>();
+      for (JsonNode argument : arguments) {
+        parameters.add(new Untyped(requireStorable(Fields.text(argument))));
       }
-      statement.executeBatch();
+      Sql.queue(connection, Step.of(sent, parameters));
     }
   }
 
   @Override
   public void bindText(PreparedStatement statement, int index, @Nullable String text)
       throws SQLException {
+    statement.setObject(index, requireStorable(text), Types.OTHER);
+  }
+
+  private static @Nullable String requireStorable(@Nullable String text) throws RejectedValue {
     if (text != null && text.indexOf('\0') >= 0) {
       throw new RejectedValue("PostgreSQL's text cannot hold character 0.");
     }
-    statement.setObject(index, text, Types.OTHER);
+    return text;
+  }
+
+  private String withoutRows(String sql) {
+    Matcher query = QUERY.matcher(NamedStatement.outline(this, sql));
+    return query.matches()
+        ? "SELECT count(fencepost_rows.*) FROM (%s\n) AS fencepost_rows"
+            .formatted(sql.substring(0, query.end("query")))
+        : sql;
   }
 
   @Override
@@ -188,9 +198,9 @@ record Postgres(String url) implements Dialect {
 
   @Override
   public TableSql rows(
-      Connection connection, Layout layout, String keyPrefix, ResultSetMetaData columns)
+      Connection connection, Layout layout, String keyPrefix, Sql.Reply<ResultSetMetaData> columns)
       throws SQLException {
-    return new PostgresRows(connection, layout, keyPrefix, columns.getPrecision(1));
+    return new PostgresRows(connection, layout, keyPrefix, columns);
   }
 
   @Override
@@ -311,7 +321,7 @@ record Postgres(String url) implements Dialect {
 
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
-    Transactions.of(connection).beginSnapshot(Transactions.NOTHING);
+    Transactions.of(connection).beginSnapshot();
   }
 
   /** The least time-out that there is, until the transaction ends. */

@@ -34,8 +34,7 @@ final class PostgresAtomicity implements Atomicity {
 
   @Override
   public void requireBeforeCommit(Connection connection) throws SQLException {
-    Sql.run(connection, END_OF_WRITING);
-    String table = Sql.text(connection, FRAGILE_AND_WRITTEN);
+    String table = Sql.ask(connection, END_OF_WRITING + "; " + FRAGILE_AND_WRITTEN);
     if (!table.isEmpty()) {
       throw new SQLException(
           table

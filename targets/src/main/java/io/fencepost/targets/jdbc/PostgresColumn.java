@@ -26,6 +26,11 @@ record PostgresColumn(String name, String declared, PostgresTypes.Type type, Val
   private static final Pattern LONG_NUMBER =
       Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|(?<digits>[-\\d.]{1000,}+)|[-\\d.]++");
 
+  private static final Pattern ALWAYS_SMALL =
+      Pattern.compile(
+          "boolean|smallint|integer|bigint|real|double precision|date|uuid|time(stamp)?(\\(\\d\\))? with(out)? time zone"
+              + "|(numeric|character|character varying)\\([12]?\\d?\\d(,\\d+)?\\)");
+
   enum Encoding {
     /** As to_json gives it: a number, true, false, or the server's text. */
     SCALAR,
@@ -46,6 +51,10 @@ record PostgresColumn(String name, String declared, PostgresTypes.Type type, Val
     return type.base().equals("json");
   }
 
+  boolean mayBeLarge() {
+    return !ALWAYS_SMALL.matcher(declared).matches();
+  }
+
   /** The expression that {@link #fieldOf} reads. */
   String selected() {
     String json =
@@ -57,6 +66,9 @@ record PostgresColumn(String name, String declared, PostgresTypes.Type type, Val
           case ARRAY ->
               "CASE WHEN %1$s::text LIKE '[%%' THEN to_json(%1$s::text) ELSE to_json(%1$s) END";
         };
+    if (!mayBeLarge()) {
+      return json.formatted(name) + "::text";
+    }
     // The offset keeps the server from computing it twice.
     return "(SELECT CASE WHEN length(v) >= %s THEN '' ELSE v END FROM (SELECT %s::text OFFSET 0) AS s(v))"
         .formatted(MAX_CHARS, json.formatted(name));

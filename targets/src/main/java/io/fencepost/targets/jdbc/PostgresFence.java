@@ -6,8 +6,10 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Lists;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.PostgresPlaces.Sighting;
 import java.nio.charset.Charset;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.ArrayList;
@@ -17,20 +19,21 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLWarning;
 
 /** Each statement takes its rows as arrays. */
 final class PostgresFence implements FenceTable {
   private static final Pattern ESCAPED = Pattern.compile("\1\4(\\p{XDigit}{6})");
   private static final String NO_SUCH_COLUMN = "42703";
+  private static final String LOCKING = " ORDER BY entity FOR NO KEY UPDATE";
 
   private final String name;
   private final boolean keepsValues;
-  private final String insert;
-  private final String update;
 
   /** The database's, as of the latest statement. */
   private volatile Charset encoding = UTF_8;
@@ -38,24 +41,11 @@ final class PostgresFence implements FenceTable {
   PostgresFence(String name, boolean keepsValues) {
     this.name = name;
     this.keepsValues = keepsValues;
-    insert =
-        (keepsValues
-                ? """
-                INSERT INTO %s (entity, token, value) SELECT entity, token, value::json
-                FROM unnest(?::text[], ?::bigint[], ?::text[]) AS w(entity, token, value)"""
-                : "INSERT INTO %s (entity, token) SELECT * FROM unnest(?::text[], ?::bigint[])")
-            .formatted(name);
-    update =
-        (keepsValues
-                ? """
-                UPDATE %s AS f SET token = w.token, value = w.value::json
-                FROM unnest(?::text[], ?::bigint[], ?::text[], ?::bigint[]) AS w(entity, token, value, previous)
-                WHERE f.entity = w.entity AND f.token = w.previous"""
-                : """
-                UPDATE %s AS f SET token = w.token
-                FROM unnest(?::text[], ?::bigint[], ?::bigint[]) AS w(entity, token, previous)
-                WHERE f.entity = w.entity AND f.token = w.previous""")
-            .formatted(name);
+  }
+
+  @Override
+  public boolean keepsValues() {
+    return keepsValues;
   }
 
   @Override
@@ -102,26 +92,57 @@ final class PostgresFence implements FenceTable {
 
   @Override
   public List<String> statements() {
-    return List.of(selectEntries(Detail.NONE, /* locking= */ true), insert, update);
+    return List.of(
+        selectEntries(Detail.NONE) + fromKeys() + LOCKING,
+        insertSql(),
+        updateSql(keepsValues ? PartsRows.COLUMN : null, /* byPlace= */ false));
   }
 
   @Override
-  public Map<String, Entry> entries(
+  public void lookAhead(Connection connection) throws SQLException {
+    Sql.queue(connection, PostgresPlaces.of(connection, this).question(name));
+  }
+
+  @Override
+  public Sql.Reply<Map<String, Entry>> entries(
       Connection connection, List<String> entities, Detail detail, boolean locking)
       throws SQLException {
     encoding = PostgresEncoding.of(connection);
+    PostgresPlaces places = PostgresPlaces.of(connection, this);
+    boolean withPlaces = places.areUsable();
+    String sql = selectEntries(detail) + (withPlaces ? ", ctid" : "") + fromKeys();
     Map<String, Entry> entries = new HashMap<>();
-    try {
-      Sql.query(
-          connection,
-          selectEntries(detail, locking),
-          Collections.singletonList(keys(entities)),
-          row ->
-              entries.put(entityOf(row.getString(1)), new Entry(row.getLong(2), row.getString(3))));
-    } catch (SQLException failure) {
-      boolean lacksColumn =
-          detail == Detail.APPLIED && NO_SUCH_COLUMN.equals(failure.getSQLState());
-      throw lacksColumn ? new Unmigrated(name) : failure;
+    Step.RowVisitor keep =
+        row -> {
+          String entity = keepEntry(row, entries);
+          if (withPlaces) {
+            places.seen(entity, row.getString(4), row.getLong(2));
+          }
+        };
+    Sql.queue(
+        connection,
+        Step.of(sql + (locking ? LOCKING : ""), Collections.singletonList(keys(entities)))
+            .eachRow(keep)
+            .failingAs(failure -> explained(failure, detail)));
+    return Sql.onceAnswered(connection, entries);
+  }
+
+  /** A row that shows at the place where it was written has not been changed since. */
+  @Override
+  public Map<String, Entry> readBack(Connection connection, List<String> entities)
+      throws SQLException {
+    Sql.flush(connection);
+    Map<String, Entry> entries = new HashMap<>();
+    String[] places = PostgresPlaces.of(connection, this).ofWritten();
+    if (places.length > 0) {
+      String sql =
+          "%s FROM unnest(%s) AS place JOIN %s AS f ON f.ctid = place.place"
+              .formatted(selectEntries(Detail.HASH_OF_VALUE), arrayOf("tid"), name);
+      Sql.query(connection, sql, Collections.singletonList(places), row -> keepEntry(row, entries));
+    }
+    List<String> moved = entities.stream().filter(it -> !entries.containsKey(it)).toList();
+    if (!moved.isEmpty()) {
+      entries.putAll(FenceTable.super.readBack(connection, moved));
     }
     return entries;
   }
@@ -137,30 +158,41 @@ final class PostgresFence implements FenceTable {
   @Override
   public void note(Connection connection, SortedMap<String, Applied> applied) throws SQLException {
     encoding = PostgresEncoding.of(connection);
-    Sql.update(
-        connection,
-        noting(applied.size()),
-        List.of(
-            keys(List.copyOf(applied.keySet())),
-            applied.values().stream().mapToLong(Applied::token).toArray(),
-            applied.values().stream().map(Applied::text).toArray(String[]::new)));
+    PostgresPlaces places = PostgresPlaces.of(connection, this);
+    List<Write> seen = new ArrayList<>();
+    List<Write> unseen = new ArrayList<>();
+    applied.forEach(
+        (entity, fact) -> {
+          Sighting row = places.sightingOf(entity);
+          (row == null ? unseen : seen).add(fact.asWrite(entity, row == null ? 0 : row.token()));
+        });
+    if (!seen.isEmpty()) {
+      Sql.queue(
+          connection,
+          updateOf(seen, Applied.COLUMN, places).counting(rows -> expectUnlocked(seen, rows)));
+    }
+    if (!unseen.isEmpty()) {
+      Sql.queue(connection, Step.of(noting(unseen.size()), arrays(unseen, /* withValues= */ true)));
+    }
   }
 
   @Override
   public void insert(Connection connection, List<Write> writes) throws SQLException {
     encoding = PostgresEncoding.of(connection);
     if (!writes.isEmpty()) {
-      expect(writes, Sql.update(connection, insert, arrays(writes)));
+      Step insert =
+          noticing(insertSql(), arrays(writes, keepsValues), PostgresPlaces.of(connection, this));
+      Sql.queue(connection, insert.counting(rows -> expect(writes, rows)));
     }
   }
 
   @Override
-  public void update(Connection connection, List<List<Write>> rounds) throws SQLException {
+  public void update(Connection connection, List<List<Write>> rounds, @Nullable String column)
+      throws SQLException {
     encoding = PostgresEncoding.of(connection);
-    int[] changed =
-        Sql.updateEach(connection, update, Lists.transform(rounds, this::arraysWithPrevious));
-    for (int i = 0; i < changed.length; i++) {
-      expect(rounds.get(i), changed[i]);
+    PostgresPlaces places = PostgresPlaces.of(connection, this);
+    for (List<Write> round : rounds) {
+      Sql.queue(connection, updateOf(round, column, places).counting(rows -> expect(round, rows)));
     }
   }
 
@@ -190,18 +222,22 @@ final class PostgresFence implements FenceTable {
   public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException {
     encoding = PostgresEncoding.of(connection);
-    String sql = select(withValues) + " WHERE entity = ANY(?::text[])";
-    return rows(connection, sql, Collections.singletonList(keys(entities)), withValues);
+    return rows(
+        connection,
+        fromKeys(),
+        Collections.singletonList(keys(entities)),
+        entities.size(),
+        withValues);
   }
 
   @Override
   public List<HeldRow> page(Connection connection, String after, int mostRows, boolean withValues)
       throws SQLException {
     encoding = PostgresEncoding.of(connection);
-    String sql =
-        "%s WHERE entity > ? AND (token > 0%s) ORDER BY entity LIMIT ?"
-            .formatted(select(withValues), keepsValues ? " OR value IS NOT NULL" : "");
-    return rows(connection, sql, List.of(keyOf(after), mostRows), withValues);
+    String from =
+        " FROM %s WHERE entity > ? AND (token > 0%s) ORDER BY entity LIMIT ?"
+            .formatted(name, keepsValues ? " OR value IS NOT NULL" : "");
+    return rows(connection, from, List.of(keyOf(after), mostRows), mostRows, withValues);
   }
 
   @Override
@@ -210,11 +246,86 @@ final class PostgresFence implements FenceTable {
         entity -> keyOf(entity).getBytes(encoding), Arrays::compareUnsigned);
   }
 
-  private void expect(List<Write> writes, int changedRows) throws RejectedValue {
+  private void expect(List<Write> writes, long changedRows) throws RejectedValue {
     if (changedRows < writes.size()) {
       throw new RejectedValue(
           "A trigger, rule or policy on " + name + " dropped the row without an error.");
     }
+  }
+
+  /** It fails as in a deadlock, so that the transaction is run again. */
+  private void expectUnlocked(List<Write> writes, long changedRows) throws SQLException {
+    if (changedRows < writes.size()) {
+      throw new SQLException("Someone else has just changed a row of " + name + ".", "40001");
+    }
+  }
+
+  private SQLException explained(SQLException failure, Detail detail) {
+    boolean lacksColumn = detail == Detail.APPLIED && NO_SUCH_COLUMN.equals(failure.getSQLState());
+    return lacksColumn ? new Unmigrated(name) : failure;
+  }
+
+  private Step updateOf(List<Write> round, @Nullable String column, PostgresPlaces places) {
+    List<Object> arrays = new ArrayList<>(arrays(round, column != null));
+    arrays.add(round.stream().mapToLong(Write::getPrevious).toArray());
+    String[] known =
+        round.stream()
+            .map(write -> places.sightingOf(write.getEntity()))
+            .filter(Objects::nonNull)
+            .map(Sighting::place)
+            .toArray(String[]::new);
+    round.forEach(write -> places.moving(write.getEntity()));
+    boolean byPlace = known.length == round.size();
+    if (byPlace) {
+      arrays.add(known);
+    }
+    return noticing(updateSql(column, byPlace), arrays, places);
+  }
+
+  /** A write that tells where its rows went, if they will be read back. */
+  private Step noticing(String sql, List<Object> arrays, PostgresPlaces places) {
+    return keepsValues && places.areUsable()
+        ? Step.of(sql + " RETURNING f.entity, f.ctid", arrays)
+            .eachRow(row -> places.written(row.getString(1), row.getString(2)))
+        : Step.of(sql, arrays);
+  }
+
+  private String insertSql() {
+    return (keepsValues
+            ? """
+            INSERT INTO %s AS f (entity, token, value) SELECT entity, token, value::json
+            FROM unnest(?::text[], ?::bigint[], ?::text[]) AS w(entity, token, value)"""
+            : "INSERT INTO %s (entity, token) SELECT * FROM unnest(?::text[], ?::bigint[])")
+        .formatted(name);
+  }
+
+  /** By place, the key is compared in a way for which the planner cannot choose the index. */
+  private String updateSql(@Nullable String column, boolean byPlace) {
+    List<String> arrays = new ArrayList<>(List.of(arrayOf("text"), arrayOf("bigint")));
+    String names = "entity, token";
+    String changes = "token = w.token";
+    if (column != null) {
+      arrays.add(arrayOf("text"));
+      names += ", value";
+      changes += ", " + column + " = w.value" + (keepsValues ? "::json" : "");
+    }
+    arrays.add(arrayOf("bigint"));
+    names += ", previous";
+    if (byPlace) {
+      arrays.add(arrayOf("tid"));
+      names += ", place";
+    }
+    String isItsRow =
+        byPlace
+            ? "f.ctid = w.place AND f.entity IS NOT DISTINCT FROM w.entity"
+            : "f.entity = w.entity";
+    return "UPDATE %s AS f SET %s FROM unnest(%s) AS w(%s) WHERE %s AND f.token = w.previous"
+        .formatted(name, changes, String.join(", ", arrays), names, isItsRow);
+  }
+
+  /** The planner cannot see this array's length, so one plan serves all the rounds of a chain. */
+  private static String arrayOf(String type) {
+    return "(SELECT ?::" + type + "[])";
   }
 
   private String definition(String moreColumns) {
@@ -224,7 +335,7 @@ final class PostgresFence implements FenceTable {
         .formatted(name, moreColumns);
   }
 
-  private String selectEntries(Detail detail, boolean locking) {
+  private String selectEntries(Detail detail) {
     String third =
         switch (detail) {
           case NONE -> "NULL";
@@ -232,42 +343,43 @@ final class PostgresFence implements FenceTable {
           case HASH_OF_VALUE ->
               "encode(sha256(convert_to(NULLIF(value::text, ''), 'UTF8')), 'hex')";
         };
-    return "SELECT entity, token, %s FROM %s WHERE entity = ANY(?::text[])%s"
-        .formatted(third, name, locking ? " ORDER BY entity FOR NO KEY UPDATE" : "");
+    return "SELECT entity, token, " + third;
   }
 
-  private String select(boolean withValues) {
-    return "SELECT entity, token"
-        + (withValues ? ", left(value::text, " + MAX_VALUE_CHARS + ")" : "")
-        + " FROM "
-        + name;
+  /** Returns its entity. */
+  private static String keepEntry(ResultSet row, Map<String, Entry> entries) throws SQLException {
+    String entity = entityOf(row.getString(1));
+    entries.put(entity, new Entry(row.getLong(2), row.getString(3)));
+    return entity;
   }
 
-  private static List<HeldRow> rows(
-      Connection connection, String sql, List<?> parameters, boolean withValues)
+  private String fromKeys() {
+    return " FROM " + name + " WHERE entity = ANY(?::text[])";
+  }
+
+  private List<HeldRow> rows(
+      Connection connection, String from, List<?> parameters, int mostRows, boolean withValues)
       throws SQLException {
     ReadBudget ration = new ReadBudget(withValues);
-    return ration.query(
-        connection,
-        sql,
-        parameters,
-        row -> FenceTable.heldRow(entityOf(row.getString(1)), row, withValues, ration));
+    Sql.RowReader<HeldRow> reader =
+        ration.guarding(
+            row -> FenceTable.heldRow(entityOf(row.getString(1)), row, withValues, ration));
+    if (!withValues) {
+      return Sql.query(connection, "SELECT entity, token" + from, parameters, reader);
+    }
+    var value = new PostgresRead.Value("value", "left(value::text, " + MAX_VALUE_CHARS + ")", true);
+    return new PostgresRead("entity, token", List.of(value), fromKeys())
+        .run(connection, from, parameters, mostRows, reader);
   }
 
-  private List<Object> arrays(List<Write> writes) {
+  private List<Object> arrays(List<Write> writes, boolean withValues) {
     String[] keys = keys(Lists.transform(writes, Write::getEntity));
     long[] tokens = writes.stream().mapToLong(Write::getToken).toArray();
-    if (!keepsValues) {
+    if (!withValues) {
       return List.of(keys, tokens);
     }
     Stream<String> values = writes.stream().map(FenceTable::valueOf);
     return List.of(keys, tokens, values.toArray(String[]::new));
-  }
-
-  private List<Object> arraysWithPrevious(List<Write> writes) {
-    List<Object> arrays = new ArrayList<>(arrays(writes));
-    arrays.add(writes.stream().mapToLong(Write::getPrevious).toArray());
-    return arrays;
   }
 
   private String[] keys(List<String> entities) {
@@ -291,6 +403,9 @@ final class PostgresFence implements FenceTable {
   }
 
   private static String entityOf(String key) {
+    if (key.indexOf('\1') < 0) {
+      return key;
+    }
     return ESCAPED
         .matcher(key)
         .replaceAll(it -> Character.toString(Integer.parseInt(it.group(1), 16)))

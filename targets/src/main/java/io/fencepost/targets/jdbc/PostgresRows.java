@@ -7,11 +7,11 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.nio.charset.Charset;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows travel as one JSON array, which the server converts to the columns' types. */
 final class PostgresRows implements TableSql {
-  private static final long CHARS_AT_ONCE = 4 << 20;
 
   private final Connection connection;
   private final Layout layout;
@@ -28,26 +27,38 @@ final class PostgresRows implements TableSql {
   private final KeyColumn key;
   private final String declaredKeyType;
   private final String keyType;
+  private final PostgresRead reading;
   private final List<PostgresColumn> columns = new ArrayList<>();
 
-  PostgresRows(Connection connection, Layout layout, String prefix, int keyLength)
+  PostgresRows(
+      Connection connection, Layout layout, String prefix, Sql.Reply<ResultSetMetaData> result)
       throws SQLException {
     this.connection = connection;
     this.layout = layout;
     isView = PostgresPolicies.requireAllRowsShown(connection, layout.table());
     PostgresTypes types = new PostgresTypes(connection, layout.table());
     PostgresColumn keyColumn = types.column(layout.key(), true);
-    key = new KeyColumn(prefix, kindOf(keyColumn), keyLength);
+    key = new KeyColumn(prefix, kindOf(keyColumn), result.get().getPrecision(1));
     declaredKeyType = keyColumn.declared();
     keyType = key.kind() == KeyColumn.Kind.INTEGER ? "bigint" : keyColumn.type().bare();
     for (String name : layout.columns()) {
       columns.add(types.column(name, false));
     }
+    List<PostgresRead.Value> values =
+        columns.stream()
+            .map(it -> new PostgresRead.Value(it.name(), it.selected(), it.mayBeLarge()))
+            .toList();
+    reading = new PostgresRead(layout.key(), values, fromKeys());
   }
 
   @Override
   public KeyColumn key() {
     return key;
+  }
+
+  @Override
+  public Connection connection() {
+    return connection;
   }
 
   @Override
@@ -86,36 +97,35 @@ final class PostgresRows implements TableSql {
   @Override
   public <T> List<T> read(List<String> keys, ReadBudget ration, Function<Row, T> kept)
       throws SQLException {
-    return ration.query(connection, readSql(), array(keys), row -> kept.apply(rowOf(row, ration)));
+    Sql.RowReader<T> reader = ration.guarding(row -> kept.apply(rowOf(row, ration)));
+    return reading.run(connection, fromKeys(), array(keys), keys.size(), reader);
   }
 
-  /** The first query tells the rows' sizes, so that small ones are read in one round trip. */
   @Override
   public void visit(List<String> keys, boolean locking, RowVisitor visitor) throws SQLException {
-    String size =
-        columns.stream()
-            .map(it -> "coalesce(octet_length(%s::text), 0)::bigint".formatted(it.name()))
-            .collect(joining(" + "));
-    String sql = "SELECT %s, %s%s".formatted(layout.key(), size, fromKeys());
-    List<Map.Entry<String, Long>> sizes =
-        Sql.query(
-            connection,
-            sql + (locking && canLock() ? " ORDER BY 1 FOR NO KEY UPDATE" : ""),
-            array(keys),
-            row -> Map.entry(keyIn(row), row.getLong(2)));
-    List<String> some = new ArrayList<>();
-    long chars = 0;
-    for (int i = 0; i < sizes.size(); i++) {
-      some.add(sizes.get(i).getKey());
-      chars += sizes.get(i).getValue();
-      if (chars >= CHARS_AT_ONCE || i + 1 == sizes.size()) {
-        for (Row row : read(some, new ReadBudget(/* bounded= */ false))) {
-          visitor.visit(row);
-        }
-        some.clear();
-        chars = 0;
-      }
-    }
+    reading.run(
+        connection,
+        fromKeys() + (locking && canLock() ? " ORDER BY 1 FOR NO KEY UPDATE" : ""),
+        array(keys),
+        keys.size(),
+        row -> {
+          visitor.visit(rowOf(row, ReadBudget.inPassing()));
+          return true;
+        });
+  }
+
+  /** A long chain's rounds have one key each. For a list, the server would plan each anew. */
+  @Override
+  public void readBack(List<String> keys, RowVisitor visitor) throws SQLException {
+    String from =
+        keys.size() == 1
+            ? " FROM %s WHERE %s = (?::text[]::%s[])[1]"
+                .formatted(layout.table(), layout.key(), keyType)
+            : fromKeys();
+    Sql.queue(
+        connection,
+        Step.of(reading.select() + from, array(keys))
+            .eachRow(row -> visitor.visit(rowOf(row, ReadBudget.inPassing()))));
   }
 
   /** The server refuses to lock the rows of many a view that only its triggers can write. */
@@ -135,23 +145,25 @@ final class PostgresRows implements TableSql {
 
   @Override
   public void insert(List<Row> rows) throws SQLException {
-    Sql.update(connection, insertSql(), List.of(json(rows, Set.of())));
+    Sql.queue(connection, Step.of(insertSql(rows.size()), List.of(json(rows, Set.of()))));
   }
 
   @Override
-  public int update(List<Row> rows, Set<Integer> unchanged) throws SQLException {
-    return Sql.update(connection, updateSql(unchanged), List.of(json(rows, unchanged)));
+  public void update(List<Row> rows, Set<Integer> unchanged, MetCheck check) throws SQLException {
+    Step update = Step.of(updateSql(rows.size(), unchanged), List.of(json(rows, unchanged)));
+    Sql.queue(connection, update.counting(met -> check.check(met, rows.size())));
   }
 
   @Override
-  public int delete(List<String> keys) throws SQLException {
-    return Sql.update(connection, "DELETE" + fromKeys(), array(keys));
+  public void delete(List<String> keys, MetCheck check) throws SQLException {
+    Step delete = Step.of("DELETE" + fromKeys(), array(keys));
+    Sql.queue(connection, delete.counting(met -> check.check(met, keys.size())));
   }
 
   @Override
   public void noteDeleted(List<String> keys) throws SQLException {
     String sql = "INSERT INTO %s SELECT unnest(?::text[]::%s[]) ON CONFLICT DO NOTHING";
-    Sql.update(connection, sql.formatted(layout.deleted(), keyType), array(keys));
+    Sql.queue(connection, Step.of(sql.formatted(layout.deleted(), keyType), array(keys)));
   }
 
   @Override
@@ -165,7 +177,12 @@ final class PostgresRows implements TableSql {
 
   @Override
   public List<String> statements() {
-    return List.of(findSql(), readSql(), insertSql(), updateSql(Set.of()), "DELETE" + fromKeys());
+    return List.of(
+        findSql(),
+        reading.select() + fromKeys(),
+        insertSql(1),
+        updateSql(1, Set.of()),
+        "DELETE" + fromKeys());
   }
 
   private static KeyColumn.Kind kindOf(PostgresColumn key) throws SQLException {
@@ -182,24 +199,16 @@ final class PostgresRows implements TableSql {
     return "SELECT " + layout.key() + fromKeys();
   }
 
-  private String readSql() {
-    return "SELECT "
-        + layout.key()
-        + ", "
-        + eachColumn(i -> columns.get(i).selected())
-        + fromKeys();
-  }
-
-  private String insertSql() {
+  private String insertSql(int rows) {
     return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT w.k, %s FROM %s"
-        .formatted(layout.table(), layout.allColumns(), eachColumn(this::given), givenRows());
+        .formatted(layout.table(), layout.allColumns(), eachColumn(this::given), givenRows(rows));
   }
 
-  private String updateSql(Set<Integer> unchanged) {
+  private String updateSql(int rows, Set<Integer> unchanged) {
     String changes =
         eachColumn(i -> nameOf(i) + " = " + (unchanged.contains(i) ? "t." + nameOf(i) : given(i)));
     return "UPDATE %s AS t SET %s FROM %s WHERE t.%s = w.k"
-        .formatted(layout.table(), changes, givenRows(), layout.key());
+        .formatted(layout.table(), changes, givenRows(rows), layout.key());
   }
 
   private String fromKeys() {
@@ -214,9 +223,13 @@ final class PostgresRows implements TableSql {
     return layout.deletedKey(connection, name -> '"' + name.replace("\"", "\"\"") + '"');
   }
 
-  private String givenRows() {
-    return "json_to_recordset(?::json) AS w(k %s, %s)"
-        .formatted(declaredKeyType, eachColumn(i -> "c" + i + " " + columns.get(i).sentAs()));
+  /** The planner takes any set for a hundred rows, and might scan a small table for each round. */
+  private String givenRows(int rows) {
+    return "%s(?::json) AS w(k %s, %s)"
+        .formatted(
+            rows == 1 ? "json_to_record" : "json_to_recordset",
+            declaredKeyType,
+            eachColumn(i -> "c" + i + " " + columns.get(i).sentAs()));
   }
 
   private String given(int column) {
@@ -235,7 +248,7 @@ final class PostgresRows implements TableSql {
   private String json(List<Row> rows, Set<Integer> unchanged) throws RejectedValue {
     StringBuilder json = new StringBuilder();
     for (Row row : rows) {
-      json.append(json.isEmpty() ? "[{\"k\":" : ",{\"k\":").append(TextNode.valueOf(row.key()));
+      json.append(json.isEmpty() ? "{\"k\":" : ",{\"k\":").append(TextNode.valueOf(row.key()));
       for (int i = 0; i < columns.size(); i++) {
         if (!unchanged.contains(i)) {
           json.append(",\"c").append(i).append("\":");
@@ -244,7 +257,7 @@ final class PostgresRows implements TableSql {
       }
       json.append('}');
     }
-    return json.append(']').toString();
+    return rows.size() == 1 ? json.toString() : "[" + json + "]";
   }
 
   private Row rowOf(ResultSet row, ReadBudget ration) throws SQLException {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /** The server itself takes back what a transaction has set locally. */
@@ -62,12 +63,13 @@ final class PostgresSession implements Session {
           .formatted(OWN_SETTING.formatted("timezone"), OWN_SETTING.formatted("datestyle"));
 
   /**
-   * One that waits for its client has not heard that the connection is gone. The others end by
-   * themselves, and ending a commit that waits for a standby would only make room for the next.
+   * One that waits for its client, or works through a pipeline, has not heard that the connection
+   * is gone. Ending a commit that waits for a standby would only make room for the next.
    */
   private static final String AT_WORK =
       """
-      SELECT mark, CASE WHEN wait_event_type = 'Client' THEN pg_terminate_backend(pid) END
+      SELECT mark, CASE WHEN wait_event_type = 'Client' OR state = 'active' AND query <> 'COMMIT'
+        THEN pg_terminate_backend(pid) END
       FROM %s JOIN pg_stat_activity USING (pid) WHERE mark = ANY (string_to_array(?, ','))"""
           .formatted(MARKED);
 
@@ -75,9 +77,11 @@ final class PostgresSession implements Session {
   private final String mark =
       Integer.toString(ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE));
   private final String settings;
+  private final PostgresPipelines pipelines;
 
   PostgresSession(Connection connection) throws SQLException {
     this.connection = connection;
+    pipelines = new PostgresPipelines(connection);
     PGConnection driver = connection.unwrap(PGConnection.class);
     settings =
         Sql.query(
@@ -103,10 +107,12 @@ final class PostgresSession implements Session {
   }
 
   @Override
-  public String begin(Isolation isolation, String first) throws SQLException {
-    return Sql.ask(
-        connection,
-        "SET TRANSACTION ISOLATION LEVEL " + isolation.sql + "; " + settings + "; " + first);
+  public void send(@Nullable Isolation beginning, Pipeline pipeline) throws SQLException {
+    pipelines.send(
+        beginning == null
+            ? List.of()
+            : List.of("SET TRANSACTION ISOLATION LEVEL " + beginning.sql, settings),
+        pipeline);
   }
 
   @Override

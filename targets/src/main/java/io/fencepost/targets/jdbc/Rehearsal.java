@@ -24,6 +24,7 @@ record Rehearsal(Atomicity real) implements Atomicity {
   @Override
   public void requireBeforeCommit(Connection connection) throws SQLException {
     real.requireBeforeCommit(connection);
+    Sql.flush(connection);
     throw new Passed();
   }
 

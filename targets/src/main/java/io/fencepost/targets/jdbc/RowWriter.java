@@ -16,12 +16,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes a mapped table's rows within one transaction, and reads back what it wrote. Even in their
  * strict modes the servers round, pad, cut and replace values without an error, and a trigger may
  * do anything. So a write counts only if the row then holds its key and its fields, a deletion only
  * if the row is then gone, and neither if it met another row too.
+ *
+ * <p>Writes and reads are queued, each write as if the one before it had passed. If that has not,
+ * the transaction fails when the answers come, by {@link #finish} at the latest.
  */
 final class RowWriter {
   private final TableSql table;
@@ -64,7 +68,7 @@ final class RowWriter {
     }
     List<String> present = keys.stream().filter(held::containsKey).toList();
     if (!present.isEmpty()) {
-      requireOneRowEach(table.delete(present), present.size());
+      table.delete(present, this::requireOneRowEach);
       requireGone(present);
       present.forEach(held::remove);
       present.forEach(lastPut::remove);
@@ -87,7 +91,7 @@ final class RowWriter {
       }
     }
     for (Map.Entry<Set<Integer>, List<Row>> alike : updates.entrySet()) {
-      requireOneRowEach(table.update(alike.getValue(), alike.getKey()), alike.getValue().size());
+      table.update(alike.getValue(), alike.getKey(), this::requireOneRowEach);
     }
     if (!inserts.isEmpty()) {
       table.insert(inserts);
@@ -96,6 +100,9 @@ final class RowWriter {
       readBack(rows);
     }
     for (Row row : rows) {
+      Map<Integer, HashCode> written = digestsOf(row);
+      written.keySet().removeAll(sparedIn(row));
+      held.computeIfAbsent(row.key(), inserted -> new HashMap<>()).putAll(written);
       lastPut.put(row.key(), row);
       deleted.remove(row.key());
     }
@@ -111,6 +118,7 @@ final class RowWriter {
       requireGone(List.copyOf(deleted));
       readBack(List.copyOf(lastPut.values()));
     }
+    Sql.flush(table.connection());
     return asReadBack;
   }
 
@@ -126,12 +134,20 @@ final class RowWriter {
     if (outdated.isEmpty()) {
       return rows;
     }
-    table
-        .read(
-            List.copyOf(outdated.keySet()),
-            ReadBudget.inPassing(),
-            found -> respelled(outdated.getOrDefault(found.key(), found), found))
-        .forEach(row -> outdated.replace(row.key(), row));
+    outdated.replaceAll(
+        (key, row) -> lastPut.containsKey(key) ? respelled(row, lastPut.get(key)) : row);
+    List<String> unread =
+        outdated.keySet().stream()
+            .filter(key -> held.containsKey(key) && !lastPut.containsKey(key))
+            .toList();
+    if (!unread.isEmpty()) {
+      table
+          .read(
+              unread,
+              ReadBudget.inPassing(),
+              found -> respelled(outdated.getOrDefault(found.key(), found), found))
+          .forEach(row -> outdated.replace(row.key(), row));
+    }
     return rows.stream().map(row -> outdated.getOrDefault(row.key(), row)).toList();
   }
 
@@ -147,14 +163,16 @@ final class RowWriter {
   }
 
   private void requireGone(List<String> keys) throws SQLException {
-    if (!table.find(keys).isEmpty()) {
-      throw new RejectedValue(
-          "After the deletion, %s still had the row. A trigger, rule or policy kept it without an error."
-              .formatted(name));
-    }
+    table.readBack(
+        keys,
+        row -> {
+          throw new RejectedValue(
+              "After the deletion, %s still had the row. A trigger, rule or policy kept it without an error."
+                  .formatted(name));
+        });
   }
 
-  private void requireOneRowEach(int rows, int keys) throws RejectedValue {
+  private void requireOneRowEach(long rows, int keys) throws RejectedValue {
     if (rows > keys) {
       throw new RejectedValue(
           "Several rows of %s have that key. Leave one, and give the key column a unique index."
@@ -185,29 +203,39 @@ final class RowWriter {
   /** A trigger may skip a row for a good reason: it is right already, or went to a partition. */
   private void readBack(List<Row> rows) throws SQLException {
     List<String> keys = rows.stream().map(Row::key).toList();
-    List<Row> written = table.read(keys, new ReadBudget(/* bounded= */ false));
-    requireOneRowEach(written.size(), keys.size());
-    Map<String, List<JsonNode>> values = new HashMap<>();
-    for (Row row : written) {
-      values.put(row.key(), row.values());
-      noteHeld(row);
-      asReadBack.put(row.key(), digestOf.apply(row));
+    List<Set<Integer>> sparedNow = rows.stream().map(this::sparedIn).toList();
+    List<Row> written = new ArrayList<>();
+    table.readBack(keys, written::add);
+    table.afterQueued(
+        () -> {
+          requireOneRowEach(written.size(), keys.size());
+          Map<String, Row> byKey = new HashMap<>();
+          written.forEach(row -> byKey.put(row.key(), row));
+          written.clear();
+          for (int i = 0; i < rows.size(); i++) {
+            confirm(rows.get(i), sparedNow.get(i), byKey.get(keys.get(i)));
+          }
+        });
+  }
+
+  private void confirm(Row row, Set<Integer> sparedPlaces, @Nullable Row found)
+      throws RejectedValue {
+    if (found == null) {
+      throw new RejectedValue(
+          "After the write, %s had no row with that key. The server changed the key, or a trigger, rule or policy dropped the row without an error."
+              .formatted(name));
     }
-    for (Row row : rows) {
-      List<JsonNode> found = values.get(row.key());
-      if (found == null) {
+    for (int i = 0; i < columns.size(); i++) {
+      if (!sparedPlaces.contains(i)
+          && !columns.get(i).form().same(row.values().get(i), found.values().get(i))) {
         throw new RejectedValue(
-            "After the write, %s had no row with that key. The server changed the key, or a trigger, rule or policy dropped the row without an error."
-                .formatted(name));
+            "The column %s would not keep its field exactly. The server rounds it or spells it otherwise (see docs/column-types.md), or a trigger, rule or policy changes it."
+                .formatted(columns.get(i).name()));
       }
-      for (int i = 0; i < columns.size(); i++) {
-        if (!sparedIn(row).contains(i)
-            && !columns.get(i).form().same(row.values().get(i), found.get(i))) {
-          throw new RejectedValue(
-              "The column %s would not keep its field exactly. The server rounds it or spells it otherwise (see docs/column-types.md), or a trigger, rule or policy changes it."
-                  .formatted(columns.get(i).name()));
-        }
-      }
+    }
+    if (row.equals(lastPut.get(row.key()))) {
+      noteHeld(found);
+      asReadBack.put(row.key(), digestOf.apply(found));
     }
   }
 }

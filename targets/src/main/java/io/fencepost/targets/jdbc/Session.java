@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to a server. A pooler may run each of its transactions in another of the server's
@@ -27,11 +28,11 @@ interface Session {
   Connection connection();
 
   /**
-   * Begins a transaction and runs its first statement, in one round trip.
+   * Runs the statements in one round trip, and tells the pipeline what became of each.
    *
-   * @return as {@link Sql#ask} does
+   * @param beginning that of the transaction which they begin, or null if one is under way
    */
-  String begin(Isolation isolation, String first) throws SQLException;
+  void send(@Nullable Isolation beginning, Pipeline pipeline) throws SQLException;
 
   void commit() throws SQLException;
 

@@ -9,9 +9,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 
-/** Runs one statement with its parameters bound. */
+/** Runs statements with their parameters bound, at once or with the next round trip. */
 final class Sql {
   /** A power of two. MariaDB plans a list of a thousand or more as a join, in no sure order. */
   private static final int MAX_LIST_ROWS = 512;
@@ -20,7 +19,50 @@ final class Sql {
     T read(ResultSet row) throws SQLException;
   }
 
+  interface Action {
+    void run() throws SQLException;
+  }
+
+  /** What a statement that was queued will give. Asking for it sends all that is queued. */
+  interface Reply<T> {
+    T get() throws SQLException;
+  }
+
   private Sql() {}
+
+  /** It goes with the next round trip. See {@link Transactions}. */
+  static void queue(Connection connection, Step step) {
+    Transactions.of(connection).queue(step);
+  }
+
+  /** The action must not use the connection. */
+  static void afterQueued(Connection connection, Action action) throws SQLException {
+    Transactions.of(connection).afterQueued(action);
+  }
+
+  static void flush(Connection connection) throws SQLException {
+    Transactions.of(connection).flush();
+  }
+
+  /** Runs them now, in one round trip. */
+  static void await(Connection connection, List<Step> steps) throws SQLException {
+    Transactions.of(connection).await(steps);
+  }
+
+  /** Takes something that the statements which are queued will fill. */
+  static <T> Reply<T> onceAnswered(Connection connection, T filled) {
+    return () -> {
+      flush(connection);
+      return filled;
+    };
+  }
+
+  static <T> Reply<List<T>> queryLater(
+      Connection connection, String sql, List<?> parameters, RowReader<T> reader) {
+    List<T> rows = new ArrayList<>();
+    queue(connection, Step.of(sql, parameters).eachRow(row -> rows.add(reader.read(row))));
+    return onceAnswered(connection, rows);
+  }
 
   static void run(Connection connection, String sql) throws SQLException {
     ask(connection, sql);
@@ -28,12 +70,13 @@ final class Sql {
 
   /**
    * Like {@link #text}, for SQL without parameters, of whose statements the last gives the answer.
-   * As the first of a transaction, it spares that a round trip.
    */
   static String ask(Connection connection, String sql) throws SQLException {
-    Optional<String> asFirst = Transactions.beginWith(connection, sql);
-    if (asFirst.isPresent()) {
-      return asFirst.get();
+    if (Transactions.hasUnsent(connection)) {
+      StringBuilder answer = new StringBuilder();
+      Step.Outcome keep = (rows, rowsMet) -> answer.append(rows == null ? "" : firstOf(rows));
+      await(connection, List.of(Step.of(sql).then(keep)));
+      return answer.toString();
     }
     try (Statement statement = connection.createStatement()) {
       String answer = "";
@@ -46,7 +89,7 @@ final class Sql {
     }
   }
 
-  static String firstOf(ResultSet rows) throws SQLException {
+  private static String firstOf(ResultSet rows) throws SQLException {
     boolean hasValue = rows.next() && rows.getMetaData().getColumnCount() > 0;
     return hasValue ? Objects.toString(rows.getString(1), "") : "";
   }
@@ -74,38 +117,20 @@ final class Sql {
     }
   }
 
+  /** The reader must not use the connection. */
   static <T> List<T> query(
       Connection connection, String sql, List<?> parameters, RowReader<T> reader)
       throws SQLException {
-    return query(connection, sql, parameters, 0, reader);
-  }
-
-  /** The driver fetches that many rows at once, or all if it is 0. */
-  static <T> List<T> query(
-      Connection connection, String sql, List<?> parameters, int rowsAtOnce, RowReader<T> reader)
-      throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      statement.setFetchSize(rowsAtOnce);
-      bind(statement, parameters);
-      List<T> rows = new ArrayList<>();
-      try (ResultSet result = statement.executeQuery()) {
-        while (result.next()) {
-          rows.add(reader.read(result));
-        }
-      }
+    List<T> rows = new ArrayList<>();
+    Step step = Step.of(sql, parameters).eachRow(row -> rows.add(reader.read(row)));
+    if (Transactions.hasUnsent(connection)) {
+      await(connection, List.of(step));
       return rows;
     }
-  }
-
-  /** Runs it, and passes over whatever rows it returns, a few at a time. */
-  static void drain(PreparedStatement statement) throws SQLException {
-    statement.setFetchSize(MAX_LIST_ROWS);
-    if (statement.execute()) {
-      try (ResultSet result = statement.getResultSet()) {
-        while (result.next()) {
-          // Only its effects are wanted.
-        }
-      }
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      bind(statement, parameters);
+      step.outcome().take(statement.executeQuery(), 0);
+      return rows;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.Finding;
@@ -8,6 +10,7 @@ import io.fencepost.targets.Findings;
 import io.fencepost.targets.NotStamped;
 import io.fencepost.targets.StampedTarget;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,9 +85,12 @@ final class StampTable {
       return false;
     }
     Map<Integer, Long> slots = readOwn(connection, /* locking= */ true);
-    if (StampedTarget.hasUpdates(writes)
-        && (pauseOf(slots) != passedPause || hadRows(slots) && !hasRows(connection))) {
+    if (StampedTarget.hasUpdates(writes) && pauseOf(slots) != passedPause) {
       throw new NotStamped();
+    }
+    if (StampedTarget.hasUpdates(writes) && hadRows(slots)) {
+      Sql.queue(
+          connection, Step.of(anyRow()).then((rows, rowsMet) -> requireAny(requireNonNull(rows))));
     }
     return !hadRows(slots);
   }
@@ -258,7 +264,7 @@ final class StampTable {
     Map<Integer, Long> slots;
     try {
       if (locking) {
-        Sql.run(connection, shape.lockShared());
+        Sql.queue(connection, Step.of(shape.lockShared()));
       }
       slots = read(connection);
     } catch (SQLException failure) {
@@ -285,7 +291,17 @@ final class StampTable {
   }
 
   private boolean hasRows(Connection connection) throws SQLException {
-    return !Sql.text(connection, "SELECT 1 FROM " + strategy.fence().name() + " LIMIT 1").isEmpty();
+    return !Sql.text(connection, anyRow()).isEmpty();
+  }
+
+  private String anyRow() {
+    return "SELECT 1 FROM " + strategy.fence().name() + " LIMIT 1";
+  }
+
+  private static void requireAny(ResultSet rowsOfFence) throws SQLException {
+    if (!rowsOfFence.next()) {
+      throw new NotStamped();
+    }
   }
 
   private static Optional<FenceStamp> stampOf(Map<Integer, Long> slots) {

@@ -19,6 +19,9 @@ final class StatementRunner {
 
   record Run(NamedStatement statement, List<JsonNode> arguments) {}
 
+  /** What one transaction's arguments were judged by. */
+  private record Judged(Map<Positions, List<Enumeration>> by) {}
+
   private final Map<NamedStatement, Positions> positions = new ConcurrentHashMap<>();
   private final Dialect dialect;
 
@@ -26,14 +29,14 @@ final class StatementRunner {
     this.dialect = dialect;
   }
 
-  /** In order. Neighbours that need the same statement travel together. */
+  /** Queues them in order. */
   void run(Connection connection, List<Run> all) throws SQLException {
     if (all.isEmpty()) {
       return;
     }
     NamedStatement current = all.get(0).statement();
     List<List<JsonNode>> runs = new ArrayList<>();
-    Map<Positions, List<Enumeration>> judgedBy = new HashMap<>();
+    Map<Positions, List<Enumeration>> judgedBy = judged(connection).by();
     for (Run each : all) {
       NamedStatement needed = each.statement();
       if (!needed.equals(current)) {
@@ -49,9 +52,17 @@ final class StatementRunner {
       runs.add(guard.withPlainBits(arguments));
     }
     dialect.runEach(connection, current.sql(), runs);
-    for (Map.Entry<Positions, List<Enumeration>> each : judgedBy.entrySet()) {
+  }
+
+  /** Before a transaction that has {@link #run} anything commits. */
+  void finish(Connection connection) throws SQLException {
+    for (Map.Entry<Positions, List<Enumeration>> each : judged(connection).by().entrySet()) {
       each.getKey().requireNoMoreThan(connection, each.getValue());
     }
+  }
+
+  private Judged judged(Connection connection) throws SQLException {
+    return Transactions.of(connection).once(this, Judged.class, () -> new Judged(new HashMap<>()));
   }
 
   /** Fails if the server refuses one. The caller may add to the result. */

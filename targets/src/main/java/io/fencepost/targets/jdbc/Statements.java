@@ -89,7 +89,8 @@ final class Statements implements WriteStrategy {
 
       /** The department changes its rows itself, so no digest of them would last. */
       @Override
-      public SortedMap<String, Applied> finish(List<Write> passed) {
+      public SortedMap<String, Applied> finish(List<Write> passed) throws SQLException {
+        runner.finish(connection);
         return Collections.emptySortedMap();
       }
     };

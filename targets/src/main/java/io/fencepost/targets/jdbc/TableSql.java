@@ -1,13 +1,18 @@
 package io.fencepost.targets.jdbc;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The SQL for a mapped table, as its columns are now. It lasts for one transaction. */
+/**
+ * The SQL for a mapped table, as its columns are now. It lasts for one transaction. What writes or
+ * reads back is only {@linkplain Sql#queue queued}.
+ */
 interface TableSql {
   /** Has a value for each mapped column. One that was too large to be read is a missing node. */
   record Row(String key, List<JsonNode> values) {}
@@ -15,6 +20,13 @@ interface TableSql {
   interface RowVisitor {
     void visit(Row row) throws SQLException;
   }
+
+  /** Is told how many rows a statement has met, and how many keys it had. */
+  interface MetCheck {
+    void check(long rows, int keys) throws SQLException;
+  }
+
+  Connection connection();
 
   KeyColumn key();
 
@@ -42,13 +54,25 @@ interface TableSql {
   /** Those of deleted rows too. Some are skipped unless {@link #sortsLikeDeleted}. */
   List<String> keysAfter(@Nullable String key, int most) throws SQLException;
 
+  /**
+   * Asks at once whatever writing rows with these values would have to ask the server in between.
+   */
+  default void prepareFor(Stream<List<JsonNode>> rows) throws SQLException {}
+
+  /** The visitor must not use the connection. */
+  void readBack(List<String> keys, RowVisitor visitor) throws SQLException;
+
+  /** As {@link Sql#afterQueued}. */
+  default void afterQueued(Sql.Action action) throws SQLException {
+    Sql.afterQueued(connection(), action);
+  }
+
   void insert(List<Row> rows) throws SQLException;
 
-  /** The columns with those indexes keep what they hold. Returns how many rows it met. */
-  int update(List<Row> rows, Set<Integer> unchanged) throws SQLException;
+  /** The columns with those indexes keep what they hold. */
+  void update(List<Row> rows, Set<Integer> unchanged, MetCheck check) throws SQLException;
 
-  /** Returns how many rows it met. */
-  int delete(List<String> keys) throws SQLException;
+  void delete(List<String> keys, MetCheck check) throws SQLException;
 
   void noteDeleted(List<String> keys) throws SQLException;
 

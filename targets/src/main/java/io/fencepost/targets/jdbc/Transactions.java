@@ -8,17 +8,24 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Optional;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The one way in which a transaction begins and ends. It lends a {@link Session} as a connection on
  * which no statement can run without Fencepost's settings. They travel with a transaction's first
- * statement if that comes from {@link Sql#run} or {@link Sql#ask}, and otherwise take a round trip.
+ * statement if that comes from {@link Sql}, and otherwise take a round trip.
+ *
+ * <p>Statements may be queued. They are sent, as one {@link Pipeline}, before anything else is done
+ * with the connection. If one fails, so does all that follows until a rollback, since the code that
+ * happened to send it may take the failure for one of its own and go on.
  */
 final class Transactions extends AbstractInvocationHandler {
-  static final String NOTHING = "SELECT 1";
+  private static final String NOTHING = "SELECT 1";
 
   /** In what state a session comes back. */
   enum Return {
@@ -30,6 +37,10 @@ final class Transactions extends AbstractInvocationHandler {
 
   private final Session session;
   private final Consumer<Return> lender;
+  private final List<Step> queued = new ArrayList<>();
+  private final Map<Object, Object> known = new HashMap<>();
+  private Isolation isolation = Isolation.LATEST;
+  private @Nullable Pipeline failed;
   private boolean isUnderWay;
   private boolean isSpoiled;
   private boolean isCut;
@@ -50,17 +61,56 @@ final class Transactions extends AbstractInvocationHandler {
     return (Transactions) Proxy.getInvocationHandler(lent);
   }
 
-  /** Runs the statement only if it is the first of a transaction, and then gives its answer. */
-  static Optional<String> beginWith(Connection connection, String sql) throws SQLException {
-    return Proxy.isProxyClass(connection.getClass()) && !of(connection).isUnderWay
-        ? Optional.of(of(connection).begin(Isolation.LATEST, sql))
-        : Optional.empty();
+  /** Whether a statement on that connection would share its round trip with others. */
+  static boolean hasUnsent(Connection connection) {
+    return Proxy.isProxyClass(connection.getClass())
+        && !(of(connection).isUnderWay && of(connection).queued.isEmpty());
   }
 
-  /** Begins one whose reads all see one moment. Whatever was under way is rolled back. */
-  String beginSnapshot(String first) throws SQLException {
+  /** The reads of the next all see one moment. Whatever was under way is rolled back. */
+  void beginSnapshot() throws SQLException {
     end(/* commits= */ false);
-    return begin(Isolation.SNAPSHOT, first);
+    isolation = Isolation.SNAPSHOT;
+  }
+
+  void queue(Step step) {
+    queued.add(step);
+  }
+
+  /** Runs the action once all that is queued has passed. */
+  void afterQueued(Sql.Action action) throws SQLException {
+    if (queued.isEmpty()) {
+      action.run();
+    } else {
+      queued.add(queued.remove(queued.size() - 1).then((rows, rowsMet) -> action.run()));
+    }
+  }
+
+  /** Sends them behind what is queued. If only they fail, the transaction may go on. */
+  void await(List<Step> steps) throws SQLException {
+    queued.addAll(steps);
+    send(/* mayFail= */ steps.size());
+  }
+
+  void flush() throws SQLException {
+    send(/* mayFail= */ 0);
+  }
+
+  /** Does the work only the first time that a transaction asks with that key. */
+  <T> T once(Object key, Class<T> type, Sql.Reply<T> work) throws SQLException {
+    T answer = type.cast(known.get(key));
+    if (answer == null) {
+      answer = work.get();
+      known.put(key, answer);
+    }
+    return answer;
+  }
+
+  /** Forgets what is queued and what has failed. The caller will have the rest rolled back. */
+  void abandon() {
+    queued.clear();
+    known.clear();
+    failed = null;
   }
 
   /** Nothing more is sent on it but its farewell. */
@@ -84,14 +134,18 @@ final class Transactions extends AbstractInvocationHandler {
     switch (method.getName()) {
       case "createStatement", "prepareStatement", "prepareCall", "setSavepoint" -> {
         if (!isUnderWay) {
-          begin(Isolation.LATEST, NOTHING);
+          queue(Step.of(NOTHING));
         }
+        flush();
       }
       case "commit", "rollback" -> {
         if (arguments.length == 0) {
           end(method.getName().equals("commit"));
           return null;
         }
+        // All that came before the savepoint has passed.
+        queued.clear();
+        failed = null;
       }
       case "close" -> {
         giveBack();
@@ -106,12 +160,35 @@ final class Transactions extends AbstractInvocationHandler {
     }
   }
 
-  private String begin(Isolation isolation, String first) throws SQLException {
+  private void send(int mayFail) throws SQLException {
+    if (failed != null) {
+      failed.requireAllPassed();
+    }
+    if (queued.isEmpty()) {
+      return;
+    }
+    Pipeline pipeline = new Pipeline(List.copyOf(queued));
+    queued.clear();
+    Isolation beginning = isUnderWay ? null : isolation;
     isUnderWay = true;
-    return session.begin(isolation, first);
+    failed = pipeline;
+    try {
+      session.send(beginning, pipeline);
+    } catch (SQLException failure) {
+      pipeline.failed(failure);
+    }
+    if (pipeline.unconfirmed() <= mayFail) {
+      failed = null;
+    }
+    pipeline.requireAllPassed();
   }
 
   private void end(boolean commits) throws SQLException {
+    if (commits) {
+      flush();
+    }
+    abandon();
+    isolation = Isolation.LATEST;
     if (isUnderWay) {
       isUnderWay = false;
       if (commits) {

@@ -33,13 +33,16 @@ class ConditionalFenceTest extends OnEachServer {
     try (ConnectionPool pool = new ConnectionPool(dialect, JdbcOptions.getDefaultInstance(), 1);
         Connection connection = pool.borrow()) {
       assertThatThrownBy(
-              () ->
-                  fence.advance(
-                      connection,
-                      Map.of("a", new FenceTable.Entry(1, null)),
-                      List.of(write("a", 2, 1))))
+              () -> {
+                fence.advance(
+                    connection,
+                    Map.of("a", new FenceTable.Entry(1, null)),
+                    List.of(write("a", 2, 1)));
+                Sql.flush(connection);
+              })
           .as("Advancing from a token that is gone")
           .isInstanceOf(SQLException.class);
+      Transactions.of(connection).abandon();
       connection.commit();
     }
 

@@ -7,11 +7,11 @@ import java.net.Socket;
 import javax.net.SocketFactory;
 
 /**
- * Gets hold of the socket of a connection that MariaDB's driver makes. The driver's own way to
- * abort one sends KILL, with the session's number, to whichever server has the address by then.
- * This class is public only for the driver to load it.
+ * Gives both drivers {@link DuplexSocket}s, and gets hold of MariaDB's. That driver's own way to
+ * abort a connection sends KILL, with the session's number, to whichever server has the address by
+ * then. This class is public only for the drivers to load it.
  */
-public final class MariaDbSockets extends SocketFactory {
+public final class DriverSockets extends SocketFactory {
   private static final ThreadLocal<Socket> LATEST = new ThreadLocal<>();
 
   /** That of the last connection which this thread has made. */
@@ -23,7 +23,7 @@ public final class MariaDbSockets extends SocketFactory {
 
   @Override
   public Socket createSocket() {
-    Socket socket = new Socket();
+    Socket socket = new DuplexSocket();
     LATEST.set(socket);
     return socket;
   }

@@ -1,0 +1,289 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.io.IOException;
+import java.sql.BatchUpdateException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.mariadb.jdbc.Connection;
+import org.mariadb.jdbc.ServerPreparedStatement;
+import org.mariadb.jdbc.Statement;
+import org.mariadb.jdbc.client.Completion;
+import org.mariadb.jdbc.client.Context;
+import org.mariadb.jdbc.client.socket.Reader;
+import org.mariadb.jdbc.client.socket.Writer;
+import org.mariadb.jdbc.client.util.ClosableLock;
+import org.mariadb.jdbc.codec.Parameter;
+import org.mariadb.jdbc.export.ExceptionFactory;
+import org.mariadb.jdbc.export.Prepare;
+import org.mariadb.jdbc.message.ClientMessage;
+import org.mariadb.jdbc.message.client.ExecutePacket;
+import org.mariadb.jdbc.message.client.PreparePacket;
+import org.mariadb.jdbc.message.client.QueryPacket;
+import org.mariadb.jdbc.message.server.OkPacket;
+import org.mariadb.jdbc.plugin.Codec;
+import org.mariadb.jdbc.util.ParameterList;
+import org.mariadb.jdbc.util.constants.ServerStatus;
+
+/**
+ * Sends one connection's pipelines, through the layer of the driver beneath JDBC. Statements that
+ * the connection has not met lately take one more round trip, in which all of them are prepared.
+ *
+ * <p>The server goes on after an error, and would wait out each lock in turn. So nothing waits for
+ * a lock after a statement that may have waited has failed. Seeing to that takes a statement each
+ * time, so of many like statements only the first few wait at all. That is enough to queue for a
+ * row which they share.
+ */
+final class MariaDbPipelines {
+  private static final int MAX_PREPARED = 160;
+  private static final int REPEATS_THAT_WAIT = 8;
+  private static final int ROWS_AT_ONCE = 8;
+
+  private static final String NOTE_WAITS =
+      "SET @fencepost_wait = @@innodb_lock_wait_timeout, @fencepost_sound = TRUE";
+  private static final String IS_SOUND = "(@fencepost_sound AND @@error_count = 0)";
+  private static final String WAIT_IF_SOUND = waitIf(IS_SOUND);
+  private static final String DO_NOT_WAIT = waitIf("FALSE");
+  private static final String RESTORE_WAITS =
+      waitIf("TRUE") + ", @fencepost_wait = NULL, @fencepost_sound = NULL";
+
+  /** The driver keeps every answer until the last has come, so it gets this in their place. */
+  private static final Completion TAKEN = new Completion() {};
+
+  /**
+   * @param owner through which the driver finds the description of the result
+   */
+  private record Prepared(ServerPreparedStatement owner, Prepare handle) {}
+
+  private final Connection connection;
+  private final Statement plain;
+  private final Map<Class<?>, Codec<?>> codecs = new HashMap<>();
+
+  /** The least recently used comes first. None may be closed in the middle of a pipeline. */
+  private final Map<String, Prepared> prepared = new LinkedHashMap<>(16, 0.75f, true);
+
+  MariaDbPipelines(Connection connection) {
+    this.connection = connection;
+    plain = connection.createStatement();
+  }
+
+  /** The server runs them all, even if one fails. */
+  void run(String... statements) throws SQLException {
+    exchange(List.of(statements), List.of());
+  }
+
+  void send(List<String> opening, Pipeline pipeline) throws SQLException {
+    closeSurplus();
+    List<Message> preparations = new ArrayList<>();
+    for (String sql : unprepared(pipeline.steps())) {
+      preparations.add(preparationOf(sql));
+    }
+    SQLException refusal = null;
+    if (!preparations.isEmpty()) {
+      try {
+        exchange(opening, preparations);
+      } catch (SQLException failure) {
+        if (unprepared(pipeline.steps()).isEmpty() || connection.isClosed()) {
+          throw failure;
+        }
+        refusal = failure;
+      }
+    }
+    // A statement that cannot be prepared fails in its turn.
+    List<Message> runs =
+        pipeline.steps().stream().takeWhile(this::isReady).map(it -> runOf(it, pipeline)).toList();
+    exchange(preparations.isEmpty() ? opening : List.of(), runs);
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  private void closeSurplus() throws SQLException {
+    for (Iterator<Prepared> oldest = prepared.values().iterator();
+        prepared.size() > MAX_PREPARED; ) {
+      ServerPreparedStatement owner = oldest.next().owner();
+      oldest.remove();
+      owner.close();
+    }
+  }
+
+  private List<String> unprepared(List<Step> steps) {
+    return steps.stream().filter(it -> !isReady(it)).map(Step::sql).distinct().toList();
+  }
+
+  private boolean isReady(Step step) {
+    return step.parameters().isEmpty() || prepared.containsKey(step.sql());
+  }
+
+  private Message preparationOf(String sql) throws SQLException {
+    // Given the real text, the driver would prepare some kinds of statement at once.
+    var owner = (ServerPreparedStatement) connection.prepareStatement("SELECT ? AS unused");
+    return new Message(
+        new PreparePacket(connection.nativeSQL(sql)),
+        owner,
+        0,
+        answer -> prepared.put(sql, new Prepared(owner, (Prepare) answer)),
+        thrownLater -> {});
+  }
+
+  private Message runOf(Step step, Pipeline pipeline) {
+    Consumer<Completion> taker =
+        answer ->
+            pipeline.answered(
+                step,
+                answer instanceof ResultSet rows ? rows : null,
+                answer instanceof OkPacket done ? done.getAffectedRows() : 0);
+    int rowsAtOnce = step.streams() ? ROWS_AT_ONCE : 0;
+    Prepared statement = prepared.get(step.sql());
+    if (statement == null) {
+      return new Message(new QueryPacket(step.sql()), plain, rowsAtOnce, taker, pipeline::failed);
+    }
+    ParameterList parameters = new ParameterList(step.parameters().size());
+    for (int i = 0; i < step.parameters().size(); i++) {
+      parameters.set(i, parameterOf(step.parameters().get(i)));
+    }
+    ClientMessage run =
+        new ExecutePacket(statement.handle(), parameters, step.sql(), statement.owner(), null);
+    return new Message(run, statement.owner(), rowsAtOnce, taker, pipeline::failed);
+  }
+
+  @SuppressWarnings("unchecked") // The codec has said that it takes the value.
+  private Parameter<?> parameterOf(@Nullable Object value) {
+    if (value == null) {
+      return Parameter.NULL_PARAMETER;
+    }
+    Codec<?> codec =
+        codecs.computeIfAbsent(
+            value.getClass(),
+            type ->
+                Arrays.stream(connection.getContext().getConf().codecs())
+                    .filter(it -> it.canEncode(value))
+                    .findFirst()
+                    .orElseThrow());
+    return new Parameter<>((Codec<Object>) codec, value);
+  }
+
+  private void exchange(List<String> opening, List<Message> messages) throws SQLException {
+    List<ClientMessage> all = new ArrayList<>();
+    opening.forEach(sql -> all.add(new QueryPacket(sql)));
+    all.addAll(messages.size() > 1 ? withOneWait(messages) : messages);
+    try {
+      DuplexSocket.pipelined(
+          () ->
+              connection
+                  .getClient()
+                  .executePipeline(
+                      all.toArray(ClientMessage[]::new),
+                      plain,
+                      /* fetchSize= */ 0,
+                      /* maxRows= */ 0,
+                      ResultSet.CONCUR_READ_ONLY,
+                      ResultSet.TYPE_FORWARD_ONLY,
+                      /* closeOnCompletion= */ false,
+                      /* canRedo= */ false));
+    } catch (BatchUpdateException failure) {
+      throw failure.getCause() instanceof SQLException first ? first : failure;
+    }
+  }
+
+  private static List<ClientMessage> withOneWait(List<Message> messages) {
+    List<ClientMessage> all = new ArrayList<>();
+    Multiset<String> seen = HashMultiset.create();
+    boolean hasWaited = false;
+    for (Message message : messages) {
+      boolean waits = seen.add(message.description(), 1) < REPEATS_THAT_WAIT;
+      if (waits || hasWaited) {
+        all.add(new QueryPacket(all.isEmpty() ? NOTE_WAITS : waits ? WAIT_IF_SOUND : DO_NOT_WAIT));
+      }
+      all.add(message);
+      hasWaited = waits;
+    }
+    all.add(new QueryPacket(RESTORE_WAITS));
+    return all;
+  }
+
+  private static String waitIf(String condition) {
+    return "SET innodb_lock_wait_timeout = IF(%1$s, @fencepost_wait, %2$s), lock_wait_timeout = IF(%1$s, %3$s, %2$s), @fencepost_sound = %4$s"
+        .formatted(condition, MariaDb.NO_WAIT, MariaDb.TABLE_WAIT_SECONDS, IS_SOUND);
+  }
+
+  /** Hands its last answer over as soon as that has come. A procedure may give several. */
+  private record Message(
+      ClientMessage content,
+      Statement owner,
+      int rowsAtOnce,
+      Consumer<Completion> taker,
+      Consumer<SQLException> onFailure)
+      implements ClientMessage {
+    @Override
+    public int encode(Writer writer, Context context) throws IOException, SQLException {
+      return content.encode(writer, context);
+    }
+
+    @Override
+    public String description() {
+      return content.description();
+    }
+
+    @Override
+    public Completion readPacket(
+        Statement unusedStatement,
+        int unusedFetchSize,
+        long maxRows,
+        int concurrency,
+        int type,
+        boolean closeOnCompletion,
+        Reader reader,
+        Writer writer,
+        Context context,
+        ExceptionFactory exceptions,
+        ClosableLock lock,
+        boolean traces,
+        ClientMessage unusedMessage,
+        Consumer<String> redirect)
+        throws IOException, SQLException {
+      try {
+        Completion answer =
+            content.readPacket(
+                owner,
+                rowsAtOnce,
+                maxRows,
+                concurrency,
+                type,
+                closeOnCompletion,
+                reader,
+                writer,
+                context,
+                exceptions,
+                lock,
+                traces,
+                content,
+                redirect);
+        boolean isLast =
+            answer instanceof Prepare
+                || (context.getServerStatus() & ServerStatus.MORE_RESULTS_EXISTS) == 0;
+        if (isLast) {
+          taker.accept(answer);
+        }
+        if (answer instanceof ResultSet rows) {
+          rows.close();
+        }
+        return TAKEN;
+      } catch (SQLException failure) {
+        // The driver throws it only after the later answers, which must not be judged.
+        onFailure.accept(failure);
+        throw failure;
+      }
+    }
+  }
+}
