@@ -185,8 +185,8 @@ public final class Engine implements Logs {
   }
 
   @Override
-  public void markNeverHeld(Path folder) {
-    // The replica then counts as a lost disk, which is safe.
+  public void markNeverHeld(int group, Path folder) throws IOException {
+    successions.opening(group, () -> children().beginEmpty(group));
   }
 
   @Override

@@ -72,8 +72,10 @@ final class Census {
     return voters.keySet();
   }
 
+  /** The placement group may have to wait for its silent voters. */
   boolean servesEveryOrigin() {
     return charter.getOriginsList().stream()
+        .filter(origin -> mostAnswer(origin.getVotersList()))
         .map(Origin::getGroup)
         .allMatch(
             group ->

@@ -19,7 +19,7 @@ public interface Logs extends AutoCloseable {
   Lane laneFor(int group);
 
   /** Prepares an empty replica that is known to have lost nothing, for {@link #open}. */
-  void markNeverHeld(Path folder) throws IOException;
+  void markNeverHeld(int group, Path folder) throws IOException;
 
   /**
    * Starts this node's replica of a group: the one in the folder, or else an empty one, which waits

@@ -133,7 +133,7 @@ public final class Replication implements Logs {
   }
 
   @Override
-  public void markNeverHeld(Path folder) throws IOException {
+  public void markNeverHeld(int group, Path folder) throws IOException {
     ReplicaFolder files = new ReplicaFolder(folder);
     ReplicaFolder draft = files.newDraft();
     draft.markFounder(List.of());

@@ -88,7 +88,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
       } else if (replication.recover(shard, folderOf(shard).log())) {
         held.add(shard);
       } else {
-        folderOf(shard).deleteState();
+        deleteFiles(shard);
       }
     }
     if (held.isEmpty() && !foundingCluster) {
@@ -200,7 +200,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
   public void removed(Replica replica) {
     holdings.remove(replica);
     replica.close();
-    orStop("Shard " + replica.id() + " cannot be deleted", folderOf(replica.id())::deleteState);
+    orStop("Shard " + replica.id() + " cannot be deleted", () -> deleteFiles(replica.id()));
     openedEmpty.remove(replica.id());
     wanted.remove(replica.id());
     holdings.release(replica.id());
@@ -214,6 +214,16 @@ final class Keeper implements Replica.Owner, AutoCloseable {
       threads.shutdown();
       Uninterruptibles.awaitTerminationUninterruptibly(threads);
     }
+  }
+
+  private void deleteFiles(int shard) throws IOException {
+    ShardFolder folder = folderOf(shard);
+    boolean hasLeft =
+        replication.knows(shard, folder.log()) && !replication.recover(shard, folder.log());
+    if (hasLeft) {
+      folder.deleteLeftovers();
+    }
+    folder.deleteState();
   }
 
   /** Its replica would claim keys that its parent has served since. */
@@ -299,7 +309,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
   private void open(int shard, boolean foundingCluster) throws IOException {
     ShardFolder folder = folderOf(shard);
     if (Files.exists(folder.neverHeld()) && !replication.knows(shard, folder.log())) {
-      replication.markNeverHeld(folder.log());
+      replication.markNeverHeld(shard, folder.log());
     }
     Files.deleteIfExists(folder.neverHeld());
     Replica replica = create(shard, new StateStore(folder.state(), node.stores));

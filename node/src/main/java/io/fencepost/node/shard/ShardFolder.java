@@ -77,6 +77,15 @@ record ShardFolder(Path root) {
     return Files.move(root, aside, StandardCopyOption.ATOMIC_MOVE).normalize();
   }
 
+  /** For a shard that has left this node. They hold patients' values, which nobody will read. */
+  void deleteLeftovers() throws IOException {
+    for (Path leftover : MoreFiles.listFiles(root)) {
+      if (leftover.getFileName().toString().startsWith(log().getFileName() + ".")) {
+        MoreFiles.deleteRecursively(leftover, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+  }
+
   /** Leaves only what is the log's to delete. */
   void deleteState() throws IOException {
     if (Files.exists(state())) {

@@ -308,6 +308,10 @@ public final class Shards implements AutoCloseable {
     node.close();
   }
 
+  Optional<Replica> replica(int shard) {
+    return holdings.withId(shard);
+  }
+
   private void route(Request request, Verdict verdict, Caller caller, long keyHash) {
     if (node.gaps.hold(
         keyHash, KeptRequests.costOf(request), () -> route(request, verdict, caller, keyHash))) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ShardLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -82,7 +83,13 @@ class LostPlacementTest extends PlacementFixture {
   }
 
   private static Charter withoutLeaps(Charter charter) {
-    return charter.toBuilder()
+    Charter.Builder plain = charter.toBuilder();
+    plain.getPlacementBuilder().clearHistory();
+    plain.getShardsBuilderList().forEach(ShardLayout.Builder::clearHistory);
+    if (charter.hasHighestToken()) {
+      plain.clearOverrides().clearOrigins().clearHighestToken();
+    }
+    return plain
         .clearVersion()
         .clearDatabasesVersion()
         .clearLastRemovedDatabase()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.Shard;
+import io.fencepost.node.OwnEngine;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.log.Logs;
 import io.fencepost.protocol.Charter;
@@ -17,22 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Overrides on our own engine. */
+@ExtendWith(OwnEngine.class)
 class NewHistoryTest extends PlacementFixture {
-  @BeforeAll
-  static void chooseOwnEngine() {
-    System.setProperty("fencepost.engine", "own");
-  }
-
-  @AfterAll
-  static void leaveTheChoice() {
-    System.clearProperty("fencepost.engine");
-  }
-
   @Test
   void aSilentNodeSetsAsideWhatWasGivenUpAndRebuildsWithoutStopping() throws IOException {
     nodes.found(3);

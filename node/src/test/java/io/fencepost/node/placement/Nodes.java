@@ -10,6 +10,7 @@ import io.fencepost.node.Node;
 import io.fencepost.node.NodeConfig;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.history.Conductor;
+import io.fencepost.node.log.EngineChoice;
 import io.fencepost.node.replication.ClaimedPorts;
 import io.fencepost.node.replication.Overrides;
 import io.fencepost.node.routing.AnswerRoom;
@@ -141,6 +142,10 @@ final class Nodes implements AutoCloseable {
 
   /** As the command does, it tries again until that node has heard from all who are not silent. */
   void override(int node, String... silent) {
+    if (EngineChoice.isOwn()) {
+      beginHistory();
+      return;
+    }
     OverrideGuardRequest request =
         OverrideGuardRequest.newBuilder().addAllUnprepared(List.of(silent)).build();
     eventually()
@@ -155,15 +160,22 @@ final class Nodes implements AutoCloseable {
     for (Node node : running.values()) {
       eventually().until(() -> waitsOnlyFor(names, node.report().join()));
     }
-    Charter next = Overrides.add(anyMember().identity().getCharter(), names, knownTerm);
-    running.values().forEach(node -> node.share(next).join());
-    running.keySet().forEach(node -> override(node, "n" + silent));
+    if (EngineChoice.isOwn()) {
+      beginHistory(BeginHistoryRequest.newBuilder().setMarkedHistory(knownTerm));
+    } else {
+      Charter next = Overrides.add(anyMember().identity().getCharter(), names, knownTerm);
+      running.values().forEach(node -> node.share(next).join());
+      running.keySet().forEach(node -> override(node, "n" + silent));
+    }
     eventually().until(() -> describe().getCharter().getShutOutCount() == 0);
   }
 
   /** An override on our own engine, which gives up the nodes that do not run. */
   void beginHistory() {
-    BeginHistoryRequest.Builder request = BeginHistoryRequest.newBuilder();
+    beginHistory(BeginHistoryRequest.newBuilder());
+  }
+
+  private void beginHistory(BeginHistoryRequest.Builder request) {
     for (Node node : running.values()) {
       eventually().until(() -> node.router().isPresent());
       request.addAnswering(node.identity().getMember().getName());

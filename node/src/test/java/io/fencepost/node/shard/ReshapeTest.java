@@ -4,21 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
+import io.fencepost.node.OwnEngine;
+import io.fencepost.node.log.EngineChoice;
 import io.fencepost.node.replication.Stalls;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Member;
 import io.fencepost.protocol.OverrideGuardRequest;
-import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
+import io.fencepost.protocol.Split;
 import io.fencepost.protocol.SplitStep;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Splits and moves under writes, among nodes that no charter tells of them. */
@@ -97,13 +103,17 @@ class ReshapeTest {
       awaitAnotherSnapshot("b");
     }
     cluster.stop("a");
-    MoreFiles.deleteRecursively(cluster.folder("a"));
+    // Our own engine recalls how far such a replica had come, so the child goes on unless c is
+    // lost.
+    boolean overrides = !EngineChoice.isOwn();
+    Path child = ShardFolder.of(cluster.folder("a"), 1).log();
+    MoreFiles.deleteRecursively(overrides ? cluster.folder("a") : child);
 
     cluster.start("a");
     cluster.start("c");
 
     // The disk of c may be old, so the parent waits, and then the child.
-    for (int shard : List.of(0, 1)) {
+    for (int shard : overrides ? List.of(0, 1) : List.<Integer>of()) {
       await()
           .atMost(LocalShards.PATIENCE)
           .until(() -> lostDisksAt("c", shard), lost -> !lost.isEmpty());
@@ -161,6 +171,25 @@ class ReshapeTest {
   }
 
   @Test
+  @ExtendWith(OwnEngine.class)
+  void aChildWhoseSnapshotWasKeptButNeverLoggedIsFoundedAgain() throws IOException {
+    begin(NO_SNAPSHOTS);
+    cluster.stop("c");
+    Path log = cluster.folder("c").resolve("log");
+    copy(log, root.resolve("old"));
+    cluster.start("c");
+    cluster.split(0, 1, HALF);
+    cluster.awaitWhole("c", 1);
+    cluster.stop("c");
+    MoreFiles.deleteRecursively(log);
+    Files.move(root.resolve("old"), log);
+
+    cluster.start("c");
+
+    checkThatTheShardsCanCountOn("c");
+  }
+
+  @Test
   void aParentThatReplaysASplitAgainLeavesItsChildAlone() throws IOException {
     begin(NO_SNAPSHOTS);
     cluster.split(0, 1, HALF);
@@ -200,22 +229,16 @@ class ReshapeTest {
     Stalls.outlast();
     begin(NO_SNAPSHOTS);
     cluster.start("d");
-    Shards leader = cluster.on("a").orElseThrow();
-    CompletableFuture<Void> resumed = new CompletableFuture<>();
-    try {
-      await().atMost(LocalShards.PATIENCE).until(() -> pausesShardThread(leader, resumed));
-      CompletableFuture<ReshapeResponse> split = leader.reshape(LocalShards.toSplit(0, 1, HALF));
-      await()
-          .atMost(LocalShards.PATIENCE)
-          .until(
-              () -> {
-                leader.reshape(LocalShards.toMove(0, "a", "b", "d")).join();
-                return votersAt("b", 0).equals(List.of("a", "b", "d"));
-              });
-      assertThat(split).isNotDone();
-    } finally {
-      resumed.complete(null);
-    }
+    Replica parent = cluster.on("a").orElseThrow().replica(0).orElseThrow();
+    List<Member> voters =
+        await()
+            .atMost(LocalShards.PATIENCE)
+            .until(parent.log()::votersForSplit, Optional::isPresent)
+            .orElseThrow();
+    cluster.move(0, "a", "b", "d");
+    Split overtaken = Split.newBuilder().setChild(1).setAt(HALF).addAllVoters(voters).build();
+    assertThat(parent.operatorCalls().split(overtaken).join().map(Failure::getDetail))
+        .hasValue("The shard's members changed before it could split. Try again shortly.");
 
     cluster.split(0, 1, HALF);
 
