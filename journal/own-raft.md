@@ -5,7 +5,7 @@
 [SOFAJRaft](engine.md) is patched from outside at nearly every step, and the simulator ran none of the 9,000 lines around it. The restart guard could only be
 tested on real processes, and in a model that is not the code. No other library could be used without a fork.
 
-So `raft/` holds consensus, the guard and the node's one log, with no thread, clock, socket or file. **No node runs it yet.** Nothing here was timed.
+So `raft/` holds consensus, the guard and the node's one log, with no thread, clock, socket or file. [A later entry](hosting-raft.md) tells how nodes came to run it. Nothing here was timed.
 
 ## How it is laid out
 

@@ -14,6 +14,7 @@ import io.fencepost.harness.fault.Machine;
 import io.fencepost.harness.fault.RiggedCluster;
 import io.fencepost.harness.fault.Rigging;
 import io.fencepost.harness.fault.Undo;
+import io.fencepost.node.log.EngineChoice;
 import io.fencepost.node.status.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * One cluster, whose nodes fall sick in turn under load. No update may fail and no process may end,
@@ -133,8 +134,13 @@ class SickNodeTest {
     endure(leader(), Machine::failSyncs, "its disk failed");
   }
 
+  static List<String> filesOfAShard() {
+    String log = EngineChoice.isOwn() ? "*/shards/log/*" : "*/shard-0/replica/log/*";
+    return List.of(log, "*.blob", "*.sst", "*/snapshots/*");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"*/shard-0/replica/log/*", "*.blob", "*.sst", "*/snapshots/*"})
+  @MethodSource("filesOfAShard")
   void aWriteThatFindsNoRoomEndsNoProcess(String files) throws IOException {
     endure(follower(), it -> it.refuseWritesTo(files), "its disk failed");
   }

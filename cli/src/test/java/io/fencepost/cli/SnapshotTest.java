@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencepost.harness.audit.Writers;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.node.log.EngineChoice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -102,7 +103,11 @@ class SnapshotTest {
 
   private static long snapshotsReceived(ClusterProcess node) throws IOException {
     try (Stream<String> lines = Files.lines(node.log())) {
-      return lines.filter(line -> line.contains("received InstallSnapshotRequest")).count();
+      String sign =
+          EngineChoice.isOwn()
+              ? "Shard 0 has copied the snapshot"
+              : "received InstallSnapshotRequest";
+      return lines.filter(line -> line.contains(sign)).count();
     }
   }
 }

@@ -146,6 +146,7 @@ final class SnapshotFetcher {
       return;
     }
     draft = null;
+    LOG.info("Shard {} has copied the snapshot at entry {}", host.group, snapshot.index());
     host.files
         .keep(folder, snapshot)
         .thenRun(() -> host.run(raft -> end(wasRemoved.getAsBoolean() ? null : snapshot)));

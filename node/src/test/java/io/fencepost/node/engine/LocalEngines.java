@@ -1,0 +1,194 @@
+package io.fencepost.node.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.fencepost.node.health.Health;
+import io.fencepost.node.health.Room;
+import io.fencepost.node.loop.Loops;
+import io.fencepost.node.replication.ClaimedPorts;
+import io.fencepost.node.replication.Stalls;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReshapeResponse;
+import io.fencepost.protocol.ShardLayout;
+import io.fencepost.targets.ConnectionPolicy;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+
+/** Real engines in this process, with one group of {@link Words}. They keep no notes. */
+final class LocalEngines implements AutoCloseable {
+  private static final List<String> NODES = List.of("a", "b", "c", "d");
+
+  private record Running(Health health, Loops loops, Engine engine) {}
+
+  private final Path root;
+  private final Charter charter;
+  private final ClaimedPorts ports = new ClaimedPorts();
+  private final Map<String, Running> running = new ConcurrentHashMap<>();
+  private final Map<String, Words> words = new ConcurrentHashMap<>();
+
+  LocalEngines(Path root, String... founders) {
+    Stalls.outlast();
+    this.root = root;
+    charter =
+        Charter.newBuilder()
+            .setClusterId(UUID.randomUUID().toString())
+            .addAllMembers(NODES.stream().map(this::member).toList())
+            .addShards(ShardLayout.newBuilder().addAllReplicas(List.of(founders)))
+            .build();
+    Stream.of(founders).forEach(node -> start(node, new Words(), true));
+  }
+
+  static ConditionFactory eventually() {
+    return Awaitility.await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(10));
+  }
+
+  Words start(String node) {
+    return start(node, new Words(), false);
+  }
+
+  Words start(String node, Words state, boolean founding) {
+    root.resolve(node).toFile().mkdirs();
+    Health health =
+        new Health(node, root.resolve(node + ".probe"), () -> new Room(1L << 40, 0, false));
+    Loops loops = new Loops(1, health.watchdog());
+    Engine engine =
+        Engine.start(
+            charter,
+            member(node),
+            "127.0.0.1",
+            ConnectionPolicy.DEFAULT,
+            health,
+            loops,
+            root.resolve(node),
+            Optional.empty());
+    running.put(node, new Running(health, loops, engine));
+    words.remove(node);
+    if (charter.getShards(0).getReplicasList().contains(node)) {
+      open(node, state, founding);
+    }
+    engine.whenWanted(
+        group -> {
+          if (!words.containsKey(node) || on(node).removed) {
+            open(node, new Words(), false);
+          }
+        });
+    return state;
+  }
+
+  void stop(String... nodes) {
+    for (String node : nodes) {
+      Running stopped = running.remove(node);
+      if (stopped != null) {
+        stopped.engine().close();
+        stopped.loops().close();
+      }
+    }
+  }
+
+  void wipe(String node) throws IOException {
+    MoreFiles.deleteRecursively(root.resolve(node), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  Words on(String node) {
+    return requireNonNull(words.get(node));
+  }
+
+  Health healthOf(String node) {
+    return requireNonNull(running.get(node)).health();
+  }
+
+  ReplicaHost hostOn(String node) {
+    return ((HostedLog) on(node).log).host();
+  }
+
+  ReplicaReport report(String node) {
+    return on(node).log.report();
+  }
+
+  Path folderOn(String node) {
+    return root.resolve(node).resolve("shard-0/replica");
+  }
+
+  String leader() {
+    return eventually()
+        .until(
+            () -> words.keySet().stream().filter(node -> on(node).ledTerm != 0).findAny(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  /** The founders that do not lead. */
+  List<String> followers() {
+    String leader = leader();
+    return charter.getShards(0).getReplicasList().stream()
+        .filter(it -> !it.equals(leader))
+        .toList();
+  }
+
+  void commit(String word) {
+    Words leader = on(leader());
+    leader.log.propose(leader.ledTerm, word.getBytes(UTF_8));
+    eventually().until(() -> leader.replayed.contains(word));
+  }
+
+  void awaitWords(String node, String... expected) {
+    eventually().untilAsserted(() -> assertThat(on(node).replayed).containsExactly(expected));
+  }
+
+  /** Returns its folder, once the log has synced the record of it. */
+  Path snapshot(String node) {
+    ReplicaHost host = hostOn(node);
+    long before = host.snapshotIndex();
+    on(node).log.snapshot();
+    eventually().until(() -> host.snapshotIndex() > before);
+    host.awaitSync();
+    return host.files.folderOf(host.snapshotIndex());
+  }
+
+  void move(String... voters) {
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        words.values().stream()
+                            .map(it -> it.log.moveTowards(List.of(voters)).join()))
+                    .as("%s", words.keySet().stream().map(it -> hostOn(it).status()).toList())
+                    .anyMatch(ReshapeResponse::getDone));
+  }
+
+  @Override
+  public void close() {
+    NODES.forEach(this::stop);
+    ports.close();
+    Stalls.stopOutlasting();
+  }
+
+  private void open(String node, Words state, boolean founding) {
+    requireNonNull(running.get(node))
+        .engine()
+        .open(charter.getShards(0), folderOn(node), founding, state);
+    words.put(node, state);
+  }
+
+  private Member member(String node) {
+    return Member.newBuilder()
+        .setName(node)
+        .setReplicationAddress("127.0.0.1:" + ports.get(NODES.indexOf(node)))
+        .build();
+  }
+}
