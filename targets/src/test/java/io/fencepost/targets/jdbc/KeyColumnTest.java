@@ -12,6 +12,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Lists;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import java.io.IOException;
@@ -213,12 +214,14 @@ class KeyColumnTest extends OnEachServer {
       String held = "SELECT 1 FROM information_schema.processlist WHERE state = 'User lock'";
       CompletableFuture<Void> making;
       try (Connection brake = server.process().connect();
-          Connection node = server.process().connect()) {
+          ConnectionPool pool =
+              new ConnectionPool(
+                  MariaDb.at(server.process().url()), JdbcOptions.getDefaultInstance(), 1);
+          Connection node = pool.borrow()) {
         Sql.run(brake, "DO GET_LOCK('slow', 0)");
         making = CompletableFuture.runAsync(() -> server.execute(make));
         await().atMost(Duration.ofMinutes(2)).until(() -> !server.query(held).isEmpty());
         Sql.run(node, "SET lock_wait_timeout = 1");
-        node.setAutoCommit(false);
 
         assertThatThrownBy(
                 () -> MariaDbRows.alignDeleted(node, new Layout("t", "`id`", List.of(), "gone")))
