@@ -28,14 +28,25 @@ public final class SessionCallers implements PeerCallers {
   private static final Logger LOG = LoggerFactory.getLogger(SessionCallers.class);
 
   private final Session session;
+  private final Runnable settling;
   private final Admission admission;
   private final Gate gate;
   private final AtomicBoolean hasFailed = new AtomicBoolean();
 
   public SessionCallers(Session session, Admission admission) {
+    this(session, admission, () -> {});
+  }
+
+  public SessionCallers(Session session, Admission admission, Runnable settling) {
+    this.settling = settling;
     this.session = session;
     this.admission = admission;
     this.gate = new Gate(admission.concurrency());
+  }
+
+  @Override
+  public void settle() {
+    settling.run();
   }
 
   @Override

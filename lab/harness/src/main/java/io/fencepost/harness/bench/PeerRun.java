@@ -67,6 +67,7 @@ final class PeerRun implements AutoCloseable {
         holdSeconds,
         /* firstRate= */ 0,
         step -> {
+          callers.settle();
           play(step);
           return outcome();
         },

@@ -44,7 +44,7 @@ public final class PostgresPeer implements Peer {
       Schema.reset(servers);
       var session =
           new PostgresSession(servers.get(0), new Draws(workload), admission.concurrency());
-      return new SessionCallers(session, admission);
+      return new SessionCallers(session, admission, () -> Schema.checkpoint(servers));
     } catch (SQLException e) {
       throw new IllegalStateException("cannot prepare PostgreSQL: " + e.getMessage(), e);
     }

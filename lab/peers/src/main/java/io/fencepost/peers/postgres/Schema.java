@@ -61,10 +61,18 @@ final class Schema {
     HostAndPort primary = servers.get(0);
     awaitStandbys(primary);
     execute(primary, TABLES);
-    execute(primary, "CHECKPOINT");
-    awaitStandbys(primary);
-    for (HostAndPort standby : servers.subList(1, servers.size())) {
-      execute(standby, "CHECKPOINT");
+    checkpoint(servers);
+  }
+
+  static void checkpoint(List<HostAndPort> servers) {
+    try {
+      execute(servers.get(0), "CHECKPOINT");
+      awaitStandbys(servers.get(0));
+      for (HostAndPort standby : servers.subList(1, servers.size())) {
+        execute(standby, "CHECKPOINT");
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot checkpoint PostgreSQL: " + e.getMessage(), e);
     }
   }
 
