@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ImmutableMap;
 import io.fencepost.core.state.Formats;
+import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.fault.RiggedCluster;
+import io.fencepost.harness.fault.Rigging;
+import io.fencepost.harness.fault.Undo;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.testbed.DatabaseServer;
 import io.fencepost.testbed.DatabaseServer.Kind;
@@ -23,6 +28,8 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,11 +47,33 @@ class StoredClusterTest {
   @ParameterizedTest
   @EnumSource
   void nothingIsLostAndEveryKeptUpdateArrivesOnce(StoredCluster stored) throws Exception {
+    assertThatItOpensWhole(stored, /* converts= */ false);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soItIsAfterAConversionToOneLogThatPowerCutsInterrupt(StoredCluster stored) throws Exception {
+    assertThatItOpensWhole(stored, /* converts= */ true);
+    try (Stream<Path> files = Files.walk(folder)) {
+      assertThat(files.map(Path::toString))
+          .noneMatch(it -> it.endsWith("/vote") || it.endsWith(".damaged"));
+    }
+  }
+
+  private void assertThatItOpensWhole(StoredCluster stored, boolean converts) throws Exception {
     unpack(stored);
     JsonNode told = new ObjectMapper().readTree(folder.resolve("told.json").toFile());
     try (DatabaseServer postgres = load(stored.startServer(Kind.POSTGRES, servers));
         DatabaseServer mariadb = load(stored.startServer(Kind.MARIADB, servers));
-        LocalCluster cluster = LocalCluster.open(folder)) {
+        RiggedCluster rig =
+            new RiggedCluster(
+                folder, it -> it.isNode() ? Set.of(Rigging.DISK) : Set.of(), any -> 100);
+        LocalCluster cluster =
+            LocalCluster.open(folder, name -> converts ? onOwnEngine(rig, name) : Map.of())) {
+      if (converts) {
+        rig.attach(cluster);
+        cutThePowerInMidConversion(rig);
+      }
       cluster.up();
       HttpNode node = new HttpNode(cluster.process("node-1"));
       eventually().until(() -> status(cluster).format() == Formats.NEWEST);
@@ -90,6 +119,30 @@ class StoredClusterTest {
       DATABASES.forEach(name -> succeed("verify", name));
       assertThat(status(cluster).alarms()).isEmpty();
     }
+  }
+
+  private static Map<String, String> onOwnEngine(RiggedCluster rig, String process) {
+    return ImmutableMap.<String, String>builder()
+        .putAll(rig.environment(process))
+        .put("FENCEPOST_ENGINE", "own")
+        .buildOrThrow();
+  }
+
+  /** Of all nodes: while they draft, and again just after they have deleted the old files. */
+  private static void cutThePowerInMidConversion(RiggedCluster rig) throws IOException {
+    List<String> nodes = rig.cluster().nodes().stream().map(ClusterProcess::name).toList();
+    Undo powerOn = () -> nodes.forEach(rig.cluster()::launch);
+    for (String touched : List.of("*/shard-1/replica.converted/*", "*/shards/log/*")) {
+      nodes.forEach(node -> rig.machine(node).crashAt(touched, 1));
+      powerOn.run();
+      List<Undo> outages = new ArrayList<>();
+      for (String node : nodes) {
+        eventually().until(() -> !rig.cluster().isAlive(node));
+        outages.add(rig.machine(node).losePower(0, new Random(1)));
+      }
+      powerOn = Undo.all(outages);
+    }
+    powerOn.run();
   }
 
   private static void assertThatItAnswersAsBefore(HttpNode node, JsonNode told) {

@@ -75,7 +75,9 @@ final class Follower {
 
   /** Every rightful leader holds what is committed, also where this log no longer does. */
   private boolean has(Position position) {
-    if (position.index() < store.log.base().index() || store.log.holds(position)) {
+    Position base = store.log.base();
+    if ((position.index() < base.index() && position.term() <= base.term())
+        || store.log.holds(position)) {
       return true;
     }
     checkState(

@@ -6,6 +6,7 @@ import static io.fencepost.raft.Stage.from;
 import static io.fencepost.raft.Stage.of;
 import static io.fencepost.raft.Stage.to;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.raft.Message.Accepted;
@@ -48,6 +49,20 @@ class ReplicationTest extends Scene {
     assertThat(c.replayed).isEqualTo(a.replayed);
     long end = a.status().last().index();
     assertThat(a.replica.followers()).containsEntry(c.id, new Acknowledged(end, end));
+  }
+
+  /** Only files that were converted from another history can bring that about. */
+  @Test
+  void aSnapshotDoesNotPassForEntriesOfALaterTerm() {
+    Position common = b.status().last();
+    stage.commit(a, "x", "y");
+    stage.pass(200);
+    b.takeSnapshot();
+    stage.settle();
+    Entry other = new Entry(new Position(9, common.index() + 1), ByteString.EMPTY, null);
+
+    assertThatThrownBy(() -> sendToB(c, new Append(9, 0, common, List.of(other), 0)))
+        .hasMessageContaining("contradicts a committed one");
   }
 
   /** An entry is stored, replaced and stored again, while the first sync is still under way. */

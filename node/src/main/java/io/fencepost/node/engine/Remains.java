@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import io.fencepost.node.salvage.StoppedLog;
 import io.fencepost.protocol.CopySource;
 import io.fencepost.raft.Entry;
+import io.fencepost.raft.Members;
 import io.fencepost.raft.Snapshot;
 import io.fencepost.raft.StoredReplica;
 import java.io.IOException;
@@ -27,12 +28,10 @@ record Remains(Services node, int group, StoredReplica stored) {
    */
   Optional<StoppedLog> read() throws IOException {
     Snapshot snapshot = stored.state().snapshot();
-    if (snapshot == null) {
+    if (stored.last().term() == 0) {
       return Optional.empty();
     }
     long history = stored.state().history();
-    Path folder = node.snapshots().folderOf(group, history, snapshot.index());
-    node.snapshots().verify(folder);
     CopySource source =
         CopySource.newBuilder()
             .setHistory(history)
@@ -40,7 +39,15 @@ record Remains(Services node, int group, StoredReplica stored) {
             .setTerm(stored.last().term())
             .setIndex(stored.last().index())
             .build();
-    Iterable<List<Entry>> batches = () -> batchesAfter(snapshot.index());
+    Iterable<List<Entry>> batches = () -> batchesAfter(snapshot == null ? 0 : snapshot.index());
+    if (snapshot == null) {
+      // A converted log may begin with an entry that names its founders.
+      Members founders = stored.configurations().get(0).members();
+      return Optional.of(
+          new StoppedLog(source, Optional.empty(), founders, Iterables.concat(batches)));
+    }
+    Path folder = node.snapshots().folderOf(group, history, snapshot.index());
+    node.snapshots().verify(folder);
     return Optional.of(
         new StoppedLog(
             source,

@@ -4,6 +4,7 @@ import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.disk.Found;
 import io.fencepost.node.log.LogListener;
+import io.fencepost.node.log.SoleReplica;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.raft.Members;
 import io.fencepost.raft.Position;
@@ -27,8 +28,6 @@ final class Starts {
   static final Position ORIGIN = new Position(1, 1);
 
   private static final Logger LOG = LoggerFactory.getLogger(Starts.class);
-  private static final String AFTER_A_RESTORE =
-      " On a copy, run `fencepost nodes override-guard --yes` before any client connects, so that tokens leap.";
 
   private final Services node;
   private final Hosts hosts;
@@ -85,9 +84,7 @@ final class Starts {
     } else if (founding) {
       return found(layout, listener);
     } else if (alone) {
-      throw new IOException(
-          "It is empty, and has no other replica. Mount its disk, or put a copy of its data folder in its place."
-              + AFTER_A_RESTORE);
+      throw SoleReplica.empty();
     }
     node.snapshots().setAside(group);
     StoredReplica empty = StoredReplica.of(ReplicaState.empty(historyOf(group)));
@@ -118,10 +115,7 @@ final class Starts {
       return hosts.open(group, own.stored(), own.start(), listener);
     } catch (DamagedDataException damage) {
       if (alone) {
-        throw new IOException(
-            "It is damaged (%s), and has no other replica. Only a copy of its data folder can replace it.%s"
-                .formatted(damage.getMessage(), AFTER_A_RESTORE),
-            damage);
+        throw SoleReplica.damaged(damage.getMessage());
       }
       LOG.error(
           "Shard {} is damaged, and rebuilds from its peers. Its files are now in {}",

@@ -18,6 +18,7 @@ import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.targets.ConnectionPolicy;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
-/** Real engines in this process, with one group of {@link Words}. They keep no notes. */
+/** Real engines in this process, with one group of {@link Words}. */
 final class LocalEngines implements AutoCloseable {
   private static final List<String> NODES = List.of("a", "b", "c", "d");
 
@@ -75,7 +76,7 @@ final class LocalEngines implements AutoCloseable {
             health,
             loops,
             root.resolve(node),
-            Optional.empty());
+            Optional.of(notesOf(node)).filter(Files::exists));
     running.put(node, new Running(health, loops, engine));
     words.remove(node);
     if (charter.getShards(0).getReplicasList().contains(node)) {
@@ -102,6 +103,11 @@ final class LocalEngines implements AutoCloseable {
 
   void wipe(String node) throws IOException {
     MoreFiles.deleteRecursively(root.resolve(node), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** A node keeps notes only if that folder exists. */
+  Path notesOf(String node) {
+    return root.resolve(node + ".notes");
   }
 
   Words on(String node) {
@@ -185,7 +191,7 @@ final class LocalEngines implements AutoCloseable {
     words.put(node, state);
   }
 
-  private Member member(String node) {
+  Member member(String node) {
     return Member.newBuilder()
         .setName(node)
         .setReplicationAddress("127.0.0.1:" + ports.get(NODES.indexOf(node)))

@@ -90,6 +90,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** A cluster that was started earlier, running or not. What this starts outlives this JVM. */
   public static LocalCluster open(Path directory) {
+    return open(directory, name -> Map.of());
+  }
+
+  /** The same, with further variables for the processes that it starts. */
+  public static LocalCluster open(
+      Path directory, Function<String, Map<String, String>> environment) {
     if (!existsIn(directory)) {
       throw new ClusterException(
           "there is no cluster in " + directory + "; start one with 'fencepost cluster up'");
@@ -97,7 +103,7 @@ public final class LocalCluster implements AutoCloseable {
     ClusterFolder folder = new ClusterFolder(directory);
     OwnFolder.require(folder);
     folder.actAsOperator();
-    return new LocalCluster(folder, name -> Map.of(), true, null);
+    return new LocalCluster(folder, environment, true, null);
   }
 
   /**
