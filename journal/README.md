@@ -13,6 +13,7 @@ that it is arithmetic or somebody else's.
 | [A Raft of our own](own-raft.md) | Pure consensus with the guard as a state of it, one log with one sync, and the eight bugs that seeds and scenes found before any node ran it |
 | [The one log's files, and the conversion](conversion.md) | One note tells a restart from an old copy. An old folder is converted behind its stamp, and survives a power cut at any point |
 | [Running our own Raft in a node](hosting-raft.md) | Where a real host must differ from the simulator's: guarded founders, slow loads and copies, marks and damage |
+| [An override begins a new history](histories.md) | Seal, copy and found anew, for each group that has no leader, and why the charter's version still jumps |
 | [How many shards](many-shards.md) | Eight or more leaders for each node, on a ring, so that a node has eight peers and each takes an equal share of its load |
 | [The restart guard](restart-guard.md) | An old disk loses acknowledged writes in plain Raft, so every start distrusts the disk |
 | [Evidence outside the disks](evidence-outside-the-disks.md) | A note in the kernel's memory vouches for a disk or shows that it is old, and a peer's echo shows a reverted machine |

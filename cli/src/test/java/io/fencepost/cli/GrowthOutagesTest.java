@@ -21,7 +21,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A database, or the placement group, is down while the cluster is not as it was founded. */
 class GrowthOutagesTest {
-  @RegisterExtension final TestCluster cluster = new TestCluster(TestCluster::forManyNodes);
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster(spec -> TestCluster.forManyNodes(spec.shards(3)));
 
   @Test
   void aDatabaseThatMissesASplitAndAMoveGetsEverythingOnceParkedChainsIncluded() throws Exception {

@@ -17,7 +17,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 class GrowthRefusalsTest {
-  @RegisterExtension static final TestCluster CLUSTER = new TestCluster(TestCluster::forManyNodes);
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster(spec -> TestCluster.forManyNodes(spec.shards(3)));
 
   @AfterEach
   void nothingHasChanged() {

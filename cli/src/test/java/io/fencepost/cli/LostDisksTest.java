@@ -9,6 +9,7 @@ import com.google.common.collect.ObjectArrays;
 import io.fencepost.harness.audit.Writers;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.node.log.EngineChoice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -69,9 +70,13 @@ class LostDisksTest {
         nodes.nodes().forEach(each -> nodes.launch(each.name()));
         cluster.overrideTheWaitForTheDiskOf(node.name());
         // It stores a term when it first takes part, and may have yet to copy a snapshot then.
+        // On our own engine it has taken part before the command ends.
         eventually()
             .pollInterval(Duration.ofMillis(2))
-            .until(() -> Files.exists(node.data().resolve("shards/shard-0/replica/vote")));
+            .until(
+                () ->
+                    EngineChoice.isOwn()
+                        || Files.exists(node.data().resolve("shards/shard-0/replica/vote")));
         nodes.kill(nodes.nodes());
         nodes.nodes().forEach(each -> nodes.launch(each.name()));
         nodes.awaitReady();

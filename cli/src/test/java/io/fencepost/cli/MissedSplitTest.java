@@ -19,7 +19,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 class MissedSplitTest {
   @RegisterExtension
-  final TestCluster cluster = new TestCluster(spec -> spec.setting("snapshot_bytes", 5_000));
+  final TestCluster cluster =
+      new TestCluster(spec -> spec.shards(3).setting("snapshot_bytes", 5_000));
 
   @Test
   void aNodeThatMissedASplitDoesNotCountAsALostDisk() throws Exception {

@@ -54,6 +54,9 @@ final class Sealer implements AutoCloseable {
   /** The copies that an override has seen, and has therefore used or found a better one than. */
   private final Set<CopySource> surveyed = new HashSet<>();
 
+  /** Or two overrides that run at once would each make the other begin again, for ever. */
+  private final Set<Long> overtaken = new HashSet<>();
+
   private SealRequest latest = SealRequest.getDefaultInstance();
   private Future<SealResponse> answer = new CompletableFuture<>();
 
@@ -76,6 +79,10 @@ final class Sealer implements AutoCloseable {
       return SealResponse.getDefaultInstance();
     } else if (!request.equals(latest)) {
       checkState(request.getGroupsCount() <= 2 * Charters.MAX_SHARDS, "Those are too many groups");
+      checkState(!overtaken.contains(request.getNext()), "Another override has begun meanwhile");
+      if (latest.getNext() != request.getNext()) {
+        overtaken.add(latest.getNext());
+      }
       latest = request;
       answer = thread.submit(() -> sealAndCopy(charter, request));
     }

@@ -2,6 +2,7 @@ package io.fencepost.node.placement;
 
 import static io.fencepost.node.placement.Nodes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.Shard;
@@ -85,6 +86,8 @@ class NewHistoryTest extends PlacementFixture {
       SealRequest request = SealRequest.newBuilder().addGroups(0).setNext(7).build();
       Logs logs = nodes.get(node).router().orElseThrow().shards().replication();
       eventually().until(() -> logs.seal(request).getReady());
+      logs.seal(request.toBuilder().setNext(8).build());
+      assertThatThrownBy(() -> logs.seal(request)).hasMessageContaining("Another override");
       nodes.stop(node);
       start(node);
       eventually().until(() -> nodes.get(node).router().isPresent());

@@ -12,6 +12,7 @@ import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.OverrideGuardRequest;
+import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.protocol.Split;
@@ -186,6 +187,37 @@ class ReshapeTest {
 
     cluster.start("c");
 
+    checkThatTheShardsCanCountOn("c");
+  }
+
+  @Test
+  @ExtendWith(OwnEngine.class)
+  void aDiskFromBeforeTheSplitDoesNotTrustTheChildThatItFoundsAgain() throws IOException {
+    begin(NO_SNAPSHOTS);
+    cluster.stop("c");
+    cluster.keepOldDisk("c");
+    cluster.start("c");
+    cluster.start("d");
+    cluster.split(0, 1, HALF);
+    cluster.move(1, "a", "c", "d");
+    List.of("c", "d").forEach(cluster::stop);
+    cluster.restoreOldDisk("c");
+
+    cluster.start("c");
+
+    await()
+        .atMost(LocalShards.PATIENCE)
+        .until(
+            () -> {
+              Optional<ReplicaReport> child = cluster.replica("c", 1);
+              child.ifPresent(
+                  it ->
+                      assertThat(it.getRole())
+                          .as("the role of the child")
+                          .isEqualTo(ReplicaReport.Role.WAITING));
+              return child.filter(it -> it.getWaitingForList().equals(List.of("d"))).isPresent();
+            });
+    cluster.start("d");
     checkThatTheShardsCanCountOn("c");
   }
 

@@ -1,0 +1,44 @@
+# An override begins a new history
+
+## The problem
+
+Under SOFAJRaft an override makes terms jump, and [much code then infers](override.md) that there was one. The replica that goes on may have missed a split, which [took border notes, a second override and a move back](overridden-splits.md).
+[Our own Raft](own-raft.md) gives each replica a history, and replicas of different ones exchange nothing. What was left to decide is which history a node should hold, and what a new one begins with.
+
+## Decisions
+
+They were made by argument. No rejected option was built, and nothing was timed.
+
+| decision | why, and what lost |
+| --- | --- |
+| **Each group has its own history,** and only those with no leader get a new one | One for the cluster would copy shards that are well, and would abandon a shard that only silent nodes hold |
+| **The placement group always gets one** | Its state is the charter, so it needs no copy. The override's charter then follows all that the group committed, and nothing has to be merged |
+| **A group is renewed only if most of its voters answer** | The old history then has no majority, so a node that returns serves nothing. It need not be shut out |
+| **A seal is durable** | A node that restarted after making its copy could acknowledge updates that the new history lacks. The price is that an override which is cut short must be run again |
+| **The whole log is replayed, in a store of its own** | Its end may have been acknowledged. In the replica's own store, a void split would found a child |
+| **Abandoning a replica makes the same copy** | The node's one log cannot be moved aside for one group. The copy also serves if the new history is lost in turn |
+| **Copies rank by history, then by the younger shard, then as logs do** | So a lost child, a missed split and a forgotten one need no rule of their own. A parent's copy is narrowed by rewriting its image's range |
+| **The charter names the copy, and not its holder** | A holder on an old disk would found the history from another state |
+| **A history's id is the override's number** | It is random and rises, so it also orders copies and the databases' marks. Clients are shown the id plus the term |
+| **The highest token is in the charter** | A note on each disk misses a leader whose disk was empty or silent |
+| **A node conducts it** | The command, torture and the tests then run the same code |
+
+Keeping each log under the new id would spare the copy. It cannot help when a learner or a parent has the only data, and so would have been a second mechanism.
+
+## Wrong guess
+
+That the charter's version need not jump either. Clients of `37e73a2e` ignore a charter whose version is not higher, and a shard ignores such a list of databases. So both versions still rise by a million, and new ids skip ahead.
+Nothing reads the size of those steps.
+
+## Costs and limits
+
+- A voter whose log ends anywhere but where the best one does copies the whole shard, and the shard serves only once a majority has it.
+- A silent node rebuilds each renewed shard, unless its log was that very one.
+- Of two overrides that have missed each other, the side whose placement group serves all shards wins, as before. The other's nodes set all their shards aside.
+- If most of the placement group's voters are silent, it waits for them. Should they return together, they may commit a change in the second before they hear of the override, and that change is lost.
+- A restore needs only to put copies into `shards/set-aside` and to run the same steps. That is not built.
+
+## Children
+
+A child begins at entry 1 of its parent's history, so the child of a forgotten split cannot pass for a later one.
+The parent's leader stands in the child at once. A node keeps a request for its vote until it has founded the child, which replaces asking every 5 ms.
