@@ -22,7 +22,7 @@ import java.util.function.IntFunction;
 /** The folders of all groups' snapshots. Every call but {@link #folderOf} may block. */
 public final class Snapshots {
   private static final String LIST = "file-list";
-  private static final String DRAFT = "draft-";
+  private static final String DRAFT = "temp-";
   private static final String KEPT = "snapshot_";
 
   private final IntFunction<Path> folderOfGroup;

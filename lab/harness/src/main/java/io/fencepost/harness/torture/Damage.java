@@ -3,6 +3,7 @@ package io.fencepost.harness.torture;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fencepost.raft.log.LogSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,13 +21,14 @@ import java.util.stream.Stream;
  * empty if there was no such file.
  */
 final class Damage {
-  private static final String LOG_FILES = "glob:**/replica/log/*.segment";
+  private static final String LOG_FILES = "glob:**/{replica,shards}/log/*.segment";
   private static final String SNAPSHOT_FILES = "glob:**/replica/snapshots/snapshot_*/*";
 
   /** Files that nothing ever reads back. */
   private static final String DIAGNOSTICS = "LOG.*|OPTIONS.*|IDENTITY";
 
   private static final int RECORD_HEADER_BYTES = 37;
+  private static final int BATCH_LENGTH_AT = 36;
   private static final int MOST_TORN_BYTES = 20_000;
   private static final int MOST_FLIPS = 3;
 
@@ -71,7 +73,8 @@ final class Damage {
     List<String> flipped = new ArrayList<>();
     for (int flips = 1 + random.nextInt(MOST_FLIPS); flips > 0; flips--) {
       Path path = files.get(random.nextInt(files.size()));
-      long offset = random.nextLong(Math.max(1, endOfContent(path)));
+      long start = startOfContent(path);
+      long offset = start + random.nextLong(Math.max(1, endOfContent(path) - start));
       try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
         ByteBuffer one = ByteBuffer.allocate(1);
         file.read(one, offset);
@@ -87,7 +90,7 @@ final class Damage {
   private static List<Path> findLog(Path data) throws IOException {
     List<Path> written = new ArrayList<>();
     for (Path file : find(data, LOG_FILES)) {
-      if (endOfContent(file) > 0) {
+      if (endOfContent(file) > startOfContent(file)) {
         written.add(file);
       }
     }
@@ -95,8 +98,18 @@ final class Damage {
   }
 
   /**
+   * A file of a node's one log begins with two slots, which hold only copies of its last batches.
+   */
+  private static long startOfContent(Path file) {
+    return file.resolveSibling("").endsWith("shards/log")
+        ? 2L * LogSettings.DEFAULTS.slotBytes()
+        : 0;
+  }
+
+  /**
    * Ahead of its writer, a log file holds zeros or the records of an earlier use. Each of its own
-   * records begins with the stamp in the file's name, and the length of its body.
+   * records begins with the stamp in the file's name, and the length of its body. So does each
+   * batch of a node's one log, whose head gives its whole length.
    */
   private static long endOfContent(Path file) throws IOException {
     String name = file.getFileName().toString();
@@ -105,9 +118,14 @@ final class Damage {
     }
     long stamp = Long.parseUnsignedLong(name, name.indexOf('-') + 1, name.indexOf('.'), 16);
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
-    long end = 0;
-    while (end + RECORD_HEADER_BYTES <= bytes.limit() && bytes.getLong((int) end) == stamp) {
-      end += RECORD_HEADER_BYTES + Integer.toUnsignedLong(bytes.getInt((int) end + Long.BYTES));
+    long end = startOfContent(file);
+    boolean inBatches = end > 0;
+    int headBytes = inBatches ? BATCH_LENGTH_AT + Integer.BYTES : RECORD_HEADER_BYTES;
+    while (end + headBytes <= bytes.limit() && bytes.getLong((int) end) == stamp) {
+      end +=
+          inBatches
+              ? Math.max(1, bytes.getInt((int) end + BATCH_LENGTH_AT))
+              : RECORD_HEADER_BYTES + Integer.toUnsignedLong(bytes.getInt((int) end + Long.BYTES));
     }
     return Math.min(end, bytes.limit());
   }
