@@ -19,6 +19,19 @@ with a log for each replica. Those must open whole after that library has gone. 
 
 A damaged log of replicas that have peers is not kept for inspection, unless the whole folder is unreadable. The other replicas go on in the same files.
 
+### What writing a batch twice costs
+
+One thread wrote 100 batches of entries of 700 bytes to a new log, in one run for each size. The counts are from `/proc/thread-self/io`, for one entry on one replica.
+
+| entries in a batch | bytes written | bytes of pages made dirty |
+| --- | --- | --- |
+| 1 | 1,554 | 8,970 |
+| 10 | 1,467 | 1,961 |
+| 40 | 1,460 | 1,651 |
+| 400 | 1,458 | 1,476 |
+
+Putting the note of the log's end into the next batch would write about half as much, and make each update wait for a second sync. It was not built, so the two have not been compared on a slow disk.
+
 ## The conversion
 
 | decision | why, and what lost |
