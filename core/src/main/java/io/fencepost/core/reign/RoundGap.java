@@ -1,5 +1,6 @@
 package io.fencepost.core.reign;
 
+import io.fencepost.core.base.Knobs;
 /**
  * The time to leave between two rounds with the followers.
  *
@@ -19,6 +20,6 @@ record RoundGap(long usualNanos, boolean cheap) {
         cheap
             ? Math.max(0, roundNanos - usualNanos) / Proposals.MAX_ENTRIES_IN_FLIGHT
             : Math.max(usualNanos, roundNanos * 2 / 3);
-    return Math.min(nanos, MOST_GAPS * usualNanos);
+    return Math.min(Math.max(Knobs.leastGapNanos, nanos), MOST_GAPS * usualNanos);
   }
 }
