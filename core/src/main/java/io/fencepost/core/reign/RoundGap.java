@@ -1,6 +1,5 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.base.Knobs;
 /**
  * The time to leave between two rounds with the followers.
  *
@@ -20,6 +19,6 @@ record RoundGap(long usualNanos, boolean cheap) {
         cheap
             ? Math.max(0, roundNanos - usualNanos) / Proposals.MAX_ENTRIES_IN_FLIGHT
             : Math.max(usualNanos, roundNanos * 2 / 3);
-    return Math.min(Math.max(Knobs.leastGapNanos, nanos), MOST_GAPS * usualNanos);
+    return Math.min(nanos, MOST_GAPS * usualNanos);
   }
 }

@@ -1,6 +1,5 @@
 package io.fencepost.node.loop;
 
-import io.fencepost.core.base.Knobs;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -192,16 +191,9 @@ public final class Loop implements Executor {
 
   private void run() {
     try {
-      long restedNanos = 0;
       while (!netty.isTerminated()) {
         sleepAndRead();
         turn();
-        long restNanos = restedNanos + Knobs.leastTurnNanos - System.nanoTime();
-        // The kernel adds up to 50 microseconds.
-        if (wokenCount == 0 && restNanos > 50_000) {
-          java.util.concurrent.locks.LockSupport.parkNanos(restNanos - 50_000);
-        }
-        restedNanos = System.nanoTime();
       }
     } finally {
       ended.complete(null);
