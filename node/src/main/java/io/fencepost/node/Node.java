@@ -16,7 +16,6 @@ import io.fencepost.node.routing.RoutedLeaders;
 import io.fencepost.node.routing.Router;
 import io.fencepost.node.shard.DiskRoom;
 import io.fencepost.node.shard.Shards;
-import io.fencepost.node.shard.WarmUp;
 import io.fencepost.node.status.FenceOwners;
 import io.fencepost.node.status.Reporting;
 import io.fencepost.node.status.StatusGatherer;
@@ -143,9 +142,6 @@ public final class Node implements Host, AutoCloseable {
   }
 
   private void listen() {
-    if (loops().isPresent() && !config.reservedCores().isEmpty() && !identity().getFounded()) {
-      WarmUp.beforeFounding();
-    }
     server.start();
     LOG.info("{} listens on {}", config.member().getName(), config.member().getAddress());
     if (!identity().getFounded()) {

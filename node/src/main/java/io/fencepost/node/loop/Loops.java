@@ -55,9 +55,9 @@ public final class Loops implements AutoCloseable {
     loops = IntStream.range(0, count).mapToObj(i -> new Loop(i, io, watchdog, crash)).toList();
   }
 
-  /** How many a node should have: one for each core that it reserves, if it reserves any. */
+  /** How many a node should have. Of the cores that it reserves, the log's writer takes one. */
   public static int countFor(int cores, int reservedCores) {
-    int count = reservedCores > 0 ? reservedCores : Math.min(cores / 2, MOST_LOOPS);
+    int count = reservedCores > 0 ? reservedCores - 1 : Math.min(cores / 2, MOST_LOOPS);
     return Integer.getInteger(
         "fencepost.loops", Ints.constrainToRange(count, 1, MOST_PINNED_LOOPS));
   }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * <p>Every start has a short {@link Rehearsal}. The thorough one takes seconds, and is only for a
  * node that is about to take over a busy shard. A node whose warm-up fails is only slower at first.
  */
-public final class WarmUp {
+final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
   /** Enough for the JVM's first compiler, which is many times faster than its interpreter. */
@@ -47,12 +47,6 @@ public final class WarmUp {
   /** For the thorough warm-up: it runs code that a rehearsal cannot, and changes nothing. */
   void add(Runnable drill) {
     drills.add(drill);
-  }
-
-  /** For a node that may soon found a cluster, and will then lead with nobody to stand in. */
-  public static void beforeFounding() {
-    new Rehearsal(Integer.getInteger("fencepost.rehearsal", THOROUGH_ROUNDS)).run();
-    awaitCompilers();
   }
 
   void begin() {
