@@ -31,6 +31,7 @@ final class Words implements LogListener {
   volatile Runnable check = () -> {};
   volatile Position mark = Position.NONE;
   volatile boolean diskIsFull;
+  volatile boolean readyToLead;
   volatile long ledTerm;
   volatile boolean removed;
 
@@ -91,7 +92,7 @@ final class Words implements LogListener {
   /** So the lead stays wherever an election puts it. */
   @Override
   public boolean isReadyToLead() {
-    return false;
+    return readyToLead;
   }
 
   @Override

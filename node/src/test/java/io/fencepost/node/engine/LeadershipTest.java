@@ -1,0 +1,37 @@
+package io.fencepost.node.engine;
+
+import static io.fencepost.node.engine.LocalEngines.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LeadershipTest {
+  @Test
+  void aNodeThatStopsHandsOverAndGetsItsShardBackOnlyOnceItIsReady(@TempDir Path root) {
+    try (LocalEngines nodes = new LocalEngines(root, "a", "b", "c")) {
+      nodes.on("a").readyToLead = true;
+      eventually().until(() -> nodes.leader().equals("a"));
+      nodes.commit("one");
+
+      ReplicaHost leaving = nodes.hostOn("a");
+      assertThat(leaving.ask(raft -> leaving.leadership.leave()).join()).isTrue();
+      eventually().until(() -> !nodes.leader().equals("a"));
+      nodes.stop("a");
+      Words a = nodes.start("a");
+      nodes.awaitWords("a", "one");
+      eventually()
+          .during(HandBack.STEADY.plusSeconds(1))
+          .until(
+              () -> {
+                assertThat(a.ledTerm).as("the term of one that is not ready").isZero();
+                return true;
+              });
+
+      a.readyToLead = true;
+      eventually().until(() -> a.ledTerm > 0);
+      nodes.commit("two");
+    }
+  }
+}
