@@ -11,6 +11,7 @@ that it is arithmetic or somebody else's.
 | [Asynchronous apply](asynchronous-apply.md) | A durable queue for each database, and writes that name their predecessor |
 | [The engine](engine.md) | SOFAJRaft, of four libraries. The favourite gave stale reads |
 | [A Raft of our own](own-raft.md) | Pure consensus with the guard as a state of it, one log with one sync, and the eight bugs that seeds and scenes found before any node ran it |
+| [The new engine's network](transport.md) | One beat with receipts proves both directions of every connection. Heirs stand in the charter's order, so a lost node's shards spread evenly |
 | [The one log's files, and the conversion](conversion.md) | One note tells a restart from an old copy. An old folder is converted behind its stamp, and survives a power cut at any point |
 | [Running our own Raft in a node](hosting-raft.md) | Where a real host must differ from the simulator's: guarded founders, slow loads and copies, marks and damage |
 | [An override begins a new history](histories.md) | Seal, copy and found anew, for each group that has no leader, and why the charter's version still jumps |
