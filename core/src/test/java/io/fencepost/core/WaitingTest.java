@@ -132,6 +132,22 @@ class WaitingTest {
   }
 
   @Test
+  void nothingCountsAsDeliveredWhileADatabaseMayBeUnderRestore() {
+    long lost = write("records");
+    shard.pass(LONG);
+
+    control(QueueControl.newBuilder().setPaused(true));
+    shard.showToken(0);
+
+    assertThat(stateOf(lost, "records")).as("During the pause").isEqualTo(State.TIMED_OUT);
+    assertThat(whyNoLock("records")).contains("records");
+    long waiting = shard.send(await(lost, "records"));
+    control(QueueControl.newBuilder().setPaused(false));
+    shard.pass(MOMENT);
+    assertThat(statesIn(shard.answerTo(waiting))).containsExactly(State.LOST);
+  }
+
+  @Test
   void itIsAskedOnlyForWhatItHasConfirmed() {
     long confirmed = write("records");
     shard.showToken(0);

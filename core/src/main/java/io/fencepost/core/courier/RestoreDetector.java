@@ -119,18 +119,19 @@ final class RestoreDetector {
     List<Witness> witnesses = queue.witnesses().oldestFirst();
     if (!busy && !witnesses.isEmpty()) {
       busy = true;
+      Runnable passed = queue.beginCheck();
       ports
           .databases()
           .read(
               queue.database(),
               witnesses.stream().map(Witness::getEntity).toList(),
               /* withValues= */ false,
-              rows -> judge(witnesses, rows),
+              rows -> judge(witnesses, rows, passed),
               why -> busy = false);
     }
   }
 
-  private void judge(List<Witness> witnesses, List<HeldRow> rows) {
+  private void judge(List<Witness> witnesses, List<HeldRow> rows, Runnable passed) {
     Progress.Builder progress = Progress.newBuilder().setDatabase(queue.database().getId());
     int kept = 0;
     for (int i = witnesses.size() - 1; i >= 0 && rows.size() == witnesses.size(); i--) {
@@ -147,6 +148,9 @@ final class RestoreDetector {
       if (lost || ++kept > WITNESSES_KEPT) {
         progress.addDismissedSlots(witness.getSlot());
       }
+    }
+    if (rows.size() == witnesses.size() && !progress.hasAlarm()) {
+      passed.run();
     }
     if (progress.getDismissedSlotsCount() == 0) {
       busy = false;

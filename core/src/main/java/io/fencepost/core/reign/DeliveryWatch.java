@@ -65,7 +65,7 @@ abstract class DeliveryWatch {
   /** A database that has gone back in time may lack anything that it confirmed, so it is asked. */
   private Arrival lookAt(ApplyQueue queue, long token, Runnable again) {
     Arrival arrival = Arrival.of(queue, call.entity(), token);
-    if (!arrival.isApplied() || queue.witnesses().alarm().isEmpty()) {
+    if (!arrival.isApplied() || !queue.mayHaveGoneBack()) {
       return arrival;
     }
     if (!queue.isPaused() && asked.putIfAbsent(queue, State.TIMED_OUT) == null) {

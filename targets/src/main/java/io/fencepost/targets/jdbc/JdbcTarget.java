@@ -113,7 +113,8 @@ public final class JdbcTarget implements StampedTarget {
         new StampTable(
             dialect, strategy, DatabaseSpec.fenceTable(database.getJdbc()), owner.stamp());
     marks = new MarkSlots(dialect, stamps, strategy.fence());
-    tables = new OwnTables(dialect, strategy, stamps, owner);
+    tables =
+        new OwnTables(dialect, strategy, stamps, owner, database.getJdbc().getEventsCount() > 0);
     alterations = new Alterations(dialect, strategy, stamps);
     calls = new DatabaseCalls(dialect, database);
     nullKeys = new NullKeys(dialect, database.getJdbc());

@@ -15,7 +15,12 @@ import java.util.Set;
  * An empty fence would let every update that is offered again take effect again, so it is made only
  * for a new database, or at an operator's word.
  */
-record OwnTables(Dialect dialect, WriteStrategy strategy, StampTable stamps, FenceOwner owner) {
+record OwnTables(
+    Dialect dialect,
+    WriteStrategy strategy,
+    StampTable stamps,
+    FenceOwner owner,
+    boolean takesEvents) {
   static final Set<Usage> NEVER_USED = Set.of(Usage.NEW, Usage.PAUSED);
 
   /** Outside a transaction, after a failure for want of some table, perhaps the department's. */
@@ -24,6 +29,7 @@ record OwnTables(Dialect dialect, WriteStrategy strategy, StampTable stamps, Fen
     connection.rollback();
     Usage usage = usageIfMissing(connection).orElse(null);
     if (usage == null) {
+      requireTokensOfEvents(connection, makesFence);
       if (!migrate(connection)) {
         // Not the fence as well, which may be dropped at this very moment.
         dialect.createTables(connection, besideFence(strategy.definition()));
@@ -118,6 +124,7 @@ record OwnTables(Dialect dialect, WriteStrategy strategy, StampTable stamps, Fen
     if (givenUp.isPresent()
         && writes.stream().anyMatch(LockedTokens::goesBesideValue)
         && !givenUp.get().isReadable(connection)) {
+      requireTokensOfEvents(connection, NEVER_USED);
       try {
         dialect.createTables(connection, givenUp.get().definition());
       } catch (SQLException notAllowed) {
@@ -126,15 +133,43 @@ record OwnTables(Dialect dialect, WriteStrategy strategy, StampTable stamps, Fen
     }
   }
 
+  /**
+   * The table beside a ready-made one is all that keeps an event without a part from running again.
+   */
+  private void requireTokensOfEvents(Connection connection, Set<Usage> makesFence)
+      throws SQLException {
+    FenceTable beside = strategy.givenUpTokens().orElse(null);
+    if (!takesEvents || beside == null || isThere(beside, connection)) {
+      return;
+    }
+    Usage usage = owner.usage();
+    if (!makesFence.contains(usage) && !isThere(beside, connection)) {
+      if (usage == Usage.USED) {
+        owner.fenceIsMissing();
+      }
+      throw new SQLException(refusal(beside, usage));
+    }
+  }
+
+  private static boolean isThere(FenceTable table, Connection connection) throws SQLException {
+    boolean isThere = table.isReadable(connection);
+    connection.rollback();
+    return isThere;
+  }
+
   /** Why a missing fence table is not made. */
   String refusal(Usage usage) {
+    return refusal(strategy.fence(), usage);
+  }
+
+  private static String refusal(FenceTable table, Usage usage) {
     String why =
         switch (usage) {
           case USED -> "Put it back, or see `fencepost database create-tables --help`.";
           case PAUSED -> "It is made once the database is resumed.";
           case NEW, UNKNOWN -> "It is made once every shard has said that it never used it.";
         };
-    return "The fence table %s is missing. %s".formatted(strategy.fence().name(), why);
+    return "The fence table %s is missing. %s".formatted(table.name(), why);
   }
 
   boolean hasFence(Connection connection) throws SQLException {

@@ -8,6 +8,7 @@ import static io.fencepost.protocol.Answer.Verdict.ROW_CHANGED;
 import static io.fencepost.protocol.Answer.Verdict.STALE;
 import static io.fencepost.protocol.Answer.Verdict.UNADOPTED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
@@ -15,6 +16,8 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
+import io.fencepost.targets.Usage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -63,6 +66,23 @@ class EventStatementsTest extends OnEachServer {
         "CREATE TABLE wards (id varchar(8) PRIMARY KEY, bed int)",
         "CREATE TABLE moves (n SERIAL, id varchar(8), bed int)",
         "CREATE TABLE charges (n SERIAL, id varchar(8), token bigint, place int, kind text, cents int CHECK (cents > 0), bed text)");
+  }
+
+  @Test
+  void anEventDoesNotRunAgainWhenTheTableOfItsTokenIsPutAway() {
+    Write charge = onlyEvents("a", 1, 0, charge(1));
+    offer(connect(Way.READY_MADE.options), charge);
+    Target target =
+        closeLater(
+            Targets.connect(
+                Server.database(server.process().url(), Way.READY_MADE.options), () -> Usage.USED));
+    server.execute("ALTER TABLE fencepost_parts_given_up RENAME TO put_away");
+
+    assertThatThrownBy(() -> offer(target, charge)).hasMessageContaining("is missing");
+
+    server.execute("ALTER TABLE put_away RENAME TO fencepost_parts_given_up");
+    offer(target, charge);
+    assertThat(server.query("SELECT id FROM charges")).containsExactly("a");
   }
 
   @ParameterizedTest
