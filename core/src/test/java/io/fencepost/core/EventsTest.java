@@ -177,6 +177,26 @@ class EventsTest {
   }
 
   @Test
+  void aLaterImportAdoptsTheRowOfAnEntityThatHasHadOnlyEvents() {
+    SeededShards world = new SeededShards(1);
+    SeededTables tables = new SeededTables(world);
+    Database.Builder records = Database.newBuilder().setId(1).setName("records");
+    world.found(List.of(records.build()), tables);
+    world.pass(20);
+    long charged = world.ask(with(patch("first"), CHARGE)).getSaved().getVersion();
+    world.pass(1_000);
+    tables.put("records", PATIENT, charged, "41");
+
+    world.relist(1, List.of(records.setImporting(true).setChangedIn(1).build()));
+    world.pass(1_000);
+
+    assertThat(world.ask(read()).getRecord().getPartsList()).containsExactly(part("records", "41"));
+    assertThat(world.ask(with(patch("second"), CHARGE)).hasSaved()).isTrue();
+    world.pass(1_000);
+    assertThat(tables.applied).map(it -> it.write().getPrevious()).containsExactly(0L, charged);
+  }
+
+  @Test
   void anImportingDatabaseHasItsRowAdoptedFirst() {
     SeededShards world = new SeededShards(1);
     SeededTables tables = new SeededTables(world);

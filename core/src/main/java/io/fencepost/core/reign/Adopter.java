@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * Adopts one database's rows, in batches: looks at the record, reads the row, and then takes a turn
  * of the entity's lock to look at the record again and log the part.
  *
- * <p>No lock is held while the database is asked, and none need be. Nothing is delivered for an
+ * <p>No lock is held while the database is asked, and none need be. No value is delivered for an
  * entity until its record has a part, and a part never goes away. So a row is current however long
  * ago it was read, if the record still has no part when the turn comes.
  */
@@ -43,7 +43,10 @@ final class Adopter {
 
   private record Turn(Wanted wanted, EntityLock lock, HeldRow row) {}
 
-  private record Judged(long baseVersion, Adoption adoption) {}
+  /**
+   * @param lastEvent the token of the entity's last event for this database, or 0
+   */
+  private record Judged(long baseVersion, long lastEvent, Adoption adoption) {}
 
   /** What a request waits for goes before what the import command does. */
   private static final class Lanes {
@@ -282,7 +285,10 @@ final class Adopter {
   /** The lock keeps the record still while a worker reads it. */
   private Judged judge(Turn turn) {
     StoredRecord record = records.read(turn.wanted().entity());
-    return new Judged(record.getVersion(), Adoption.of(turn.row(), record, database.getId()));
+    return new Judged(
+        record.getVersion(),
+        new PartTokens(record).of(database.getId()),
+        Adoption.of(turn.row(), record, database.getId()));
   }
 
   private void settle(List<Turn> turns, List<Judged> judged) {
@@ -307,7 +313,7 @@ final class Adopter {
     } else {
       long token = reign.tokens().takeAbove(turn.row().getToken());
       if (token != 0) {
-        log(turn, judged.baseVersion(), token);
+        log(turn, judged, token);
         return true;
       }
       retry(turn.wanted(), "The leader is reserving more tokens.");
@@ -316,17 +322,17 @@ final class Adopter {
     return false;
   }
 
-  private void log(Turn turn, long baseVersion, long token) {
+  private void log(Turn turn, Judged judged, long token) {
     StepPart.Builder part =
         StepPart.newBuilder()
             .setDatabase(database.getId())
             .setAdopted(true)
-            .setPrevious(turn.row().getToken())
+            .setPrevious(judged.lastEvent() > 0 ? judged.lastEvent() : turn.row().getToken())
             .setValue(turn.row().getValue());
     Intent intent =
         Intent.newBuilder()
             .setEntity(turn.wanted().entity())
-            .setBaseVersion(baseVersion)
+            .setBaseVersion(judged.baseVersion())
             .addSteps(Step.newBuilder().setToken(token).addParts(part))
             .build();
     reign

@@ -39,9 +39,13 @@ record Adoption(Kind kind, String why) {
     return kind == Kind.UNFIT || kind == Kind.UNAVAILABLE;
   }
 
+  /** Events alone make none, and say nothing of the row. */
   static boolean hasPart(StoredRecord record, int database) {
     return record.getPartsList().stream()
-        .anyMatch(part -> part.getDatabase() == database && !RecordDraft.isBlank(part));
+        .anyMatch(
+            part ->
+                part.getDatabase() == database
+                    && (RecordDraft.valueTokenOf(part) > 0 || !part.getValue().isEmpty()));
   }
 
   /** A database that gives no values back has had a part only if its fence has a token. */
@@ -52,7 +56,8 @@ record Adoption(Kind kind, String why) {
   /** What laying that row into the record would come to. It parses the value, so use a worker. */
   static Adoption of(HeldRow row, StoredRecord record, int database) {
     int bytes = row.getValue().size();
-    if (hasPart(record, database)) {
+    boolean hasHadEvents = new RecordDraft(record).token(database) > 0;
+    if (hasPart(record, database) || (hasHadEvents && bytes == 0 && row.getUnfit().isEmpty())) {
       return HAD_PART;
     } else if (!row.hasValue()) {
       return UNREADABLE;

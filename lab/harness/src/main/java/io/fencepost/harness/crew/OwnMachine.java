@@ -91,8 +91,9 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
     LocalCluster started =
         LocalCluster.start(folder, spec.environment(rigging::environment).build());
     cluster = started;
-    for (Workload.Database database : workload.databases()) {
-      if (database.writing() == Writing.PARTS && started.isRealServer(database.name())) {
+    for (ClusterProcess database : started.databases()) {
+      if (!spec.build().ownTables().containsKey(database.name())
+          && started.isRealServer(database.name())) {
         AuditTable.install(started.addressOf(database.name()));
       }
     }
