@@ -21,10 +21,6 @@ def increment(*databases, **fields):
 
 
 class Drill(Plan):
-    def run(self, name):
-        getattr(self, f"before_{name}", lambda: None)()
-        super().run(name)
-
     def running(self):
         return [node for node in self.everyone() if node.wanted]
 

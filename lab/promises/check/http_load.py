@@ -10,6 +10,7 @@ from urllib.parse import quote
 import model
 
 clock = time.monotonic
+CROWD = 1500  # records of about 70 kB
 SETTLING = {"FENCED", "LOCK_TIMEOUT", "PRECONDITION_FAILED", "BACKLOG_FULL"}
 
 
@@ -227,6 +228,18 @@ class Callers:
                 large = lot < 0.7
                 await self.commit(key, node, grant, [model.BULK, model.LEDGER] if large else self.targets(), size=self.random.randrange(1000, 200_000) * large)
         await self.every(120, work, seconds)
+
+    async def crowd(self, **_: object) -> None:
+        """Keeps more records in use than a small cache holds. They grow, shrink and get small changes, and a few outgrow the cache."""
+        async def work(turn: int) -> None:
+            number = turn if turn < CROWD else int(CROWD * self.random.random() ** 2)
+            key, node, lot = f"crowd/{number}", self.any_node(), 0 if turn < CROWD else self.random.random()
+            if lot > 0.5:
+                await self.call("get", key, node)
+            elif grant := await self.lock(key, node, lease=2000, wait=500):
+                size = self.random.randrange(1000, 140_000) * (lot < 0.3)
+                await self.commit(key, node, grant, [model.BULK, model.LEDGER] if size else self.targets(), size=size)
+        await self.every(120, work)
 
     async def load(self):
         for rate, work in (150, lambda _: self.anything()), (36, self.probe), (10, self.report):

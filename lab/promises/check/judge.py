@@ -7,6 +7,7 @@ import json
 import re
 
 import model
+import orders
 import ward
 
 SETTLING = {"FENCED", "LOCK_TIMEOUT", "PRECONDITION_FAILED", "BACKLOG_FULL"}
@@ -69,7 +70,7 @@ class Judge:
         self.deliveries = collections.defaultdict(list)  # database: (acknowledged, applied, entity, sent)
         for key, entity in entities.items():
             self.entity(key, entity)
-        for rules in self.each_call, self.silence, self.service, self.delivery, self.status, self.described, self.the_rest, lambda: ward.judge(self):
+        for rules in self.each_call, self.silence, self.service, self.delivery, self.status, self.described, self.the_rest, lambda: ward.judge(self), lambda: orders.Rules(self):
             rules()
 
     def result(self):
@@ -225,7 +226,7 @@ class Judge:
 
     def views(self, key, entity, chain, states, known):
         order, sent = [token for token, _ in chain], {token: write["t"] for token, write in chain}
-        cleaned, deletions = ["P85"] * key.startswith("large/"), self.deletions(entity, chain, known)
+        cleaned, deletions = ["P85"] * key.startswith("large/") + ["P114"] * key.startswith("crowd/"), self.deletions(entity, chain, known)
         acknowledged = Highest((call["t1"], call["version"]) for call in entity.calls if call["out"] == "saved")
         shown = Highest((call["t1"], call["v"]) for call in entity.calls if call["out"] in VIEWS and call["v"] in states)
         for call in entity.calls:
@@ -238,11 +239,11 @@ class Judge:
                 self.count(["P8", "P25", *turn, *cleaned])
                 what = {"seen": call["k"], "none": "update that changed nothing", "threw": "update that threw"}[call["out"]]
                 if version < floor:
-                    wrong(f"stale answer: {what}", ["P8", *ahead], acknowledged=floor)
+                    wrong(f"stale answer: {what}", ["P8", *ahead, *cleaned], acknowledged=floor)
                 elif version < shown.before(call["t0"]):
                     wrong(f"older than what another had been shown: {what}", ["P8", *ahead], shown=shown.before(call["t0"]))
                 if call["v"] <= known and (call["v"] not in states or sent.get(call["v"], 0) > call["t1"]):
-                    wrong(f"showed an update that was not saved: {what}", ["P17", *turn])
+                    wrong(f"showed an update that was not saved: {what}", ["P17", *turn, *cleaned])
             if (call["out"] in VIEWS or call["out"] == "saved") and call.get("v") in states and model.fingerprint(states[call["v"]]) != call["f"]:
                 wrong("showed other parts than its version has", ["P25", *cleaned], expected=states[call["v"]])
             write = entity.writes.get(call.get("id"), {})

@@ -565,6 +565,18 @@ class Plan:
             self.shuffled(self.split, lambda: self.passing_database(number), lambda: self.stop_leader(signal.SIGKILL),
                           lambda: self.bad_disk("empty"), lambda: self.kill_all(power=bool(number)))
 
+    def before_cache(self) -> None:
+        self.rig.config = {"settings": {"store_memory_bytes": 48 << 20}}
+
+    def plan_cache(self) -> None:
+        """Records of three times the cache's size are read and changed, while leaders change, a shard splits and the power fails."""
+        self.rig.http.order(do="crowd")
+        time.sleep(15)
+        for fault in *self.random.sample([self.split, lambda: self.depose(True, True), lambda: self.stop_leader(signal.SIGKILL)], 3), lambda: self.kill_all(power=True):
+            time.sleep(6)
+            fault()
+        time.sleep(6)
+
     def plan_typescript(self):
         """Not in the default run. A TypeScript client calls beside the others and freezes, while leaders die, pause and are cut off."""
         client = self.rig.typescript_client()
@@ -642,6 +654,7 @@ class Plan:
 
     def run(self, name):
         rig = self.rig
+        getattr(self, f"before_{name}", lambda: None)()
         rig.found()
         try:
             self.settle()
@@ -678,5 +691,5 @@ class Plan:
             self.verdict(done.returncode != 0 and "stale" in done.stdout, "a store took an older token", "P5", detail=done.stdout)
 
 
-DEFAULT = ["databases", "reshape", "disks", "syncs", "nodes", "restarts", "clients", "records", "basic"]
+DEFAULT = ["databases", "reshape", "disks", "syncs", "nodes", "restarts", "clients", "records", "cache", "basic"]
 ALL = DEFAULT + ["typescript", "storm"]

@@ -158,7 +158,7 @@ class Store(Process):
 
     def history(self, _):
         lines = self.rig.command("store", "history", "--address", self.address, check=True).stdout.split("\n")
-        return [{"e": row["entity"], "token": row["token"], "part": model.digest(row["value"])} for row in map(json.loads, filter(None, lines))]
+        return [{"e": row["entity"], "token": row["token"], "part": model.digest(row.get("value"))} for row in map(json.loads, filter(None, lines))]
 
 
 class Server(Process):

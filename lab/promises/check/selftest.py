@@ -181,7 +181,29 @@ def of_strangers(_: dict, events: list[dict]) -> dict[str, tuple[str, Callable]]
     }
 
 
-WAYS = {"basic": corruptions, "import": of_an_import, "resync": of_a_resync, "parking": of_giving_up, "repairs": of_repairs, "strangers": of_strangers}
+def of_orders(_: dict, events: list[dict]) -> dict[str, tuple[str, Callable]]:
+    first = lambda kind, test=lambda _: True: next(each for each in events if each["k"] == kind and test(each))
+    database, away = first("orders database"), first("away from orders", lambda each: each["databases"] == ["tray"])
+    rows, parts = database["rows"], database["parts"]
+    at = next(at for at, row in enumerate(rows) if row[2] == 1)
+    look = lambda why: first("look", lambda each: each["why"] == why and each.get("count") and each["part"])
+    early = first("order", lambda each: each["version"] and away["t0"] < each["t0"] and each["t1"] < away["t1"])
+    return {
+        "an event runs twice": ("P106", lambda: rows.append(rows[at])),
+        "an event is lost": ("P106", lambda: rows.pop(at)),
+        "events change places": ("P106", lambda: rows.insert(0, rows.pop(at))),
+        "a refused update's event runs": ("P106", lambda: first("order", lambda each: each["version"]).update(out="refused", version=None)),
+        "an event finds another part": ("P107", lambda: rows[at].__setitem__(-1, "later")),
+        "an event writes the part again": ("P108", lambda: parts.append(parts[-1])),
+        "a write is called delivered too early": ("P110", lambda: look("write").update(count=look("write")["count"] - 1)),
+        "a dead store is said to have a write": ("P110", lambda: events.append({**early, "k": "look", "why": "write", "database": "tray", "told": early["t1"]})),
+        "an update is called lost": ("P110", lambda: (wait := first("wait")).update(states=dict.fromkeys(wait["awaited"], "lost"), delivered=False)),
+        "a grant comes before an event": ("P111", lambda: look("grant").update(count=look("grant")["count"] - 1)),
+        "a grant comes before a part": ("P111", lambda: look("grant").update(part="older")),
+    }
+
+
+WAYS = {"events": of_orders, "basic": corruptions, "import": of_an_import, "resync": of_a_resync, "parking": of_giving_up, "repairs": of_repairs, "strangers": of_strangers}
 
 
 def run(folder, corruptions):
