@@ -272,15 +272,20 @@ class Rules:
     def arrivals(self, name: str, e: str, rows: list[tuple], parts: list[str]) -> None:
         decided = any(each["database"] == name and e in each["entities"] for each in self.notes["decided"])
         due, due_parts, spare, finds, present = [], [], set(), {}, None
+        repair = set()  # from a loss to the next part, events may also find the row as the restore or that part left it
         for token, order in self.chains[e]:
-            fate = self.fate(name, token, order)
+            if (fate := self.fate(name, token, order)) == "lost" and not repair:
+                repair = {present}
             if name in order["parts"] and fate != "given_up":
                 present = order["id"] if order["parts"][name] else None
+                if repair and not fate:
+                    repair.add(present)
+                    repair = set()
                 if present:
                     spare.add(present) if fate else due_parts.append(present)  # a resync brings a lost state back
             if not fate:
                 due += [(token, place, *event(order["id"], place)) for place in range(order["events"].get(name, 0))]
-                finds[token] = present
+                finds[token] = present, repair
         got, repaired = [row[:-1] for row in rows], ["P109"] * bool(decided or self.losses[name, e])
         self.court.count(["P106", "P107", *repaired], len(due))
         self.court.count(["P108"], len(parts))
@@ -294,8 +299,8 @@ class Rules:
             breach("a saved event never ran, and is not listed as lost", "P106", event=min(set(due) - set(got)))
         elif got != due:
             breach("events ran out of order", "P106", event=next(pair for pair in zip(got, due) if pair[0] != pair[1]))
-        elif odd := [row for row in rows if row[-1] != finds[row[0]] and not (decided and row[-1] == STRANGER)]:
-            breach("an event did not find the row as its own update left it" + ", after a repair" * len(repaired), "P107", event=odd[0], expected=finds[odd[0][0]])
+        elif odd := [row for row in rows if row[-1] not in {finds[row[0]][0], *finds[row[0]][1]} and not (decided and row[-1] == STRANGER)]:
+            breach("an event did not find the row as its own update left it" + ", after a repair" * len(repaired), "P107", event=odd[0], expected=finds[odd[0][0]][0])
         if not decided and [write for write in parts if write not in spare] != due_parts:
             breach("amid events, a part was written twice, out of order or not at all", "P108", got=parts[-8:], due=due_parts[-8:])
 
