@@ -128,8 +128,9 @@ class Orders:
 
     def seek_halves(self) -> None:
         for name in itertools.takewhile(lambda _: self.running, itertools.cycle(DATABASES)):
-            if row := self.query(name, f"(min(wid)) from {parts_of(name)} p where n <> (select count(*) from orders o where o.wid = p.wid)"):
-                self.plan.verdict(row[0] is None, "a database showed a part without the events of its update", "P107", detail=[name, row])
+            joined = "string_agg(wid, ',')" if name.startswith("pg") else "group_concat(wid)"
+            if row := self.query(name, f"({joined}) from {parts_of(name)} p where n <> (select count(*) from orders o where o.wid = p.wid)"):
+                self.rig.note("halves", database=name, writes=row[0].split(",") if row[0] else [], t=clock())
             time.sleep(0.05)
 
     # Calls
@@ -238,6 +239,11 @@ class Rules:
                 parts[e].append(write)
             for e in self.chains.keys() | rows.keys() | parts.keys():
                 self.arrivals(database["database"], e, rows[e], parts[e])
+        links = {order["id"]: (token, order) for chain in self.chains.values() for token, order in chain}
+        for halves in self.notes["halves"]:
+            court.count(["P107"])
+            if odd := [write for write in halves["writes"] if write not in links or self.fate(halves["database"], *links[write]) != "lost"]:  # a resync brings back only the state
+                court.wrong("a database showed a part without the events of its update", ["P107"], halves["t"], database=halves["database"], writes=odd)
         for look in self.notes["look"]:
             self.look(look)
         for wait in self.notes["wait"]:
@@ -266,7 +272,7 @@ class Rules:
         """Why that database may lack the update."""
         if any((each["database"], each["e"], each["token"]) == (name, order["e"], token) for each in self.notes["given up"]):
             return "given_up"
-        listed = any(line["after"] < token <= line["through"] for line in self.losses[name, order["e"]])
+        listed = any(line["cause"] == "went_back" and line["after"] < token <= line["through"] for line in self.losses[name, order["e"]])
         return "lost" if listed and any(each["database"] == name and order["t0"] < each["t"] for each in self.notes["restored"]) else None
 
     def arrivals(self, name: str, e: str, rows: list[tuple], parts: list[str]) -> None:

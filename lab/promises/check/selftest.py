@@ -194,6 +194,7 @@ def of_orders(_: dict, events: list[dict]) -> dict[str, tuple[str, Callable]]:
         "events change places": ("P106", lambda: rows.insert(0, rows.pop(at))),
         "a refused update's event runs": ("P106", lambda: first("order", lambda each: each["version"]).update(out="refused", version=None)),
         "an event finds another part": ("P107", lambda: rows[at].__setitem__(-1, "later")),
+        "a part arrives without its events": ("P107", lambda: first("halves")["writes"].append(early["id"])),
         "an event writes the part again": ("P108", lambda: parts.append(parts[-1])),
         "a write is called delivered too early": ("P110", lambda: look("write").update(count=look("write")["count"] - 1)),
         "a dead store is said to have a write": ("P110", lambda: events.append({**early, "k": "look", "why": "write", "database": "tray", "told": early["t1"]})),
