@@ -307,8 +307,9 @@ class Rules:
             breach("events ran out of order", "P106", event=next(pair for pair in zip(got, due) if pair[0] != pair[1]))
         elif odd := [row for row in rows if row[-1] not in {finds[row[0]][0], *finds[row[0]][1]} and not (decided and row[-1] == STRANGER)]:
             breach("an event did not find the row as its own update left it" + ", after a repair" * len(repaired), "P107", event=odd[0], expected=finds[odd[0][0]][0])
-        if not decided and [write for write in parts if write not in spare] != due_parts:
-            breach("amid events, a part was written twice, out of order or not at all", "P108", got=parts[-8:], due=due_parts[-8:])
+        if not decided and (written := [write for write in parts if write not in spare]) != due_parts:
+            how = "twice" if [write for write, _ in itertools.groupby(written)] == due_parts else "out of order, or not at all"
+            breach(f"amid events, a part was written {how}" + ", after a repair" * len(repaired), "P108", got=parts[-8:], due=due_parts[-8:])
 
     def look(self, look: dict) -> None:
         name, promise, chain = look["database"], "P111" if look["why"] == "grant" else "P110", self.chains[look["e"]]
