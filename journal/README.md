@@ -39,6 +39,7 @@ that it is arithmetic or somebody else's.
 | [One parser for typed JSON](typed-json.md) | Why the options lost what followed a stray brace, and what strictness cost |
 | [Unknown parts](unknown-parts.md) | A third answer beside present and absent, so that an importing database that is away stops nobody who can do without it |
 | [What the marks and the digests cost](cost-of-the-repairs.md) | 10 ms of lag with stand-ins, and at least twice the lag on PostgreSQL |
+| [Pipelines to real tables](pipelines.md) | 5 to 15 round trips for a batch, and most of that lag won back |
 | [Status that was false](false-status.md) | A node probes quiet databases, reports real waits and standing queues, and no longer ages a backlog with each reign |
 | [What a new engine must not get wrong](engine-acceptance.md) | The defects that the mutants of replication and storage plant, listed before that code is replaced |
 | [Following shards](following.md) | A map that only grows, and clients that need the charter only for addresses |

@@ -1,7 +1,7 @@
 # What the marks and the digests cost
 
 [Marks](marks.md) put a small transaction before each batch, and [digests](changed-rows.md) make a batch read its rows first and write a further table.
-Both were built for safety, and measured only afterwards, together. What each costs by itself is not known yet.
+Both were built for safety, and measured only afterwards, together. [A later entry](pipelines.md) measures the digests' passes apart, and wins most of the lag back.
 
 Each workload ran three times in turn with `37e73a2e`, as `./fencepost bench workloads/FILE --heap 4g`, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else.
 Its host is shared. A run from which the host took half a core or more says nothing about a tail, and is marked `*`.

@@ -10,4 +10,8 @@
 The tester tried letting only an entity with a long backlog give up the front. The longest waits were then 12 and 21 s here, but 20 and 48 s behind the bulk job, so that was not kept.
 A new leader also leaves all shelved updates to the sweep, however fresh.
 
+**A third order is built, and not merged.** Commit `ce3d5b4c`, on the branch `live-and-backlog`, records each chain's last live update, and keeps a place for a batch of those.
+In one run each, this case passed with 19 s at most and the case N920 with 18 s, against a limit of 20. A draft with five batches in flight had failed both, with 7 of 240 and 4 of 150 updates over the limit.
+That margin is too thin to call it fixed. Our guess is that the rest is the wait for one of eight connections, behind batches that take 5 s each.
+
 **Test.** The case N934, which is expected to fail.
