@@ -74,6 +74,8 @@ that it is arithmetic or somebody else's.
 | [Only what changed](record-changes.md) | Replay wrote every record whole. Short chains of changes halve its processor time, and write under a third of the bytes |
 | [Fitting a small disk](disk-room.md) | Cleaning takes room before it gives any. Trading work for room as the disk filled made the peak fit, but not at speed |
 | [Records at a fixed slack](fixed-slack.md) | The cleaner drops replaced values, and a tight disk causes no more writes. Pointing into the log saved too little |
+| [Hundreds of stores on one node](shared-stores.md) | Stores share threads, memory and one pace of writing, and hold replay back instead of waiting |
+| [Records outside the heap](record-cache.md) | The index and a cache share one budget. Reads, allocation and cleaning got cheaper, and small records write no less |
 | [Sick disks](sick-disks.md) | A node that is stuck or short of room falls silent if the others can do better, and one whose disk has failed opens its replicas anew |
 | [Splitting a shard's files](splits.md) | Hard links and an index sliced by range divide 3 million records in 50 ms. Waiting for the cleaner before a move gained nothing |
 | [Splitting with a backlog](split-backlog.md) | A split waited for a database, and a dead node's replacement for the split. Both halves now keep the backlog, and shed it afterwards |
