@@ -69,11 +69,24 @@ This is `peak-short.json` as it is, with 15 s of warm-up, on the same kind of ma
 | loops | 6, 14, 32, 48 | 4.2 | 6,279 | 10.4 | 14.0 | 0.16 |
 
 **The new engine takes about 30 s to clear the queue of its cold start, and JRaft 15 to 20.** That is still open. The rehearsal did not help, and was dropped.
-The compilers took 1.2 to 1.6 cores during the timing, against 0.5 to 0.6. The cause is not isolated. These are guesses, and none has been tried:
+The compilers took 1.2 to 1.6 cores during the timing, against 0.5 to 0.6. The cause is not isolated. These are guesses:
 
 - Several loops run the same profiled code, and contend for its counters.
 - While the shared cores are full, `Pinning` lends the reserved ones to the compilers, and a few loops then get a smaller share than JRaft's many threads.
 - 24 shards and 28 databases make eight times as many batches and marks, whatever the rate.
+
+Options of the JVM were then tried, in one run each of 30 s with no warm-up, at a993c0b0 or b903ee69. The host spoiled the first three, so there is no baseline, and none was adopted.
+
+| option | thousands a second, in the first six stretches of 3 s | verdict | cores stolen |
+| --- | --- | --- | --- |
+| none | 5, 8, 16, 26, 33, 39 | 17,231 failed | 2.6 |
+| `--no-pinning` | 3, 10, 20, 16, 9, 6 | 481,375 failed | 11.6 |
+| twelve compiler threads | 0, 0, 1, 1, 6, 7 | 698,284 failed | 16.2 |
+| `MaxInlineLevel=4`, `FreqInlineSize=70`, `InlineSmallCode=500` | 7, 13, 28, 47, 62, 64 | clean; the queue was gone at 21 s | 0.5 |
+| `UseParallelGC` | 11, 9, 24, 38, 60, 75 | clean; gone at about 22 s | 0.7 |
+| only the first compiler | 22, 22, 33, 36, 32, 33 | 14,895 failed | 0.9 |
+
+Code that is not profiled does about twice as much in the first 6 s, which speaks for the first guess.
 
 At 2,000 updates a second, in one run each, 37e73a2e took 4.0 cores (p50 2.8 ms, p99 6.6) and the loops 4.1 (2.0 and 5.8). The aim was a third of JRaft's.
 The loops took 2.1 of those, the log's writer 0.7, and the way to the databases 0.7. At that rate nearly every update is an entry of its own, and on the four busy cores it woke the loops nine times and the writers six.

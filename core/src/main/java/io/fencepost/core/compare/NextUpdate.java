@@ -51,6 +51,16 @@ public record NextUpdate(
   }
 
   /**
+   * For a row that is as the carried events should find it, so that no later part need go ahead of
+   * them. The courier brings the rest.
+   */
+  public NextUpdate withEventsFirst() {
+    return carried.isEmpty() || before.updates() > 0 || isDecision
+        ? this
+        : new NextUpdate(Optional.empty(), false, before, List.of(carried.get(0)));
+  }
+
+  /**
    * For a worker. It stops once the updates that it has found are large enough.
    *
    * @param line as it was before the backlog is read, so that no entry is missed between the two

@@ -30,7 +30,8 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
    * @param word what the operator has said of the database
    */
   static Repair restoring(
-      Pair pair, NextUpdate next, boolean asEvent, Database database, CompareRequest word) {
+      Pair pair, NextUpdate queued, boolean asEvent, Database database, CompareRequest word) {
+    NextUpdate next = hasLostOnlyItsToken(pair, word) ? queued.withEventsFirst() : queued;
     Expected expected = pair.expected;
     HeldRow row = pair.row;
     Write.Builder write = expected.toRestore().toBuilder();
@@ -81,8 +82,12 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
             || row.getToken() >= expected.valueToken()
                 && row.getToken() > 0
                 && !pair.is(Standing.AHEAD);
-    boolean showsNoRow = !row.hasValue() || row.getValue().isEmpty() && expected.value().isEmpty();
-    return token < expected.valueToken() || token > row.getToken() && hasHadValue && showsNoRow;
+    boolean showsNoOther = !row.hasValue() || row.getValue().equals(expected.value());
+    return token < expected.valueToken() || token > row.getToken() && hasHadValue && showsNoOther;
+  }
+
+  private static boolean hasLostOnlyItsToken(Pair pair, CompareRequest word) {
+    return pair.row.getToken() == 0 && pair.expected.confirmed() > 0 && !hasLostUpdates(pair, word);
   }
 
   private static void carry(QueueEntry update, Write.Builder write) {
