@@ -99,7 +99,6 @@ message, and restoring a disk from just before a promise, was not enough either.
 
 ## Not built
 
-- **All of the node:** loops, a `Disk` of real files, the messages' encoding, beats and digests, copies of snapshots, the converter, and which history a node should hold.
 - **The Spin models describe the old engine.** Settling by a record, the two rounds of an announcement, and the wait for a suspended replica rest on argument, scenes and seeds. Five voters with moves are in no model.
 - When to suspend, and to whom to hand the lead, are placement's to decide. Elections after a death are staggered at random, and not in an order of successors. Time-outs do not follow measured syncs.
 - Marks are asked for only after a majority has restarted, and not when a voter has merely been out of touch. That a mark is of this history's reigns is for `core` to check.
