@@ -15,3 +15,6 @@ The models begin with three voters, so they do not check this rule. The growth c
 **Test.** `AddedNodesTest.aSingleNodeGrowsOnlyOnceItsConfigListsAPeer` and `aSoleVoterOpensOnlyOnceThePeersOfItsConfigHaveAnswered`, `RestartGuardTest.aDiskThatNamesNobodyElseMustHearTheVotersOfTheCharter`. Case: `lab/cases/run R5`.
 
 An independent check saw all three tests fail without the fix. It grew one node to three by hand, as docs/growing.md says: the first try was refused, and the second, after an edit of the file and no restart, succeeded.
+
+**On our own engine** the last part of the fix was missing at first: the charter's voters were asked, but not waited for. That came out when each old defect was planted anew for [the gate](../engine-acceptance.md).
+`Survey.toHear` now has the rule. Test: `ForgottenPastTest`. Mutant: `raft-sole-voter-hears-the-charter`.

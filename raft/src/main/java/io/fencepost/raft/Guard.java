@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fencepost.raft.Message.Answer;
 import io.fencepost.raft.Message.Question;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,10 @@ final class Guard {
     return new Founding(
         StoredReplica.of(lost ? child.withLoss(ReplicaState.Loss.UNBOUNDED) : child),
         Start.GUARDED);
+  }
+
+  void expect(List<NodeId> voters) {
+    inquiry.expect(voters);
   }
 
   void hint(NodeId node) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import io.fencepost.raft.Message.Answer;
 import io.fencepost.raft.Message.Question;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ final class Inquiry {
   /** Where to look for the members, if the disk names old ones or none. */
   private final Set<NodeId> hints = new TreeSet<>();
 
+  private Set<NodeId> expected = Set.of();
   private boolean open;
   private boolean hasNews;
   private long round;
@@ -56,6 +58,11 @@ final class Inquiry {
 
   boolean isOpen() {
     return open;
+  }
+
+  void expect(List<NodeId> voters) {
+    expected = new TreeSet<>(voters);
+    hasNews = true;
   }
 
   void hint(NodeId node) {
@@ -108,7 +115,7 @@ final class Inquiry {
   Survey survey(Answer own, Set<NodeId> idleBefore) {
     Map<NodeId, Answer> all = new TreeMap<>(answers);
     all.put(store.self, own);
-    return new Survey(all, idleBefore);
+    return new Survey(all, idleBefore, expected);
   }
 
   void ask(Set<NodeId> awaited) {

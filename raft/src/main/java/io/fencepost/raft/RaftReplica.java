@@ -283,9 +283,13 @@ public final class RaftReplica {
     }
   }
 
-  /** When a leader is lost, those stand in that order, so that its shards spread as planned. */
+  /**
+   * Takes the charter's voters, first before any tick. When a leader is lost, they stand in that
+   * order, so that its shards spread as planned.
+   */
   public void lineUp(List<NodeId> succession) {
     election.lineUp(succession);
+    guard.expect(succession);
   }
 
   /** While it stands aside, it lets the others stand first. It still accepts a transfer. */

@@ -28,6 +28,7 @@ final class Survey {
   private static final int FEW_VOTERS = 3;
 
   private final Map<NodeId, Answer> answers;
+  private final Set<NodeId> expected;
   private final Set<NodeId> named = new TreeSet<>();
   private final Set<NodeId> suspended = new TreeSet<>();
   private final List<Set<NodeId>> voterSets = new ArrayList<>();
@@ -38,9 +39,11 @@ final class Survey {
 
   /**
    * @param idleBefore those who were idle in the asker's previous complete round
+   * @param expected the voters that the charter names
    */
-  Survey(Map<NodeId, Answer> answers, Set<NodeId> idleBefore) {
+  Survey(Map<NodeId, Answer> answers, Set<NodeId> idleBefore, Set<NodeId> expected) {
     this.answers = answers;
+    this.expected = expected;
     answers.forEach(
         (node, answer) -> {
           term = Math.max(term, answer.term());
@@ -99,9 +102,13 @@ final class Survey {
 
   /**
    * Rules ask_all and ask_learners. If a majority may have gone back together, a suspended replica
-   * may know of a later time, so it must be heard too.
+   * may know of a later time, so it must be heard too. A disk that names nobody else may be from
+   * before the group grew, which only the charter's voters can tell.
    */
   Set<NodeId> toHear() {
+    if (named.size() == 1) {
+      return Sets.union(named, Sets.union(suspended, expected));
+    }
     return isMajorityInDoubt() ? Sets.union(named, suspended) : named;
   }
 

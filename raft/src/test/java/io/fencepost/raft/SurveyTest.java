@@ -31,8 +31,8 @@ class SurveyTest {
 
   @Test
   void anIdleLogIsLeftOutOnlyIfItWasIdleBeforeTheRound() {
-    assertThat(new Survey(answers, Set.of()).best()).isEqualTo(LATER);
-    assertThat(new Survey(answers, Set.of(LEARNER)).best()).isEqualTo(SETTLED);
+    assertThat(new Survey(answers, Set.of(), Set.of()).best()).isEqualTo(LATER);
+    assertThat(new Survey(answers, Set.of(LEARNER), Set.of()).best()).isEqualTo(SETTLED);
   }
 
   @Test
@@ -40,15 +40,16 @@ class SurveyTest {
     answers.put(A, answer(SETTLED, null, null, false));
     answers.put(B, answer(Position.NONE, LATER, new ReplicaState.Loss(LATER), false));
 
-    assertThat(new Survey(answers, Set.of()).lostBesideDoubted()).isEmpty();
-    assertThat(new Survey(answers, Set.of(LEARNER)).lostBesideDoubted()).containsExactly(B);
+    assertThat(new Survey(answers, Set.of(), Set.of()).lostBesideDoubted()).isEmpty();
+    assertThat(new Survey(answers, Set.of(LEARNER), Set.of()).lostBesideDoubted())
+        .containsExactly(B);
   }
 
   @Test
   void aSettledEntryIsInTheFloorThoughNoAnswersLogHoldsIt() {
     answers.replaceAll((node, answer) -> answer(new Position(2, 4), Position.NONE, null, false));
 
-    assertThat(new Survey(answers, Set.of()).best()).isEqualTo(SETTLED);
+    assertThat(new Survey(answers, Set.of(), Set.of()).best()).isEqualTo(SETTLED);
   }
 
   private static Answer answer(
