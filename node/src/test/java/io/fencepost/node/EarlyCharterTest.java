@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.node.charter.Charters;
-import io.fencepost.node.replication.ClaimedPorts;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;

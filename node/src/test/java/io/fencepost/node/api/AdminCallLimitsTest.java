@@ -8,7 +8,7 @@ import com.linecorp.armeria.client.WebClient;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
-import io.fencepost.node.replication.ClaimedPorts;
+import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.Charter;

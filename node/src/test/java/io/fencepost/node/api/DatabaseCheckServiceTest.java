@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.charter.Charters;
-import io.fencepost.node.replication.ClaimedPorts;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckGrpc;

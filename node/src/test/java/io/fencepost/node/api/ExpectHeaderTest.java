@@ -3,7 +3,7 @@ package io.fencepost.node.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencepost.node.replication.ClaimedPorts;
+import io.fencepost.node.ClaimedPorts;
 import io.fencepost.targets.ConnectionPolicy;
 import java.io.BufferedReader;
 import java.io.IOException;

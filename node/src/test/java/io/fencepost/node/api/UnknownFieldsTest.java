@@ -9,7 +9,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
-import io.fencepost.node.replication.ClaimedPorts;
+import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.AdoptRequest;

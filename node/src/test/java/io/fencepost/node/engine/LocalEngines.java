@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.fencepost.node.ClaimedPorts;
+import io.fencepost.node.Stalls;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Room;
 import io.fencepost.node.loop.Loops;
-import io.fencepost.node.replication.ClaimedPorts;
-import io.fencepost.node.replication.Stalls;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaReport;

@@ -2,7 +2,7 @@ package io.fencepost.node.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencepost.node.replication.Stalls;
+import io.fencepost.node.Stalls;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.Response;

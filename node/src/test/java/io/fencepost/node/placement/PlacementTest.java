@@ -3,7 +3,7 @@ package io.fencepost.node.placement;
 import static io.fencepost.node.placement.Nodes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencepost.node.replication.Stalls;
+import io.fencepost.node.Stalls;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.NodeStanding;

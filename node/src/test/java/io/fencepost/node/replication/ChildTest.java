@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.node.Stalls;
 import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.protocol.ReplicaReport.Role;
 import io.fencepost.protocol.ShardLayout;

@@ -3,6 +3,7 @@ package io.fencepost.node.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.util.Endpoint;
+import io.fencepost.node.ClaimedPorts;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.impl.core.DefaultRaftClientService;
 import com.alipay.sofa.jraft.storage.snapshot.remote.RemoteFileCopier;
 import com.alipay.sofa.jraft.util.Endpoint;
+import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.DeadeningProxy;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.targets.AllowedHosts;

@@ -5,6 +5,7 @@ import static io.fencepost.node.replication.Sites.forAWhile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencepost.node.Stalls;
 import io.fencepost.protocol.ReplicaReport.Role;
 import java.io.IOException;
 import java.net.InetAddress;

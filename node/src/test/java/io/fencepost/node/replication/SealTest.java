@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.fencepost.node.ClaimedPorts;
 import io.fencepost.protocol.tls.Tls;
 import io.fencepost.targets.AllowedHosts;
 import io.fencepost.testbed.Authority;

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.fencepost.node.Stalls;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Room;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import io.fencepost.node.ClaimedPorts;
+import io.fencepost.node.Stalls;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReshapeResponse;

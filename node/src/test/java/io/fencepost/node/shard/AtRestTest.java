@@ -3,7 +3,7 @@ package io.fencepost.node.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.fencepost.node.replication.Stalls;
+import io.fencepost.node.Stalls;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReplicaReport;
 import java.io.IOException;

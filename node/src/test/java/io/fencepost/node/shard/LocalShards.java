@@ -4,11 +4,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.base.Settings;
+import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.Engines;
+import io.fencepost.node.Stalls;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.log.EngineChoice;
-import io.fencepost.node.replication.ClaimedPorts;
-import io.fencepost.node.replication.Stalls;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;

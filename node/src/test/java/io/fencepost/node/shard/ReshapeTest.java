@@ -5,8 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import io.fencepost.node.OwnEngine;
+import io.fencepost.node.Stalls;
 import io.fencepost.node.log.EngineChoice;
-import io.fencepost.node.replication.Stalls;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyHash;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fencepost.core.request.Caller;
-import io.fencepost.node.replication.Stalls;
+import io.fencepost.node.Stalls;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.fencepost.node.replication.ClaimedPorts;
+import io.fencepost.node.ClaimedPorts;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ShardLayout;

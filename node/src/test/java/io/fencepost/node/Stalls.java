@@ -1,4 +1,4 @@
-package io.fencepost.node.replication;
+package io.fencepost.node;
 
 /** Whether the leaders in this process outlast a stall of the machine. A dead one never does. */
 public final class Stalls {

@@ -1,4 +1,4 @@
-package io.fencepost.node.replication;
+package io.fencepost.node;
 
 import static java.util.Objects.checkIndex;
 
