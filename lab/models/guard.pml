@@ -8,11 +8,12 @@ hidden byte x, y, z, told, snapshotEnd, asked, askedVoters, doubted, emptied, co
 
 inline forgetRound(n) {
   round[n].heard = 0; round[n].lostDisks = 0; round[n].idle = 0;
-  round[n].term = 0; round[n].log = 0; round[n].settled = 0; round[n].best = 0;
+  round[n].term = 0; round[n].log = 0; round[n].settled = 0; round[n].best = 0; round[n].suspendedAt = 0;
   for (y : 0 .. 3) { round[n].owed[y] = 0; round[n].namedAt[y] = 0; round[n].voterAt[y] = 0 }
 }
 
 inline noteNames(n, at) {
+  round[n].suspendedAt = MAX(round[n].suspendedAt, (SUSPENDED(entry[at].step) -> entry[at].index : 0));
   for (y : 0 .. 3) {
     round[n].namedAt[y] = MAX(round[n].namedAt[y], (HAS(NAMES(entry[at].step), y) -> entry[at].index : 0));
     round[n].voterAt[y] = MAX(round[n].voterAt[y], (HAS(VOTERS(entry[at].step), y) -> entry[at].index : 0))
@@ -68,6 +69,7 @@ inline hear(n, other, snapshot) {
 inline findAsked(n) {
   asked = (STEPS > 0 -> 0 : 7);
   askedVoters = asked;
+  round[n].suspendedAt = (round[n].suspendedAt < round[n].settled -> 0 : round[n].suspendedAt);
   for (y : 0 .. 3) {
     round[n].namedAt[y] = (round[n].namedAt[y] < round[n].settled -> 0 : round[n].namedAt[y]);
     round[n].voterAt[y] = (round[n].voterAt[y] < round[n].settled -> 0 : round[n].voterAt[y]);
@@ -95,10 +97,14 @@ inline findDoubted(n) {
    lost_beside_doubted_waits && tombstone && emptied != 0 && emptied != doubted && (lost[n] || kept_disk_waits_too) || \
    !kept_disks_go_on && COUNT(doubted) >= 2)
 
+/* Both survivors may be copies from the time of a suspension that has since ended. */
+#define NEEDS_SUSPENDED (suspended_must_be_heard && COUNT(doubted) >= 2 || !suspension_ends_asking)
+
 /* The first floor of a start is taken whole. A later one can only lower the log. */
 inline takeFloorIfComplete(n) {
   findAsked(n);
   findDoubted(n);
+  asked = asked | (round[n].suspendedAt > 0 && n != 0 && NEEDS_SUSPENDED -> 1 : 0);
   complete = (ask_all -> WITHIN(asked, round[n].heard) : MAJORITY(round[n].heard, asked)) &&
     (HAS(asked, n) || !ask_learners) && round[n].log > 0 && !MUST_WAIT(n);
   if

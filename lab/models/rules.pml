@@ -67,3 +67,12 @@ inline readWithout() {
 #define wait_for_a_database           (without != 37)  /* marks */
 #define mark_before_each_batch        (without != 38)  /* marks */
 #define marks_name_their_reign        (without != 39)  /* marks */
+
+#define suspended_must_be_heard       (without != 18)  /* copies */
+#define suspension_ends_asking        (without != 58)  /* suspend */
+
+#define messages_list_restarts        (without != 19)  /* five */
+#define every_quorum_has_a_sound_one  (without != 29)  /* five */
+#define only_one_is_left_out          (without != 42)  /* five */
+#define all_but_one_kept_their_disks  (without != 43)  /* five */
+#define one_old_disk_among_four       (without != 44)  /* five */

@@ -2,6 +2,8 @@
  *   TERMS, WRITES, RESTARTS   how many of each; the first term has begun already
  *   STEPS                     0 for fixed members, 3 for a move, 6 for a move there and back
  *   DROP                      with STEPS=5: the leaving voter goes first, though it may be well and come back
+ *   SUSPEND                   with STEPS=5: node 0 is suspended, and returns. With DROP=1 and STEPS=6: it is replaced
+ *   COPIES                    nodes 1 and 2 may come back old together, if node 0 has returned and has all that they had
  *   LEAVING                   begin with the joint configuration committed, and review floors answer by answer
  *   NOTES                     a machine may keep running while its node restarts, and so keep the replica's note
  *   VICTIMS                   the set of nodes that may restart */
@@ -67,8 +69,16 @@ inline erase(n) {
   term[n] = 0; voted[n] = false; last[n] = 0; lost[n] = true
 }
 
+#ifdef COPIES
+#define KNOWS_ALL         (STEP(0) == STEPS && last[0] >= MAX(last[1], last[2]))
+#define MAY_RESTART(n)    (restarts < RESTARTS && HAS(VICTIMS, n) && KNOWS_ALL && (restarts == 0 || state[3 - (n)] == WAITING && round[3 - (n)].heard == BIT(3 - (n))))
+#define OTHER_IS_STALE(n) false
+#define TERMS_FOR_NOW     (restarts == RESTARTS -> TERMS : 1)
+#else
 #define MAY_RESTART(n)    (restarts < RESTARTS && HAS(VICTIMS, n))
 #define OTHER_IS_STALE(n) ((stale & ~BIT(n)) != 0)
+#define TERMS_FOR_NOW     TERMS
+#endif
 
 #define VOTERS_AT(n) (last[n] > 0 -> VOTERS(STEP(n)) : 0)
 
@@ -114,9 +124,9 @@ inline changeMembers(n) {
 
 /* Neither that entry names n, nor any at or after its index in n's own log. */
 inline deleteIfRemoved(n, proof) {
-  able = proof > 0 && !HAS(MEMBERS(entry[proof].step), n);
+  able = proof > 0 && !HAS(LISTED(entry[proof].step), n);
   for (x : 1 .. last[n]) {
-    able = able && !(HAS(LOG(n), x) && entry[x].index >= entry[proof].index && HAS(MEMBERS(entry[x].step), n))
+    able = able && !(HAS(LOG(n), x) && entry[x].index >= entry[proof].index && HAS(LISTED(entry[x].step), n))
   }
   if
   :: able ->
@@ -134,8 +144,14 @@ inline deleteIfRemoved(n, proof) {
  * committed may be gone for good. Only a lost disk that overlapped may need an operator. */
 inline checkRecovery() {
   printf("the faults end\n");
+#ifdef SUSPEND
+  noteOverlap();                /* A node may have restarted as a learner, and be a voter by now. */
+#endif
   findLastCommitted(committed);
-  able = (HAS_LEFT(entry[snapshotEnd].step) -> MEMBERS(STEPS) : 15);
+  able = (HAS_LEFT(entry[snapshotEnd].step) -> STAYING : 15);
+#ifdef SUSPEND
+  able = able | (COUNT(doubted) >= 2 -> 1 : 0);
+#endif
   served = (HAS_LEFT(entry[snapshotEnd].step) -> MEMBERS(entry[snapshotEnd].step) : 0);
   for (k : 0 .. NODES - 1) { stepDown(k) }
   for (m : 1 .. 2) {
@@ -165,7 +181,7 @@ inline checkRecovery() {
 proctype node(byte me) {
   byte choice;
   do
-  :: d_step { !over && role[me] != LEADER && NEXT_TERM(me) <= TERMS && MAY_STAND(me) -> stand(me); conclude() }
+  :: d_step { !over && role[me] != LEADER && NEXT_TERM(me) <= TERMS_FOR_NOW && MAY_STAND(me) -> stand(me); conclude() }
   :: d_step { !over && SERVES(me) && writes < WRITES && term[me] < TERMS -> writes++; append(me, STEP(me)); conclude() }
   :: d_step { !over && unsynced[me] -> sync(me); conclude() }
 #ifdef LEAVING
@@ -174,6 +190,9 @@ proctype node(byte me) {
        findLastCommitted(LOG(me)); hear(me, me, snapshotEnd); conclude() }
 #else
   :: d_step { !over && state[me] == RUNNING && last[me] < floorLog[me] -> askAtOnce(me, 15); conclude() }
+#endif
+#ifdef SUSPEND
+  :: d_step { !over && MAY_RESTART(me) && state[me] != ABSENT -> crash(me); restart(me) }
 #endif
 #if STEPS > 0
   :: d_step { !over && state[me] == ABSENT && IS_NAMED(me) -> askAtOnce(me, 15); conclude() }
