@@ -169,7 +169,7 @@ final class Election {
   }
 
   private long timeOutNanos() {
-    return patience.stretch(store.settings.electionNanos()) * (standsAside ? ASIDE_TIME_OUTS : 1);
+    return patience.stretch(store.settings.electionNanos() * (standsAside ? ASIDE_TIME_OUTS : 1));
   }
 
   private long randomUpTo(long nanos) {

@@ -10,6 +10,7 @@ import io.fencepost.raft.Message.Checked;
 import io.fencepost.raft.Message.Rejected;
 import io.fencepost.raft.Message.TakeOver;
 import io.fencepost.raft.Message.WantsLead;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -239,8 +240,17 @@ final class Leader {
     boolean checks = confirmationStall.fires(confirmations.isWaiting(), limit, nowNanos);
     if (commits || checks) {
       patience.failed(nowNanos);
+      nameHeir();
     }
     return commits || checks;
+  }
+
+  /** Its own log is the longest, so it would win the next election, and stall again. */
+  private void nameHeir() {
+    store.members().voters().stream()
+        .filter(voter -> sendsTo(voter) && isAlive(voter))
+        .max(Comparator.comparingLong(this::matchIndexOf))
+        .ifPresent(heir -> store.send(heir, new TakeOver(store.term())));
   }
 
   /**

@@ -21,6 +21,13 @@ public interface RaftHost {
     return isAlive(peer);
   }
 
+  /**
+   * How long a majority now takes to be sent something, sync it and answer. Time-outs allow for it.
+   */
+  default long roundNanos() {
+    return 0;
+  }
+
   /** If not, entries that are committed already wait, rather than be read and then dropped. */
   default boolean hasRoomToCatchUp(NodeId peer) {
     return true;

@@ -42,7 +42,7 @@ public final class RaftReplica {
   private final Election election;
   private final Follower follower;
   private final Replay replay;
-  private final Patience patience = new Patience();
+  private final Patience patience;
   private Role role = Role.RECOVERING;
 
   /** Another node, while this one follows it. */
@@ -57,6 +57,7 @@ public final class RaftReplica {
   public RaftReplica(
       NodeId self, StoredReplica stored, Start start, RaftSettings settings, RaftHost host) {
     store = new Store(self, stored, settings, host);
+    patience = new Patience(host);
     guard = new Guard(store);
     election = new Election(store, guard, patience);
     follower = new Follower(store, guard);
@@ -273,6 +274,17 @@ public final class RaftReplica {
   public void transferTo(NodeId voter) {
     if (leader != null) {
       leader.handOverTo(voter);
+    }
+  }
+
+  /**
+   * A leader steps down without finishing what it has begun, and tells that voter to stand. It is
+   * for one that is too slow to {@link #transferTo} anyone.
+   */
+  public void abdicate(NodeId heir) {
+    if (leader != null && leader.sendsTo(heir)) {
+      store.send(heir, new TakeOver(store.term()));
+      become(Role.FOLLOWER);
     }
   }
 

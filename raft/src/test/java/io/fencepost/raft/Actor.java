@@ -31,6 +31,7 @@ final class Actor implements RaftHost {
   boolean diskStalls;
   boolean fetchesStall;
   boolean linksAreFull;
+  long roundNanos;
   long ledTerm;
   long nanosToNextTick;
   int reads;
@@ -185,6 +186,11 @@ final class Actor implements RaftHost {
   @Override
   public boolean isHeard(NodeId peer) {
     return stage.joins(id, peer);
+  }
+
+  @Override
+  public long roundNanos() {
+    return roundNanos;
   }
 
   @Override

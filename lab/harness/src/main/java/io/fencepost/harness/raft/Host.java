@@ -163,6 +163,13 @@ public final class Host implements RaftHost {
     return machine.hears(peer);
   }
 
+  /** Every other process has measured nothing, and must get by on failures alone. */
+  @Override
+  public long roundNanos() {
+    Conditions usual = site.conditions;
+    return machine.life() % 2 == 0 ? 1_000 * (usual.syncMicros() + 2 * usual.wireMicros()) : 0;
+  }
+
   @Override
   public long random() {
     return timeline.anyLong();

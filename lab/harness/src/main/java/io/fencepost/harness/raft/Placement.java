@@ -70,6 +70,8 @@ final class Placement {
     Host asker = site.machine(successor).host(history.shard);
     if (asker != null && timeline.chance(0.5)) {
       asker.later(1, asker.replica::askForLead);
+    } else if (timeline.nowMicros() % 3 == 0) {
+      forLeaders(history, host -> host.replica.abdicate(successor));
     } else {
       forLeaders(history, host -> host.replica.transferTo(successor));
     }
