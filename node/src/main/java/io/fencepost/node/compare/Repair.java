@@ -31,7 +31,8 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
    */
   static Repair restoring(
       Pair pair, NextUpdate queued, boolean asEvent, Database database, CompareRequest word) {
-    NextUpdate next = hasLostOnlyItsToken(pair, word) ? queued.withEventsFirst() : queued;
+    boolean eventsFirst = hasLostOnlyItsToken(pair, word) || canGoOnFromItsRow(pair, queued, word);
+    NextUpdate next = eventsFirst ? queued.withEventsFirst() : queued;
     Expected expected = pair.expected;
     HeldRow row = pair.row;
     Write.Builder write = expected.toRestore().toBuilder();
@@ -88,6 +89,21 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
 
   private static boolean hasLostOnlyItsToken(Pair pair, CompareRequest word) {
     return pair.row.getToken() == 0 && pair.expected.confirmed() > 0 && !hasLostUpdates(pair, word);
+  }
+
+  /**
+   * A row that went back is the nearest that is left to what the events should find, and is just
+   * that if only events were lost. The next part must then not take it for someone else's change.
+   */
+  private static boolean canGoOnFromItsRow(Pair pair, NextUpdate queued, CompareRequest word) {
+    HeldRow row = pair.row;
+    return hasLostUpdates(pair, word)
+        && row.getToken() > 0
+        && !row.getValue().isEmpty()
+        && queued
+            .update()
+            .filter(it -> it.replaces() == null || row.getValue().equals(it.replaces()))
+            .isPresent();
   }
 
   private static void carry(QueueEntry update, Write.Builder write) {

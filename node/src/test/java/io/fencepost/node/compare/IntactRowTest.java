@@ -34,6 +34,15 @@ class IntactRowTest {
 
   @Test
   void aLostFenceLetsNoLaterPartOvertakeAnEvent() {
+    assertEventGoesFirst(0, CompareRequest.newBuilder().setOnlyFenceLost(true));
+  }
+
+  @Test
+  void aLostUpdateLetsNoLaterPartOvertakeAnEvent() {
+    assertEventGoesFirst(4, CompareRequest.newBuilder());
+  }
+
+  private static void assertEventGoesFirst(long held, CompareRequest.Builder word) {
     Expected expected = new Expected("a", 7, 7, LATER, false, 5, true, Optional.empty());
     QueueEntry event =
         new QueueEntry(0, "a", 6, 5, false, 0, 0, ByteString.EMPTY, null, CHARGE, true);
@@ -41,7 +50,7 @@ class IntactRowTest {
     NextUpdate next =
         new NextUpdate(Optional.of(part), false, NextUpdate.Passed.NONE, List.of(event));
 
-    Write write = repair(expected, 0, next, CompareRequest.newBuilder().setOnlyFenceLost(true));
+    Write write = repair(expected, held, next, word);
 
     assertThat(write.getKind()).isEqualTo(Write.Kind.TOKEN_ONLY);
     assertThat(write.getToken()).isEqualTo(6);
