@@ -275,7 +275,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N963. A password that stays wrong still gets the account blocked (open)](N963-wrong-password-blocks-the-account.md)
 - [N964. A decision was booked as a charge](N964-decision-is-booked-as-a-charge.md)
 - [N965. A resync overwrites what a department has put into its rows](N965-resync-overwrites-a-backfill.md)
-- [N970. An entity's version goes back while a new cluster takes over its databases (open)](N970-version-goes-back-during-a-take-over.md)
+- [N970. An entity's version goes back while a new cluster takes over its databases](N970-version-goes-back-during-a-take-over.md)
 - [PR1. A leader that nobody could connect to kept its shard](PR1-unreachable-leader.md)
 - [R1. An old disk beside a lost one lost updates with no alarm](R1-old-disk-and-lost-disk.md)
 - [R1 and R4, their silence. "Stale, with your own token" always counted as delivered](R1-stale-with-a-taken-token.md)

@@ -1,9 +1,12 @@
 package io.fencepost.cli;
 
+import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Member;
 import io.fencepost.protocol.PlacementChange;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -86,13 +89,22 @@ final class DatabaseAddCommand implements Callable<Integer> {
       if (hasProblem && !importing && !empty) {
         requireEmpty(database, charter);
       }
-      list.change(wish);
+      list.change(isNew ? wish.setAddDatabase(withEarlierTokens(database, charter)) : wish);
       System.err.println(name + (isNew ? " has been added." : " is already listed just so."));
     }
     if (importing) {
       System.err.println("Adopt its rows with `fencepost import`.");
     }
     return ExitCode.OK;
+  }
+
+  private static Database withEarlierTokens(Database database, Charter charter)
+      throws InterruptedException {
+    try (NodeLinks links = new NodeLinks()) {
+      links.expect(charter);
+      List<String> nodes = charter.getMembersList().stream().map(Member::getAddress).toList();
+      return new EarlierTokens(links, nodes, Formats.reachedBy(charter)).notedIn(database);
+    }
   }
 
   private static void requireEmpty(Database database, Charter charter) throws InterruptedException {

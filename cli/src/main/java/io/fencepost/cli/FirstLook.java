@@ -14,7 +14,7 @@ import java.util.concurrent.Future;
  * A new cluster's records are empty, which is the truth only about a database that is empty too. So
  * any other begins as importing, and its parts are unknown until they are adopted.
  */
-record FirstLook(NodeLinks links, String node, List<String> vouchedEmpty) {
+record FirstLook(NodeLinks links, String node, List<String> vouchedEmpty, int format) {
   /** Well below the checks that a node takes at once. */
   private static final int AT_ONCE = 6;
 
@@ -23,7 +23,8 @@ record FirstLook(NodeLinks links, String node, List<String> vouchedEmpty) {
         Executors.newFixedThreadPool(AT_ONCE, new ThreadFactoryBuilder().setDaemon(true).build());
     try {
       List<Future<Database>> looks = new ArrayList<>();
-      databases.forEach(database -> looks.add(threads.submit(() -> marked(database))));
+      EarlierTokens tokens = new EarlierTokens(links, List.of(node), format);
+      databases.forEach(it -> looks.add(threads.submit(() -> tokens.notedIn(marked(it)))));
       List<Database> marked = new ArrayList<>();
       for (Future<Database> look : looks) {
         marked.add(look.get());

@@ -166,7 +166,10 @@ final class InitCommand implements Callable<Integer> {
           .map(
               database -> {
                 Database marked = database.toBuilder().setImporting(true).build();
-                return earlier.get().getDatabasesList().contains(marked) ? marked : database;
+                return earlier.get().getDatabasesList().stream()
+                    .filter(it -> it.toBuilder().clearTokensAbove().build().equals(marked))
+                    .findAny()
+                    .orElse(database);
               })
           .toList();
     }
@@ -178,7 +181,7 @@ final class InitCommand implements Callable<Integer> {
     }
     return readByAll < Formats.READING_STATEMENTS
         ? described
-        : new FirstLook(links, nodes.get(0), empty).marked(described);
+        : new FirstLook(links, nodes.get(0), empty, readByAll).marked(described);
   }
 
   private static Optional<Charter> earliestCharter(List<Identity> identities) {

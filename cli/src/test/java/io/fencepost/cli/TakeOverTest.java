@@ -48,10 +48,13 @@ final class TakeOverTest {
           "CREATE TABLE orders (patient text, drug text)",
           "INSERT INTO orders VALUES ('earlier', 'zinc')");
       run("database", "add", "pharmacy", server.url(), "--options", options("")).assertSucceeded();
+      long oldVersion;
       try (Fencepost old = Fencepost.connect(cluster.processes().endpoints())) {
         old.update("deleted", record -> Change.put("pharmacy", MORPHINE));
         old.update("deleted", record -> Change.delete("pharmacy"));
         old.update("treated", record -> Change.put("pharmacy", MORPHINE).put("records", "1"));
+        old.update("elsewhere", record -> Change.put("records", "1"));
+        oldVersion = old.get("elsewhere").version();
       }
       eventually().until(() -> cluster.completeStatusOf("pharmacy").pending() == 0);
       eventually().until(() -> cluster.completeStatusOf("records").pending() == 0);
@@ -66,6 +69,10 @@ final class TakeOverTest {
 
       run("database", "take-over", "pharmacy", "--yes").assertSucceeded();
       eventually().until(() -> !client.get("new").unknownParts().contains("pharmacy"));
+      client.update("elsewhere", record -> Change.put("pharmacy", MORPHINE));
+      assertThat(client.get("elsewhere").version())
+          .as("Beside a fence that is not taken over")
+          .isGreaterThan(oldVersion);
       assertThat(client.get("treated").unknownParts()).as("Without read").contains("pharmacy");
       CommandRun blind = run("import", "pharmacy");
       assertThat(blind.exitCode()).isOne();
@@ -84,7 +91,7 @@ final class TakeOverTest {
       assertThat(run("database", "verify", "pharmacy").out())
           .containsPattern("treated +different")
           .containsPattern("stray +unknown")
-          .containsPattern("in_step +2 ");
+          .containsPattern("in_step +3 ");
     }
   }
 

@@ -145,6 +145,11 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public CompletableFuture<Long> highestEarlierToken(long below) {
+    return fence.highestEarlierToken(below);
+  }
+
+  @Override
   public CompletableFuture<List<String>> columnsInUse(List<String> columns) {
     return asOwner(() -> fence.columnsInUse(columns));
   }

@@ -68,6 +68,11 @@ public interface Target extends RowSource, AutoCloseable {
     return HighestToken.byPaging(this, below);
   }
 
+  /** The same for a database that is not listed yet, whose fence may be another's or missing. */
+  default CompletableFuture<Long> highestEarlierToken(long below) {
+    return highestToken(below);
+  }
+
   /**
    * The next entities that a department's own {@code keys} statement lists. Its order is not the
    * fence's, so for such a database {@link #page} lists only the entities that have a token.

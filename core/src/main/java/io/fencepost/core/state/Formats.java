@@ -129,7 +129,7 @@ public final class Formats {
   }
 
   public static int neededBy(Database database) {
-    if (database.getJdbc().getEventsCount() > 0) {
+    if (database.getJdbc().getEventsCount() > 0 || database.getTokensAbove() > 0) {
       return EVENTS;
     }
     if (database.getAdoptingColumnsCount() > 0) {

@@ -290,6 +290,9 @@ public final class ShardState {
     }
     reign++;
     nextSequence = 0;
+    begin
+        .getDatabasesList()
+        .forEach(it -> reserve(Math.max(0, it.getTokensAbove() - tokenCeiling)));
     reserve(begin.getSkipTokens());
     firstTokenOfReign = tokenCeiling + 1;
     lineage.beganReign(queues.all(), firstTokenOfReign);

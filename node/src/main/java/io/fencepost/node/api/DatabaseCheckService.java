@@ -3,12 +3,14 @@ package io.fencepost.node.api;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.core.Shard;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckGrpc;
 import io.fencepost.protocol.DatabaseCheckRequest;
 import io.fencepost.protocol.DatabaseCheckResponse;
 import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.Limits;
 import io.fencepost.targets.ConnectionPolicy;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceInUse;
@@ -64,9 +66,24 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
     AdminService.reply(
         observer,
         CompletableFuture.supplyAsync(
-                () -> DatabaseCheckResponse.newBuilder().addAllFindings(findings(request)).build(),
-                ServiceRequestContext.current().blockingTaskExecutor())
+                () -> answer(request), ServiceRequestContext.current().blockingTaskExecutor())
             .whenComplete((response, failure) -> room.release()));
+  }
+
+  private DatabaseCheckResponse answer(DatabaseCheckRequest request) {
+    return request.getOnlyHighestToken()
+        ? highestToken(request.getDatabase())
+        : DatabaseCheckResponse.newBuilder().addAllFindings(findings(request)).build();
+  }
+
+  private DatabaseCheckResponse highestToken(Database database) {
+    try (Target target = policy.connect(DatabaseSpec.checked(database), () -> Usage.NEW)) {
+      long below = Limits.ROW_TOKEN_LIMIT + Shard.FORGOTTEN_TOKENS;
+      long highest = await(target.highestEarlierToken(below));
+      return DatabaseCheckResponse.newBuilder().setHighestToken(highest).build();
+    } catch (IllegalArgumentException | CompletionException untold) {
+      return DatabaseCheckResponse.getDefaultInstance();
+    }
   }
 
   private List<Finding> findings(DatabaseCheckRequest request) {

@@ -103,7 +103,11 @@ public final class DatabaseChanges {
 
   private static boolean isAsWished(Database listed, Database wish) {
     return listed.equals(
-        wish.toBuilder().setId(listed.getId()).setChangedIn(listed.getChangedIn()).build());
+        wish.toBuilder()
+            .setId(listed.getId())
+            .setChangedIn(listed.getChangedIn())
+            .setTokensAbove(listed.getTokensAbove())
+            .build());
   }
 
   private static int indexOf(Charter charter, Database database) {

@@ -193,6 +193,17 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   @Override
+  public CompletableFuture<Long> highestEarlierToken(long below) {
+    return calls
+        .submit(
+            connection -> {
+              reading.begin(connection);
+              return tables.hasFence(connection);
+            })
+        .thenCompose(has -> has ? highestToken(below) : CompletableFuture.completedFuture(0L));
+  }
+
+  @Override
   public CompletableFuture<List<String>> ownKeys(String after, int most) {
     return calls.submit(
         connection -> {
