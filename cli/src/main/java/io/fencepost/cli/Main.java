@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       DatabaseCommand.class,
       ImportCommand.class,
+      BackupCommand.class,
       NodesCommand.class,
       ShardsCommand.class,
       StoreCommand.class,

@@ -7,6 +7,7 @@ import io.fencepost.node.placement.Upgrade;
 import io.fencepost.node.routing.Addressee;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.AdminGrpc;
+import io.fencepost.protocol.BackupGrpc;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ComparisonGrpc;
 import io.fencepost.protocol.ControlRequest;
@@ -15,6 +16,7 @@ import io.fencepost.protocol.DatabaseCheckGrpc;
 import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.ImportGrpc;
+import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ParkingGrpc;
 import io.fencepost.protocol.PlacementGrpc;
@@ -50,6 +52,9 @@ final class NodeLinks implements AutoCloseable {
   private static final long CHECK_TIMEOUT_SECONDS = 30;
 
   private static final long IMPORT_TIMEOUT_SECONDS = 20;
+
+  /** The node syncs files first. */
+  private static final long BACKUP_TIMEOUT_SECONDS = 15;
 
   /** The node waits for a database, which may be slow. */
   private static final long COMPARISON_TIMEOUT_SECONDS = 15;
@@ -110,6 +115,13 @@ final class NodeLinks implements AutoCloseable {
   ImportGrpc.ImportBlockingStub rows(String address) {
     return ImportGrpc.newBlockingStub(channel(address))
         .withDeadlineAfter(COMPARISON_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Good for one call. */
+  BackupGrpc.BackupBlockingStub backup(String address) {
+    return BackupGrpc.newBlockingStub(channel(address))
+        .withMaxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+        .withDeadlineAfter(BACKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   private synchronized Channel channel(String address) {

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A status, laid out for a person. */
 final class StatusText {
@@ -22,6 +23,7 @@ final class StatusText {
     sections.add(shards(status));
     sections.add(placement(status.placement()));
     sections.add(databases(status));
+    sections.add(backup(status.backupAgeMs()));
     sections.add(busiest(status));
     sections.add(findings(status));
     sections.removeIf(String::isEmpty);
@@ -203,6 +205,10 @@ final class StatusText {
             + (step.waitingFor().isEmpty() ? "" : " (waiting: " + step.waitingFor() + ")"));
   }
 
+  private static String backup(@Nullable Long ageMillis) {
+    return "Last backup: " + (ageMillis == null ? "none" : duration(ageMillis) + " old") + ".\n";
+  }
+
   private static String busiest(ClusterStatus status) {
     TextTable table = new TextTable("BUSIEST ENTITY", "WAITING>", "HOLDER", "TOKEN");
     for (ClusterStatus.BusyEntity busy : status.busiest()) {
@@ -226,7 +232,7 @@ final class StatusText {
     return (int) (fraction * 100) + "%";
   }
 
-  private static String bytes(long bytes) {
+  static String bytes(long bytes) {
     if (bytes < 1024) {
       return bytes + " B";
     }

@@ -255,6 +255,14 @@ public final class Shard {
     }
   }
 
+  /**
+   * Runs that once the state is known to hold all that was acknowledged before this call, unless
+   * the reign ends first. Returns why it will not, if that is known already.
+   */
+  public Optional<Failure> confirm(Runnable confirmed) {
+    return reign == null ? Optional.of(Failures.NOT_LEADER) : reign.confirm(confirmed);
+  }
+
   /** Logs an operator's wish, and calls back with why it failed, if it did. */
   public void control(QueueControl control, Consumer<Optional<Failure>> done) {
     if (reign == null) {

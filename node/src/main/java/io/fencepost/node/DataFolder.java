@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DataFolder implements AutoCloseable {
   private static final Pattern OWN_ENTRIES =
-      Pattern.compile("lock|probe|stamp.*|shards|set-aside-\\d+");
+      Pattern.compile("backup|lock|probe|stamp.*|shards|set-aside-\\d+");
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final String STAMP = "stamp";
   private static final String COPY = "stamp.copy";

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.api.ApiServer;
 import io.fencepost.node.api.Host;
+import io.fencepost.node.backup.Backups;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Room;
@@ -54,6 +55,7 @@ public final class Node implements Host, AutoCloseable {
   private final Supplier<NodeConfig> nextConfig;
   private final DataFolder folder;
   private final Health health;
+  private final Backups backups;
   private final Engines engines;
   private final Reopener reopener;
   private final Peers peers;
@@ -81,6 +83,7 @@ public final class Node implements Host, AutoCloseable {
     this.config = config;
     this.nextConfig = nextConfig;
     this.folder = folder;
+    this.backups = Backups.in(config.data(), config.member().getName());
     this.health =
         new Health(
             config.member().getName(),
@@ -407,12 +410,18 @@ public final class Node implements Host, AutoCloseable {
     router()
         .ifPresent(it -> report.setBeginsHistories(it.shards().replication().beginsHistories()));
     placement().flatMap(Placement::report).ifPresent(report::setPlacement);
+    backups.last().ageMillis().ifPresent(report::setBackupAgeMs);
     return replicas.thenApplyAsync(all -> report.addAllReplicas(all).build(), Reporting.THREAD);
   }
 
   @Override
   public Optional<Loops> loops() {
     return engines.loops();
+  }
+
+  @Override
+  public Optional<Backups> backups() {
+    return Optional.of(backups).filter(it -> folder.usesOneLog());
   }
 
   @Override
@@ -444,6 +453,7 @@ public final class Node implements Host, AutoCloseable {
     router().ifPresent(Router::close);
     peers.close();
     engines.close();
+    backups.close();
     health.close();
     folder.close();
     ended.complete(null);

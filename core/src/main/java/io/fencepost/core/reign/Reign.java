@@ -1,5 +1,7 @@
 package io.fencepost.core.reign;
 
+import static java.nio.file.StandardOpenOption.READ;
+
 import com.google.common.math.LongMath;
 import io.fencepost.core.base.Beat;
 import io.fencepost.core.base.Failures;
@@ -148,6 +150,14 @@ public final class Reign {
   /** Why it must be given no request, if it must not. */
   public Optional<Failure> refusal() {
     return markers.flatMap(Markers::refusal);
+  }
+
+  /** Returns the {@link #refusal}, if there is one. */
+  public Optional<Failure> confirm(Runnable confirmed) {
+    if (refusal().isEmpty()) {
+      context.ports().log().confirm(term, confirmed);
+    }
+    return refusal();
   }
 
   public void handle(Call call) {

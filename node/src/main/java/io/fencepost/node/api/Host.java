@@ -1,5 +1,6 @@
 package io.fencepost.node.api;
 
+import io.fencepost.node.backup.Backups;
 import io.fencepost.node.loop.Loops;
 import io.fencepost.node.placement.Placement;
 import io.fencepost.node.routing.Router;
@@ -42,6 +43,11 @@ public interface Host {
 
   /** Blocks for a few seconds at most. */
   FenceOwner ownerOf(Database database);
+
+  /** Empty unless it runs our own engine. */
+  default Optional<Backups> backups() {
+    return Optional.empty();
+  }
 
   /** Those on which its shards run, if they share any. */
   default Optional<Loops> loops() {

@@ -66,6 +66,9 @@ final class Metrics {
       RecordCapacity records = RecordCapacity.of(report);
       node.gauge("records.bytes", records.liveBytes());
       node.gauge("records.capacity.bytes", records.capacityBytes());
+      if (report.hasBackupAgeMs()) {
+        node.gauge("backup.age.seconds", report.getBackupAgeMs() / 1000.0);
+      }
       node.gauge("sick", report.getSickness().isEmpty() ? 0 : 1);
       for (Database database : host.identity().getCharter().getDatabasesList()) {
         boolean missing =

@@ -246,6 +246,10 @@ final class Replica implements LogListener {
     return shard.mayDeliverTo(database);
   }
 
+  void copyInto(Path folder) {
+    new BackupCopy(shard, store, folder).make(lane);
+  }
+
   OperatorCalls operatorCalls() {
     return new OperatorCalls(shard, lane, node);
   }

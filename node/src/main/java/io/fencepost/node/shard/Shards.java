@@ -252,6 +252,18 @@ public final class Shards implements AutoCloseable {
         .orElse(CompletableFuture.completedFuture(Optional.of(Failures.NOT_LEADER)));
   }
 
+  /**
+   * Fills an empty folder with a snapshot that has all that the shard has acknowledged. It waits.
+   *
+   * @throws IllegalStateException if a later try, or another node, may do better
+   */
+  public void copy(int shard, Path folder) {
+    holdings
+        .withId(shard)
+        .orElseThrow(() -> new IllegalStateException(Failures.NOT_LEADER.getDetail()))
+        .copyInto(folder);
+  }
+
   /** Exactly one callback follows. */
   public void adoptRows(
       AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param unanswered the nodes that did not answer
  * @param alarms what needs an operator now
  * @param warnings what will, if it goes on
+ * @param backupAgeMs since the last whole backup began. Absent if no node knows of one
  */
 public record ClusterStatus(
     String clusterId,
@@ -29,7 +30,8 @@ public record ClusterStatus(
     Placement placement,
     List<Database> databases,
     List<BusyEntity> busiest,
-    Traffic traffic) {
+    Traffic traffic,
+    @Nullable Long backupAgeMs) {
 
   private static final JsonMapper JSON =
       JsonMapper.builder()

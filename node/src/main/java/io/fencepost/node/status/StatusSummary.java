@@ -77,7 +77,12 @@ final class StatusSummary {
         group,
         databases,
         summary.busiest(),
-        TrafficSum.of(answers).status());
+        TrafficSum.of(answers).status(),
+        answers.stream()
+            .filter(NodeReport::hasBackupAgeMs)
+            .map(NodeReport::getBackupAgeMs)
+            .min(Long::compare)
+            .orElse(null));
   }
 
   static String word(Enum<?> value) {

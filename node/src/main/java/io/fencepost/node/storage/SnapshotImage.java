@@ -12,9 +12,18 @@ import java.nio.file.StandardOpenOption;
 
 /** The image in a snapshot's folder, whose range decides which of the records a store loads. */
 public final class SnapshotImage {
-  static final String FILE = "shard-image";
+  public static final String FILE = "shard-image";
 
   private SnapshotImage() {}
+
+  public static ShardImage in(Path snapshot) throws IOException {
+    return read(snapshot.resolve(FILE));
+  }
+
+  public static ShardImage read(Path file) throws IOException {
+    return Messages.parseStored(
+        ShardImage.parser(), CodedInputStream.newInstance(Files.readAllBytes(file)));
+  }
 
   public static byte[] bytesIn(Path snapshot) throws IOException {
     return Files.readAllBytes(snapshot.resolve(FILE));
@@ -29,8 +38,7 @@ public final class SnapshotImage {
         Files.createLink(folder.resolve(file.getFileName()), file);
       }
     }
-    ShardImage image =
-        Messages.parseStored(ShardImage.parser(), CodedInputStream.newInstance(bytesIn(snapshot)));
+    ShardImage image = in(snapshot);
     if (!image.getRange().equals(range)) {
       image = image.toBuilder().setRange(range).setInherited(true).build();
     }

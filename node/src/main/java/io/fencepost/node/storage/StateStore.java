@@ -2,6 +2,8 @@ package io.fencepost.node.storage;
 
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.port.Storage;
+import io.fencepost.core.port.Storage.Table;
+import io.fencepost.core.port.Storage.Visitor;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.storage.records.RecordFiles;
 import io.fencepost.protocol.HashRange;
@@ -116,9 +118,18 @@ public final class StateStore implements Storage, AutoCloseable {
    * was overtaken, and is to be tried again later.
    */
   public Runnable beginSnapshot(Supplier<ShardImage> image, Path snapshot) {
+    return begin(image, snapshot, records.snapshot(snapshot));
+  }
+
+  /** The same for a backup. The last snapshot stays, and so do the files that only it holds. */
+  public Runnable beginCopy(Supplier<ShardImage> image, Path snapshot) {
+    return begin(image, snapshot, records.copy(snapshot));
+  }
+
+  private Runnable begin(
+      Supplier<ShardImage> image, Path snapshot, CompletableFuture<List<String>> recordFiles) {
     rocks.markLogIndex(logIndex);
     unmarkedAfterIndex = logIndex;
-    CompletableFuture<List<String>> recordFiles = records.snapshot(snapshot);
     Rocks source = rocks;
     long index = logIndex;
     source.flushes.suspend();

@@ -9,8 +9,8 @@ import java.nio.channels.FileChannel;
 import java.util.regex.Pattern;
 
 /** What both ends of a copy agree on. */
-final class Parts {
-  static final int BYTES = 512 << 10;
+public final class Parts {
+  public static final int BYTES = 512 << 10;
 
   /** For all that a node sends, and again for all it takes, so that the logs hardly notice. */
   private static final int NODE_BYTES_PER_SECOND = 250 << 20;
@@ -23,11 +23,11 @@ final class Parts {
   private Parts() {}
 
   /** Whether it can only name a file in the folder itself. */
-  static boolean isPlain(String name) {
+  public static boolean isPlain(String name) {
     return PLAIN_NAME.matcher(name).matches();
   }
 
-  static RateLimiter newPace() {
+  public static RateLimiter newPace() {
     return RateLimiter.create(NODE_BYTES_PER_SECOND);
   }
 
@@ -36,7 +36,7 @@ final class Parts {
   }
 
   /** It is shorter if the file is. */
-  static ByteBuffer read(FileChannel file, long offset, int bytes) throws IOException {
+  public static ByteBuffer read(FileChannel file, long offset, int bytes) throws IOException {
     ByteBuffer part = ByteBuffer.allocate(bytes);
     for (int read = 0; read >= 0 && part.hasRemaining(); ) {
       read = file.read(part, offset + part.position());

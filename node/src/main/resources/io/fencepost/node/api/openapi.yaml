@@ -406,7 +406,7 @@ components:
         outcome: { enum: [refused, unknown], description: "`refused` means that this request wrote nothing, and never will." }
     ClusterStatus:
       type: object
-      required: [cluster_id, format, complete, unanswered, alarms, warnings, nodes, shards, placement, databases, busiest, traffic]
+      required: [cluster_id, format, complete, unanswered, alarms, warnings, nodes, shards, placement, databases, busiest, traffic, backup_age_ms]
       properties:
         cluster_id: { type: string }
         format: { type: integer, description: The stored format that the cluster has reached. }
@@ -420,6 +420,7 @@ components:
         databases: { type: array, items: { $ref: "#/components/schemas/Database" } }
         busiest: { type: array, items: { $ref: "#/components/schemas/BusyEntity" } }
         traffic: { $ref: "#/components/schemas/Traffic" }
+        backup_age_ms: { type: [integer, "null"], description: Since the last whole backup began. Null if no node knows of one. }
     Node:
       type: object
       required: [name, state, standing, zone, address, format, heap_used_bytes, disk_free_bytes, updates_per_second, replicas]

@@ -209,6 +209,11 @@ public final class RecordFiles implements AutoCloseable {
    */
   public CompletableFuture<List<String>> snapshot(Path folder) {
     room.snapshotTaken();
+    return copy(folder);
+  }
+
+  /** The same, for a snapshot that does not take the place of the last. */
+  public CompletableFuture<List<String>> copy(Path folder) {
     return afterAllChanges(
         () -> {
           // A segment is retired only after it has left this list, so its file outlasts the links.

@@ -1,0 +1,266 @@
+package io.fencepost.node.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.fencepost.node.base.DurableFiles;
+import io.fencepost.node.charter.Charters;
+import io.fencepost.node.charter.Histories;
+import io.fencepost.node.storage.StateStore;
+import io.fencepost.node.transport.Parts;
+import io.fencepost.protocol.BackupFile;
+import io.fencepost.protocol.BackupManifest;
+import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.ShardCopy;
+import io.fencepost.targets.rocks.DurableFolders;
+import io.fencepost.targets.rocks.PrivateFolders;
+import io.fencepost.targets.rocks.RocksLibrary;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one backup after another into a folder. Whenever it stops, the last that it finished is
+ * whole. Several threads may add shards at once.
+ */
+public final class BackupWriter implements AutoCloseable {
+  private static final Pattern OWN_ENTRIES =
+      Pattern.compile("lock|files|incoming|lost\\+found|" + BackupFolder.MANIFESTS);
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
+  /** Gives a file's next bytes. */
+  public interface Source {
+    ByteString read(String name, long offset);
+  }
+
+  private final BackupFolder folder;
+  private final FileChannel lock;
+
+  /** The files that need no copy, by how their nodes list them. */
+  private final Map<BackupFile, BackupFile> held = new ConcurrentHashMap<>();
+
+  /** When each file was last written, as of this process's check of it. */
+  private final Map<Path, FileTime> checked = new ConcurrentHashMap<>();
+
+  /** Those of the backup that is under way. */
+  private final Set<BackupFile> added = ConcurrentHashMap.newKeySet();
+
+  private final LongAdder copiedBytes = new LongAdder();
+
+  private BackupWriter(BackupFolder folder, FileChannel lock) {
+    this.folder = folder;
+    this.lock = lock;
+  }
+
+  /**
+   * @throws IllegalStateException if the folder holds other things, or has a writer already
+   */
+  public static BackupWriter open(Path root) throws IOException {
+    RocksLibrary.load();
+    BackupFolder folder = new BackupFolder(root);
+    DurableFolders.create(PrivateFolders.create(root));
+    checkState(
+        MoreFiles.listFiles(root).stream().allMatch(it -> isNamed(it, OWN_ENTRIES))
+            && (Files.exists(folder.lock()) || Files.notExists(folder.incoming())),
+        "%s holds other files. Give the backup a folder of its own.",
+        root);
+    PrivateFolders.close(root, OWN_ENTRIES.asMatchPredicate());
+    FileChannel lock = FileChannel.open(folder.lock(), Set.of(CREATE, WRITE), OWNER_ONLY);
+    if (tryLock(lock, BackupFolder.WRITING) == null) {
+      lock.close();
+      throw new IllegalStateException("Another command is writing a backup to %s.".formatted(root));
+    }
+    return new BackupWriter(folder, lock);
+  }
+
+  /**
+   * Begins a backup of that cluster. What the last try has copied is used again.
+   *
+   * @throws IllegalArgumentException if it would replace the backup of another cluster
+   */
+  public void begin(Charter charter) throws IOException {
+    checkArgument(
+        last().stream().allMatch(it -> Charters.isSameFounding(it.getCharter(), charter)),
+        "%s holds the backup of another cluster, and was left as it is. A restored cluster counts as another. Give this one a new folder.",
+        folder.root());
+    PrivateFolders.create(folder.files());
+    DurableFiles.deleteTree(folder.incoming());
+    PrivateFolders.create(folder.incoming());
+    dropUnneededFiles();
+    added.clear();
+    copiedBytes.reset();
+  }
+
+  /**
+   * Copies those of a snapshot's files that the folder lacks, and returns it with their digests.
+   *
+   * @throws DamagedDataException if they are not what the node once wrote
+   */
+  public ShardCopy add(ShardCopy lent, Source source) throws IOException {
+    ShardCopy.Builder copy = lent.toBuilder().clearFiles();
+    List<BackupFile> fetched = new ArrayList<>();
+    Path snapshot = Files.createTempDirectory(folder.incoming(), "shard-");
+    try {
+      for (BackupFile file : lent.getFilesList()) {
+        BackupFile known = held.get(file);
+        if (known != null && isSound(known)) {
+          copy.addFiles(known);
+        } else {
+          fetch(file, source, snapshot);
+          fetched.add(file);
+        }
+      }
+      StateStore.scrubSnapshot(snapshot);
+      for (BackupFile file : fetched) {
+        copy.addFiles(keep(file, snapshot.resolve(file.getName())));
+      }
+    } finally {
+      DurableFiles.deleteTree(snapshot);
+    }
+    added.addAll(copy.getFilesList());
+    return copy.build();
+  }
+
+  /** Returns once the backup is whole and durable. */
+  public BackupManifest finish(long beganMillis, Charter charter, List<ShardCopy> shards)
+      throws IOException {
+    BackupManifest manifest =
+        BackupManifest.newBuilder()
+            .setFormat(BackupFolder.FORMAT)
+            .setBeganMs(beganMillis)
+            .setCharter(charter)
+            .addAllShards(shards)
+            .build();
+    Optional<BackupManifest> last = last();
+    DurableFiles.sync(folder.files());
+    // An override may have given up updates that only the last backup still has.
+    if (last.isPresent()
+        && !last.get().getCharter().getOverridesList().equals(charter.getOverridesList())) {
+      String name = "manifest.before-override-" + Histories.lastOverride(charter);
+      write(last.get(), folder.root().resolve(name));
+    }
+    write(manifest, folder.manifest());
+    added.clear();
+    dropUnneededFiles();
+    DurableFiles.deleteTree(folder.incoming());
+    return manifest;
+  }
+
+  /** Since the backup began. */
+  public long copiedBytes() {
+    return copiedBytes.sum();
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private Optional<BackupManifest> last() throws IOException {
+    return Files.exists(folder.manifest())
+        ? Optional.of(BackupFolder.read(folder.manifest()))
+        : Optional.empty();
+  }
+
+  private boolean isSound(BackupFile file) throws IOException {
+    Path path = folder.pathOf(file);
+    if (Files.notExists(path)) {
+      return false;
+    }
+    FileTime written = Files.getLastModifiedTime(path);
+    if (!written.equals(checked.get(path)) && folder.flawOf(file).isPresent()) {
+      return false;
+    }
+    checked.put(path, written);
+    return true;
+  }
+
+  private void fetch(BackupFile file, Source source, Path snapshot) throws IOException {
+    checkState(Parts.isPlain(file.getName()), "It lists what is no part of a snapshot.");
+    Path path = Files.createFile(snapshot.resolve(file.getName()), OWNER_ONLY);
+    try (OutputStream out = Files.newOutputStream(path)) {
+      for (long offset = 0; offset < file.getBytes(); ) {
+        ByteString part = source.read(file.getName(), offset);
+        offset += part.size();
+        checkState(
+            !part.isEmpty() && offset <= file.getBytes(),
+            "A file is not as long as it was listed.");
+        part.writeTo(out);
+        copiedBytes.add(part.size());
+      }
+    }
+  }
+
+  private BackupFile keep(BackupFile listed, Path copy) throws IOException {
+    BackupFile file = listed.toBuilder().setSha256(BackupFolder.sha256Of(copy)).build();
+    if (!isSound(file)) {
+      DurableFiles.sync(copy);
+      Path path = Files.move(copy, folder.pathOf(file), ATOMIC_MOVE);
+      checked.put(path, Files.getLastModifiedTime(path));
+    }
+    held.put(listed, file);
+    return file;
+  }
+
+  private void write(BackupManifest manifest, Path file) throws IOException {
+    Path draft = Files.createFile(folder.incoming().resolve("manifest"), OWNER_ONLY);
+    DurableFiles.sync(Files.write(draft, BackupFolder.encode(manifest)));
+    DurableFiles.rename(draft, file);
+  }
+
+  /** A reader may have an earlier manifest, so they wait for a backup after it has ended. */
+  private void dropUnneededFiles() throws IOException {
+    List<BackupFile> needed = new ArrayList<>(added);
+    for (Path entry : MoreFiles.listFiles(folder.root())) {
+      if (isNamed(entry, BackupFolder.MANIFESTS)) {
+        BackupFolder.filesOf(BackupFolder.read(entry)).forEach(needed::add);
+      }
+    }
+    held.clear();
+    needed.forEach(file -> held.put(file.toBuilder().clearSha256().build(), file));
+    Set<Path> kept = needed.stream().map(folder::pathOf).collect(Collectors.toSet());
+    checked.keySet().retainAll(kept);
+    try (FileLock alone = tryLock(lock, BackupFolder.READING)) {
+      for (Path file : MoreFiles.listFiles(folder.files())) {
+        if (alone != null && isNamed(file, BackupFolder.SHA_256) && !kept.contains(file)) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private static boolean isNamed(Path entry, Pattern names) {
+    return names.matcher(entry.getFileName().toString()).matches();
+  }
+
+  private static @Nullable FileLock tryLock(FileChannel lock, int place) throws IOException {
+    try {
+      return lock.tryLock(place, 1, /* shared= */ false);
+    } catch (OverlappingFileLockException heldByThisProcess) {
+      return null;
+    }
+  }
+}
