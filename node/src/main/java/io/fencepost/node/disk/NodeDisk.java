@@ -10,6 +10,7 @@ import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.disk.LogOpening.Opened;
+import io.fencepost.node.fitness.WriteTimes;
 import io.fencepost.node.health.Activity;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
@@ -65,6 +66,7 @@ public final class NodeDisk implements AutoCloseable {
   private final LogNotes logNotes;
   private final LogUpkeep files;
   private final Activity writing = new Activity();
+  private final WriteTimes times;
   private final Watchdog.Watch watch;
   private final Thread writer = new Thread(this::write, "log-writer");
   private final ExecutorService readers = Executors.newFixedThreadPool(2, daemons("log-read-%d"));
@@ -83,6 +85,7 @@ public final class NodeDisk implements AutoCloseable {
     syncedTicket = opened.syncedTicket();
     logNotes = opening.notes();
     latch = health.latch();
+    times = health.condition().writes();
     files = new LogUpkeep(log, opening.settings().segmentBytes(), health::room, this::hasStopped);
     watch = health.watchdog().watch("a write to the log", writing);
   }
@@ -240,6 +243,7 @@ public final class NodeDisk implements AutoCloseable {
       while (!hasStopped()) {
         long startNanos = System.nanoTime();
         writing.begin();
+        times.begin(startNanos);
         long ticket = log.flush();
         writing.end();
         if (ticket > syncedTicket) {
@@ -247,12 +251,15 @@ public final class NodeDisk implements AutoCloseable {
           logNotes.synced(ticket);
           syncedTicket = ticket;
           onSynced.accept(ticket);
+          times.end(System.nanoTime());
         } else {
+          times.cancel();
           LockSupport.park(this);
         }
       }
     } catch (IOException | RuntimeException | Error e) {
       writing.end();
+      times.cancel();
       fail(e);
     }
   }

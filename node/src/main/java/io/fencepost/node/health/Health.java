@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.node.base.Fatal;
+import io.fencepost.node.fitness.Condition;
+import io.fencepost.node.fitness.Finding;
 import io.fencepost.node.health.Watchdog.Stall;
 import io.fencepost.protocol.NodeHealth;
 import java.nio.file.Path;
@@ -52,6 +54,7 @@ public final class Health implements AutoCloseable {
   private final Supplier<Room> disk;
   private final DiskProbe probe;
   private final Watchdog watchdog = new Watchdog();
+  private final Condition condition = new Condition();
   private final Activity measuring = new Activity();
   private final Map<Participation, Participation.Replica> replicas = new ConcurrentHashMap<>();
   private final List<ScheduledExecutorService> threads = new CopyOnWriteArrayList<>();
@@ -68,6 +71,7 @@ public final class Health implements AutoCloseable {
   private volatile Runnable onStuck = () -> {};
   private long judgedNanos = System.nanoTime();
   private @Nullable Sickness told;
+  private Finding toldFinding = Finding.NONE;
 
   /** Since when {@link #own} has told of a long stall, if it does. */
   private @Nullable Long stallToldNanos;
@@ -99,6 +103,11 @@ public final class Health implements AutoCloseable {
 
   public Watchdog watchdog() {
     return watchdog;
+  }
+
+  /** A node that is not sick may still be unfit to lead. */
+  public Condition condition() {
+    return condition;
   }
 
   /** Of the replicas that are open, or opening, now. */
@@ -292,6 +301,18 @@ public final class Health implements AutoCloseable {
       LOG.info("This node takes part again");
     }
     told = now;
+    tell(condition.finding());
+  }
+
+  private void tell(Finding now) {
+    if (now.handicap() == toldFinding.handicap()) {
+      return;
+    } else if (now.equals(Finding.NONE)) {
+      LOG.info("This node is fit to lead again");
+    } else {
+      LOG.warn("This node leaves the lead to the others: {}", now.why());
+    }
+    toldFinding = now;
   }
 
   private void every(long millis, String name, Runnable work) {

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.fitness.Gauges;
 import io.fencepost.node.health.Activity;
 import io.fencepost.node.health.Watchdog;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * reads its sockets and its mail, and then does the {@link Duty duties} that were woken, {@link
  * Stage} by stage. With nothing to do, it sleeps.
  */
-public final class Loop implements Executor {
+public final class Loop implements Executor, Gauges.Worker {
   /** Sockets are read as part of the sleep, so only its limit shows that a reader is stuck. */
   private static final long LONGEST_SLEEP_NANOS = 100_000_000;
 
@@ -44,6 +47,7 @@ public final class Loop implements Executor {
   private static final long LEAST_FOLLOWERS_NANOS = 200_000;
 
   private static final Stage[] STAGES = Stage.values();
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   final Timers timers = new Timers();
   final Activity activity = new Activity();
@@ -66,6 +70,9 @@ public final class Loop implements Executor {
 
   /** When the present sleep ends at the latest, or else when the present turn began. */
   private volatile long awakeNanos = System.nanoTime();
+
+  /** The same for the first turn since one left nothing to do. */
+  private volatile long busyNanos = awakeNanos;
 
   private static final class LoopThread extends FastThreadLocalThread {
     final Loop loop;
@@ -130,8 +137,21 @@ public final class Loop implements Executor {
   }
 
   /** For how long its present turn has lasted, and 0 while it sleeps. Any thread may ask. */
+  @Override
   public long lateNanos() {
     return Math.max(0, System.nanoTime() - awakeNanos);
+  }
+
+  @Override
+  public long behindNanos() {
+    return Math.max(0, System.nanoTime() - busyNanos);
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Its successor needs Java 19.
+  public long usedNanos() {
+    long nanos = THREADS.isThreadCpuTimeSupported() ? THREADS.getThreadCpuTime(thread.getId()) : -1;
+    return nanos < 0 ? System.nanoTime() : nanos;
   }
 
   /** Whether the watchdog has seen it stand still for so long that nobody should wait for it. */
@@ -207,6 +227,7 @@ public final class Loop implements Executor {
     activity.begin();
     if (sleepNanos > 0) {
       awakeNanos = nowNanos + sleepNanos;
+      busyNanos = nowNanos + sleepNanos;
       netty.run(sleepNanos, NETTY_TASKS_NANOS);
     } else {
       netty.runNow(NETTY_TASKS_NANOS);
@@ -217,6 +238,9 @@ public final class Loop implements Executor {
   private void turn() {
     long beganNanos = System.nanoTime();
     awakeNanos = beganNanos;
+    if (busyNanos - beganNanos > 0) {
+      busyNanos = beganNanos;
+    }
     Runnable task;
     for (int ran = 0; ran < MOST_MAIL_A_TURN && (task = mail.poll()) != null; ran++) {
       activity.begin();

@@ -75,6 +75,10 @@ public final class Loops implements AutoCloseable {
     return loops.size();
   }
 
+  public List<Loop> all() {
+    return loops;
+  }
+
   public Loop at(int index) {
     return loops.get(index);
   }

@@ -1,0 +1,89 @@
+package io.fencepost.node.fitness;
+
+import io.fencepost.protocol.Figures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Puts this node's figures beside its peers'. What is slow at most nodes lengthens the time-outs,
+ * and what is slow here alone costs this node the lead. So no sick node is waited for any longer.
+ */
+public final class Checkup {
+  /** Longer than a peer's silence, since a node whose links are bad hears only now and then. */
+  private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A pause of all is no reason to wait that long again. Failures lengthen time-outs further. */
+  private static final long LONGEST_ROUND_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+  private static final class News {
+    final Tempo tempo = new Tempo();
+    Figures figures = Figures.getDefaultInstance();
+    long heardNanos;
+  }
+
+  private final Condition condition;
+  private final Gauges gauges;
+  private final Judge judge;
+  private final Tempo tempo = new Tempo();
+  private final Map<String, News> peers = new HashMap<>();
+
+  private Finding measured = Finding.NONE;
+  private long hiccupMicros;
+
+  /**
+   * @param tolerance is added to the least delays that make a node unfit
+   */
+  public Checkup(Condition condition, Gauges gauges, Duration tolerance) {
+    this.condition = condition;
+    this.gauges = gauges;
+    judge = new Judge(tolerance);
+  }
+
+  public void hear(String peer, Figures figures, long nowNanos) {
+    News news = peers.computeIfAbsent(peer, unknown -> new News());
+    news.figures = figures;
+    news.heardNanos = nowNanos;
+    news.tempo.add(figures);
+  }
+
+  /**
+   * Call it at each beat. Returns new figures for the peers, when there are any.
+   *
+   * @param linksNanos the round trip to the nearer half of the peers
+   */
+  public Optional<Figures> beat(
+      long linksNanos, Predicate<String> isAlive, boolean demoted, long nowNanos) {
+    peers.values().removeIf(news -> nowNanos - news.heardNanos > FRESH_NANOS);
+    Optional<Figures> taken = Optional.empty();
+    if (gauges.sample(linksNanos, nowNanos) >= Judge.SPAN.toNanos()) {
+      Figures own = condition.withDatabases(gauges.take());
+      tempo.add(own);
+      measured = judge.look(own, peers.values().stream().map(it -> it.figures).toList(), nowNanos);
+      taken = Optional.of(own);
+    }
+    List<Tempo> alive = new ArrayList<>(List.of(tempo));
+    peers.forEach(
+        (name, news) -> {
+          if (isAlive.test(name)) {
+            alive.add(news.tempo);
+          }
+        });
+    hiccupMicros = Tempo.median(alive, Tempo::hiccupMicros);
+    long roundMicros = Math.min(LONGEST_ROUND_MICROS, Tempo.median(alive, Tempo::roundMicros));
+    condition.publish(
+        demoted && measured.equals(Finding.NONE) ? Finding.DEMOTED : measured,
+        TimeUnit.MICROSECONDS.toNanos(roundMicros));
+    return taken;
+  }
+
+  /** For so long, half of the nodes or more have lately stood still. */
+  public long hiccupMillis() {
+    return hiccupMicros / 1_000;
+  }
+}

@@ -1,0 +1,40 @@
+package io.fencepost.node.fitness;
+
+import io.fencepost.protocol.Figures;
+import java.util.function.Consumer;
+
+/** Where the rest of a node meets its {@link Checkup}. Any thread may call it. */
+public final class Condition {
+  private final WriteTimes writes = new WriteTimes();
+  private volatile Consumer<Figures.Builder> databases = figures -> {};
+  private volatile Finding finding = Finding.NONE;
+  private volatile long roundNanos;
+
+  public WriteTimes writes() {
+    return writes;
+  }
+
+  /** The source adds the databases that are missed and those that answer. It must not block. */
+  public void hearOfDatabasesFrom(Consumer<Figures.Builder> source) {
+    databases = source;
+  }
+
+  public Finding finding() {
+    return finding;
+  }
+
+  /** How long a majority now takes to be sent something, sync it and answer. */
+  public long roundNanos() {
+    return roundNanos;
+  }
+
+  Figures withDatabases(Figures.Builder figures) {
+    databases.accept(figures);
+    return figures.build();
+  }
+
+  void publish(Finding latest, long latestRoundNanos) {
+    finding = latest;
+    roundNanos = latestRoundNanos;
+  }
+}

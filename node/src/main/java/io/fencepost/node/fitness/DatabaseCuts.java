@@ -1,0 +1,30 @@
+package io.fencepost.node.fitness;
+
+import io.fencepost.node.fitness.Finding.Handicap;
+import io.fencepost.protocol.Figures;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tells a database that this node cannot reach from one that is down for all: a peer has had an
+ * answer since this node began to ask in vain.
+ */
+record DatabaseCuts(long leastMillis) {
+  /** A peer's figures may be this old, so that its answer seems later than it was. */
+  private static final long NEWS_MILLIS = 500;
+
+  Finding of(Figures own, List<Figures> peers) {
+    return own.getMissedMsMap().entrySet().stream()
+        .filter(missed -> missed.getValue() >= leastMillis)
+        .filter(missed -> peers.stream().anyMatch(peer -> hadAnswer(peer, missed)))
+        .map(Map.Entry::getKey)
+        .min(String::compareTo)
+        .map(name -> new Finding(Handicap.DATABASE, "it cannot reach database " + name))
+        .orElse(Finding.NONE);
+  }
+
+  private static boolean hadAnswer(Figures peer, Map.Entry<String, Integer> missed) {
+    int agoMillis = peer.getAnsweredMsOrDefault(missed.getKey(), Integer.MAX_VALUE);
+    return agoMillis < missed.getValue() - NEWS_MILLIS;
+  }
+}

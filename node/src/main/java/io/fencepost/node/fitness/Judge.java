@@ -1,0 +1,93 @@
+package io.fencepost.node.fitness;
+
+import io.fencepost.protocol.Figures;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Decides whether this node should leave the lead to its peers, from its figures and theirs
+ * (journal/fitness.md). Each node judges only itself. It is handed the time.
+ *
+ * <p>A node that leads nothing may look well for that very reason. So it is on probation before it
+ * leads again, and for longer after each relapse.
+ */
+final class Judge {
+  /** Between two looks. */
+  static final Duration SPAN = Duration.ofMillis(400);
+
+  static final Duration FIRST_PROBATION = Duration.ofSeconds(10);
+  static final Duration LONGEST_PROBATION = Duration.ofMinutes(15);
+  static final Duration FORGIVEN_AFTER = Duration.ofMinutes(10);
+
+  private static final int PROBATION_GROWTH = 3;
+  private static final Duration LEAST_DELAY = Duration.ofMillis(40);
+  private static final int TIMES_WORSE = 4;
+  private static final Duration LEAST_CUT = Duration.ofMillis(1_500);
+
+  /** It must be slow at most of the last looks. One pause, however long, falls into one or two. */
+  private static final int LOOKS = 8;
+
+  private static final int SLOW_LOOKS = 6;
+
+  /** Beside a single peer, a node is needed for every commit whether it leads or not. */
+  private static final int LEAST_PEERS = 2;
+
+  private final Slowness slowness;
+  private final DatabaseCuts cuts;
+
+  private Finding finding = Finding.NONE;
+
+  // A bit for each of the last looks.
+  private int slowLooks;
+  private int doubtfulLooks;
+
+  private long probationNanos;
+  private long wellSinceNanos;
+
+  /**
+   * @param tolerance is added to the least delays that count
+   */
+  Judge(Duration tolerance) {
+    slowness = new Slowness(LEAST_DELAY.plus(tolerance).toMillis() * 1_000, TIMES_WORSE);
+    cuts = new DatabaseCuts(LEAST_CUT.plus(tolerance).toMillis());
+  }
+
+  /**
+   * @param peers the latest figures of those that were heard lately
+   */
+  Finding look(Figures own, List<Figures> peers, long nowNanos) {
+    Finding slow = peers.size() < LEAST_PEERS ? Finding.NONE : slowness.of(own, peers);
+    slowLooks = remember(slowLooks, slow);
+    doubtfulLooks = remember(doubtfulLooks, slowness.halved().of(own, peers));
+    Finding cut = cuts.of(own, peers);
+
+    if (!slow.equals(Finding.NONE) && Integer.bitCount(slowLooks) >= SLOW_LOOKS) {
+      convict(slow, nowNanos);
+    } else if (!finding.equals(Finding.NONE) && Integer.bitCount(doubtfulLooks) >= LOOKS / 2) {
+      wellSinceNanos = nowNanos;
+    } else if (!cut.equals(Finding.NONE)) {
+      convict(cut, nowNanos);
+    } else if (nowNanos - wellSinceNanos >= probationNanos) {
+      finding = Finding.NONE;
+    }
+    return finding;
+  }
+
+  private void convict(Finding found, long nowNanos) {
+    if (finding.equals(Finding.NONE)) {
+      boolean relapse =
+          probationNanos > 0
+              && nowNanos - wellSinceNanos < probationNanos + FORGIVEN_AFTER.toNanos();
+      probationNanos =
+          relapse
+              ? Math.min(PROBATION_GROWTH * probationNanos, LONGEST_PROBATION.toNanos())
+              : FIRST_PROBATION.toNanos();
+    }
+    finding = found;
+    wellSinceNanos = nowNanos;
+  }
+
+  private static int remember(int looks, Finding latest) {
+    return (looks << 1 | (latest.equals(Finding.NONE) ? 0 : 1)) & ((1 << LOOKS) - 1);
+  }
+}
