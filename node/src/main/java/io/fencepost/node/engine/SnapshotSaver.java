@@ -175,14 +175,13 @@ final class SnapshotSaver {
       LOG.warn("Shard {}: {}", host.group, NO_ROOM);
     }
     cutForRoom = lacksRoom;
+    long nowNanos = System.nanoTime();
     long progressNow = lentParts.sum() + behind.getSum();
     if (!holdsBack || progressNow != progress) {
       progress = progressNow;
-      progressNanos = System.nanoTime();
+      progressNanos = nowNanos;
     }
-    return behind.getCount() > 0
-        && !lacksRoom
-        && System.nanoTime() - progressNanos < patience.toNanos();
+    return behind.getCount() > 0 && !lacksRoom && nowNanos - progressNanos < patience.toNanos();
   }
 
   /**

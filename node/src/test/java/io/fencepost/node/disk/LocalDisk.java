@@ -49,6 +49,7 @@ final class LocalDisk implements AutoCloseable {
   /** The change to the files that brings it to 0 fails. */
   final AtomicLong changesLeft = new AtomicLong(Long.MAX_VALUE);
 
+  volatile Runnable beforeRead = () -> {};
   Set<Integer> soleGroups = Set.of();
   long freeBytes = 1L << 40;
   Health health;
@@ -167,6 +168,8 @@ final class LocalDisk implements AutoCloseable {
             throw new IOException("No space left on device");
           } else if (method.getName().equals("sync")) {
             syncs.incrementAndGet();
+          } else if (method.getName().equals("read")) {
+            beforeRead.run();
           }
           try {
             Object result = method.invoke(real, arguments);

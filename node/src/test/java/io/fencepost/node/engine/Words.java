@@ -29,6 +29,7 @@ final class Words implements LogListener {
 
   volatile CompletableFuture<Void> room = CompletableFuture.completedFuture(null);
   volatile Runnable check = () -> {};
+  volatile Runnable whenAskedForRoom = () -> {};
   volatile Position mark = Position.NONE;
   volatile boolean diskIsFull;
   volatile boolean readyToLead;
@@ -108,6 +109,7 @@ final class Words implements LogListener {
 
   @Override
   public boolean hasRoomForLog() {
+    whenAskedForRoom.run();
     askedForRoom.incrementAndGet();
     return !diskIsFull;
   }
