@@ -6,6 +6,7 @@ import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.tls.Role;
+import io.fencepost.protocol.tls.Tls;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -175,7 +176,8 @@ public final class LocalCluster implements AutoCloseable {
 
   public Operator operator() {
     return new Operator(
-        () -> nodes().stream().filter(this::isRunning).map(ClusterProcess::address).toList());
+        () -> nodes().stream().filter(this::isRunning).map(ClusterProcess::address).toList(),
+        tlsOf(Role.NODE).map(Tls::read));
   }
 
   /**
@@ -389,6 +391,11 @@ public final class LocalCluster implements AutoCloseable {
     } finally {
       command.destroyForcibly();
     }
+  }
+
+  /** The last line that {@link #command} has printed. */
+  public String lastWordsOfCommand() {
+    return folder.logTail(ClusterSetup.COMMAND).lines().reduce("", (earlier, last) -> last).strip();
   }
 
   /** Founding is never repeated, because it would take wiped nodes for a new cluster. */

@@ -9,6 +9,7 @@ import io.fencepost.protocol.PlacementView;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReplicaReport.Role;
 import io.fencepost.protocol.ShardLayout;
+import io.fencepost.protocol.tls.Tls;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -44,10 +45,19 @@ public final class Operator {
   }
 
   private final Supplier<List<String>> addresses;
+  private final Optional<Tls> ofANode;
 
   /** Asks the nodes at these addresses in turn. */
   public Operator(Supplier<List<String>> addresses) {
+    this(addresses, Optional.empty());
+  }
+
+  /**
+   * @param ofANode for overrides, which in a secure cluster take a node's certificate
+   */
+  Operator(Supplier<List<String>> addresses, Optional<Tls> ofANode) {
     this.addresses = addresses;
+    this.ofANode = ofANode;
   }
 
   /** Waits for the node to listen, makes it a member, and returns its name. */
@@ -144,16 +154,21 @@ public final class Operator {
   /**
    * Overrides the restart guard, but gives up no node: a replica goes on only once it has heard all
    * the others. So with one bad disk it loses nothing, whatever else fails meanwhile.
+   *
+   * @return why it failed, if it is known to have
    */
-  public void overrideGivingUpNobody() {
-    if (Probes.tryToBeginHistory(addresses.get().iterator().next())) {
-      return;
+  public Optional<String> overrideGivingUpNobody() {
+    Optional<String> conductor =
+        addresses.get().stream().filter(Probes::beginsHistories).findFirst();
+    if (conductor.isPresent()) {
+      return Probes.tryToBeginHistory(conductor.get(), ofANode);
     }
     for (boolean prepareOnly : List.of(true, false)) {
       OverrideGuardRequest request =
           OverrideGuardRequest.newBuilder().setPrepareOnly(prepareOnly).build();
       addresses.get().forEach(address -> Probes.tryOverride(address, request));
     }
+    return Optional.empty();
   }
 
   private static void compare(

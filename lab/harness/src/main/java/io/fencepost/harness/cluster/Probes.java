@@ -53,7 +53,7 @@ final class Probes {
   }
 
   static boolean isReady(ClusterProcess process) {
-    return process.isNode() ? get(process, "/readyz").isPresent() : listens(process);
+    return process.isNode() ? get(process, "/readyz?shards=all").isPresent() : listens(process);
   }
 
   static Optional<JsonNode> status(ClusterProcess node) {
@@ -112,16 +112,20 @@ final class Probes {
     call(address, channel -> admin(channel).overrideGuard(request));
   }
 
-  /** Has that node conduct an override with all members. False if its engine has no such thing. */
-  static boolean tryToBeginHistory(String address) {
-    boolean able =
-        call(address, channel -> admin(channel).report(ReportRequest.getDefaultInstance()))
-            .filter(NodeReport::getBeginsHistories)
-            .isPresent();
-    if (able) {
-      call(address, Probes::beginHistory);
+  static boolean beginsHistories(String address) {
+    return call(address, channel -> admin(channel).report(ReportRequest.getDefaultInstance()))
+        .filter(NodeReport::getBeginsHistories)
+        .isPresent();
+  }
+
+  /** Has that node conduct an override with all members. Returns why it failed, if it did. */
+  static Optional<String> tryToBeginHistory(String address, Optional<Tls> ofANode) {
+    try {
+      callOrThrow(address, ofANode, Probes::beginHistory);
+      return Optional.empty();
+    } catch (StatusRuntimeException failed) {
+      return Optional.of(String.valueOf(failed.getMessage()));
     }
-    return able;
   }
 
   private static BeginHistoryResponse beginHistory(Channel channel) {
@@ -148,8 +152,12 @@ final class Probes {
   }
 
   static <T> T callOrThrow(String address, Function<Channel, T> call) {
+    return callOrThrow(address, Tls.ofProcess(), call);
+  }
+
+  private static <T> T callOrThrow(String address, Optional<Tls> tls, Function<Channel, T> call) {
     ManagedChannel channel =
-        Grpc.newChannelBuilder(address, GrpcTls.ofCaller(Tls.ofProcess()))
+        Grpc.newChannelBuilder(address, GrpcTls.ofCaller(tls))
             .proxyDetector(unused -> null)
             .build();
     try {

@@ -80,7 +80,7 @@ public final class FaultInjector implements AutoCloseable {
       }
     }
     if (faults.stream().anyMatch(it -> it.kind() == Kind.WIPE || it.kind() == Kind.ROLLBACK)) {
-      onCall = new OnCall(cluster.operator(), lost -> {});
+      onCall = new OnCall(cluster.operator(), lost -> {}, failure -> {});
     }
     Timeline started = new Timeline(zeroNanos);
     timeline = started;

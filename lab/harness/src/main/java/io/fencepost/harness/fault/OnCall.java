@@ -16,12 +16,15 @@ public final class OnCall implements AutoCloseable {
 
   /**
    * @param beforeOverride is told whose disks the replicas wait for
+   * @param onFailure is told why an override has failed
    */
-  public OnCall(Operator operator, Consumer<Set<String>> beforeOverride) {
-    timeline.run("on-call", () -> watch(operator, beforeOverride));
+  public OnCall(
+      Operator operator, Consumer<Set<String>> beforeOverride, Consumer<String> onFailure) {
+    timeline.run("on-call", () -> watch(operator, beforeOverride, onFailure));
   }
 
-  private Set<String> watch(Operator operator, Consumer<Set<String>> beforeOverride)
+  private Set<String> watch(
+      Operator operator, Consumer<Set<String>> beforeOverride, Consumer<String> onFailure)
       throws InterruptedException {
     Set<String> before = Set.of();
     boolean hasOverridden = false;
@@ -30,10 +33,10 @@ public final class OnCall implements AutoCloseable {
       // A wait may end by itself, with answers that were already on their way.
       if (!Sets.intersection(before, now).isEmpty()) {
         beforeOverride.accept(now);
-        operator.overrideGivingUpNobody();
+        operator.overrideGivingUpNobody().ifPresent(onFailure);
         hasOverridden = true;
       } else if (hasOverridden && operator.seesASealedReplica()) {
-        operator.overrideGivingUpNobody();
+        operator.overrideGivingUpNobody().ifPresent(onFailure);
       }
       before = now;
     }

@@ -76,10 +76,13 @@ final class Overrider {
     List<String> command = new ArrayList<>(List.of("nodes", "override-guard", "--yes"));
     cluster.databases().forEach(it -> command.add("--without-database=" + it.name()));
     int exitCode;
+    String lastWords;
     synchronized (Overrider.class) {
       exitCode = cluster.command(command);
+      lastWords = cluster.lastWordsOfCommand();
     }
-    findings.note("override-guard exits with " + exitCode);
+    findings.note(
+        "override-guard exits with " + exitCode + (exitCode == 0 ? "" : ": " + lastWords));
     return exitCode == 0;
   }
 }

@@ -9,6 +9,7 @@ import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.fault.RiggedCluster;
 import io.fencepost.harness.fault.Rigging;
 import io.fencepost.harness.workload.Workload;
+import io.fencepost.raft.log.LogSettings;
 import io.fencepost.targets.rocks.NoteFolder;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,6 +47,12 @@ public record Torture(
    * The rate of workload.json as it is written, but for the stream that writes only now and then.
    */
   public static final int DEFAULT_RATE = 1_000;
+
+  /** As many as {@code fencepost init} makes. The thresholds are for each shard. */
+  private static final int SHARDS_FOR_EACH_NODE =
+      "own".equals(System.getenv("FENCEPOST_ENGINE")) ? 8 : 1;
+
+  private static final int LOG_FILE_BYTES = 4 * LogSettings.DEFAULTS.slotBytes();
 
   /** Leaves the cluster's data and logs in {@code folder}. */
   public Outcome run(Path folder, Consumer<String> out) throws IOException, InterruptedException {
@@ -107,9 +114,10 @@ public record Torture(
         .nodeHeapMegabytes(1024)
         // Nodes restart too often for the optimising compiler to earn its cores back.
         .addNodeOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=4"))
-        .setting("snapshot_bytes", 1_500L * rate)
+        .addNodeOptions(List.of("-Dfencepost.log.segment.bytes=" + LOG_FILE_BYTES))
+        .setting("snapshot_bytes", 1_500L * rate / SHARDS_FOR_EACH_NODE)
         .setting("shelve_millis", 500)
-        .setting("token_block", 2_000)
+        .setting("token_block", 2_000 / SHARDS_FOR_EACH_NODE)
         .build();
   }
 

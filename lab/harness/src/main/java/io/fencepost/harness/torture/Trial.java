@@ -49,7 +49,11 @@ final class Trial {
 
   Outcome run() throws IOException, InterruptedException {
     try (Supervisor supervisor = new Supervisor(machines(), findings);
-        OnCall ignored = new OnCall(cluster.operator(), this::explainWait);
+        OnCall ignored =
+            new OnCall(
+                cluster.operator(),
+                this::explainWait,
+                why -> findings.note("the override failed: " + why));
         Tally tally = new Tally(cluster);
         StatusWatch status = new StatusWatch(cluster::endpoints);
         Cast cast = plan.reforms().isEmpty() ? Founders.of(cluster) : new ChangingCast(cluster)) {
