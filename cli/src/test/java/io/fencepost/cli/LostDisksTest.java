@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -68,16 +69,7 @@ class LostDisksTest {
         nodes.kill(nodes.nodes());
         cluster.wipe(node.name());
         nodes.nodes().forEach(each -> nodes.launch(each.name()));
-        cluster.overrideTheWaitForTheDiskOf(node.name());
-        // It stores a term when it first takes part, and may have yet to copy a snapshot then.
-        // On our own engine it has taken part before the command ends.
-        eventually()
-            .pollInterval(Duration.ofMillis(2))
-            .until(
-                () ->
-                    EngineChoice.isOwn()
-                        || Files.exists(node.data().resolve("shards/shard-0/replica/vote")));
-        nodes.kill(nodes.nodes());
+        overrideAndKillAllOnceItTakesPart(node);
         nodes.nodes().forEach(each -> nodes.launch(each.name()));
         nodes.awaitReady();
         nodes.awaitCaughtUp();
@@ -136,6 +128,35 @@ class LostDisksTest {
         .untilAsserted(
             () -> assertThat(run("database", "parked", "records").out()).contains(entities));
     assertThat(cluster.status().alarms()).anyMatch(it -> it.contains("records is ahead"));
+  }
+
+  /**
+   * It stores a term or a history when it first takes part, and may have yet to copy a snapshot.
+   */
+  private void overrideAndKillAllOnceItTakesPart(ClusterProcess node) throws Exception {
+    LocalCluster nodes = cluster.processes();
+    ConditionFactory atOnce = eventually().pollInterval(Duration.ofMillis(2));
+    if (!EngineChoice.isOwn()) {
+      cluster.overrideTheWaitForTheDiskOf(node.name());
+      atOnce.until(() -> Files.exists(node.data().resolve("shards/shard-0/replica/vote")));
+      nodes.kill(nodes.nodes());
+      return;
+    }
+    cluster.awaitTheAlarmForTheDiskOf(node.name());
+    long ending = nodes.charter().getShards(0).getHistory();
+    Process command =
+        CommandRun.builder("nodes", "override-guard", "--yes", "--dir=" + nodes.directory())
+            .start();
+    try {
+      atOnce.until(
+          () ->
+              nodes.replicasOn(node.name()).stream()
+                  .flatMap(List::stream)
+                  .anyMatch(it -> it.getShard() == 0 && it.getHistory() > ending));
+      nodes.kill(nodes.nodes());
+    } finally {
+      command.destroyForcibly().waitFor();
+    }
   }
 
   private boolean allSayThatTheDisksAreLost() throws IOException, InterruptedException {

@@ -192,6 +192,12 @@ public final class TestCluster
 
   /** Expects an alarm about that node's disk beside a restart, and then does as it says. */
   public void overrideTheWaitForTheDiskOf(String node) throws IOException, InterruptedException {
+    awaitTheAlarmForTheDiskOf(node);
+    CommandRun.of("nodes", "override-guard", "--yes", "--dir=" + processes().directory())
+        .assertSucceeded();
+  }
+
+  public void awaitTheAlarmForTheDiskOf(String node) {
     String dir = "--dir=" + processes().directory();
     String alarm = "the disk of %s was lost while another node had restarted".formatted(node);
     eventually().until(() -> CommandRun.of("status", dir).out().contains("wait, because " + alarm));
@@ -201,7 +207,6 @@ public final class TestCluster
     }
     eventually()
         .until(() -> placementAt(node).filter(it -> it.getLostDisksCount() > 0).isPresent());
-    CommandRun.of("nodes", "override-guard", "--yes", dir).assertSucceeded();
   }
 
   private Optional<ReplicaReport> placementAt(String node) {

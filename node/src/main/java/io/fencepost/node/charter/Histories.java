@@ -36,7 +36,7 @@ public final class Histories {
         : !Charters.hasForgotten(charter, group);
   }
 
-  /** Empty unless the last override began the group's history. */
+  /** Empty unless an override began the group's history. */
   public static Optional<Origin> originOf(Charter charter, int group) {
     return charter.getOriginsList().stream().filter(it -> it.getGroup() == group).findAny();
   }

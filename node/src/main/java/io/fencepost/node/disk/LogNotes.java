@@ -20,6 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class LogNotes {
   private static final int END_NUMBERS = 4;
 
+  /** The terms and indexes of one history say nothing of another. */
+  private static final Note BOUNDS_NOTHING = new Note(0, Position.NONE, false);
+
   private record Kept(long epoch, long streak, long history, Note note) {
     static final int NUMBERS = 7;
 
@@ -75,15 +78,18 @@ final class LogNotes {
 
   /** The same replica, with a loss if its note shows one. That must be synced before it opens. */
   StoredReplica judge(int group, StoredReplica stored) {
-    return keptOf(group, stored)
-        .map(Kept::note)
-        .filter(note -> wentBack && !isAhead(stored, note))
-        .map(stored::behind)
-        .orElse(stored);
+    Kept kept = keptOf(group).filter(it -> wentBack).orElse(null);
+    if (kept == null) {
+      return stored;
+    } else if (kept.history != stored.state().history()) {
+      return stored.behind(BOUNDS_NOTHING);
+    }
+    return isAhead(stored, kept.note) ? stored : stored.behind(kept.note);
   }
 
   Start startOf(int group, StoredReplica stored) {
-    return keptOf(group, stored)
+    return keptOf(group)
+            .filter(it -> it.history == stored.state().history())
             .filter(it -> it.epoch == notes.epoch() && it.streak == streak && it.note.sound())
             .isPresent()
         ? Start.TRUSTED
@@ -108,12 +114,8 @@ final class LogNotes {
     return stored.state().term() > note.term() || note.last().isBehind(stored.last());
   }
 
-  private Optional<Kept> keptOf(int group, StoredReplica stored) {
-    return fileOf(group)
-        .read()
-        .filter(numbers -> numbers.length == Kept.NUMBERS)
-        .map(Kept::of)
-        .filter(it -> it.history == stored.state().history());
+  private Optional<Kept> keptOf(int group) {
+    return fileOf(group).read().filter(numbers -> numbers.length == Kept.NUMBERS).map(Kept::of);
   }
 
   private NoteFile fileOf(int group) {

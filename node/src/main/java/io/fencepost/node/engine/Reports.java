@@ -1,6 +1,7 @@
 package io.fencepost.node.engine;
 
 import com.google.common.collect.Sets;
+import io.fencepost.node.charter.Histories;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.raft.Members;
@@ -70,8 +71,12 @@ final class Reports {
   /** An empty replica knows no members yet, and waits for any of those whom the charter names. */
   private static Collection<NodeId> awaited(ReplicaHost host, ReplicaStatus status) {
     if (status.role() != Role.RECOVERING) {
+      // Any one voter may be the only holder of a new history's origin.
+      boolean isUnbegun =
+          status.term() == Starts.ORIGIN.term()
+              && Histories.originOf(host.node.charter().get(), host.group).isPresent();
       // Each round of a review begins with nobody heard.
-      return silent(host, status.waitingFor());
+      return silent(host, isUnbegun ? status.settled().members().voters() : status.waitingFor());
     }
     return status.waitingFor().isEmpty()
             && status.lostDisks().isEmpty()

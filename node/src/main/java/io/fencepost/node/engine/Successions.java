@@ -123,9 +123,12 @@ final class Successions {
     ReplicaState held =
         host != null ? host.state() : starts.unopened(group).map(StoredReplica::state).orElse(null);
     if (held == null) {
-      // Any other node cannot know that it has lost nothing, and opens an empty replica as usual.
-      boolean founds = history == expected && origin.filter(this::namesSelf).isPresent();
-      return founds && replace(group, successor(origin.orElseThrow(), history, false));
+      // It may be the only holder of a lost child's copy. Any other node opens an empty replica.
+      Optional<Origin> own =
+          origin
+              .filter(this::namesSelf)
+              .filter(it -> history == expected || setAside.find(it).isPresent());
+      return own.isPresent() && replace(group, successor(own.get(), history, true));
     } else if (Histories.admits(charter, group, held.history())) {
       // The override has left it as it was, so only its seal ends.
       boolean resumes = host != null && host.isStopped() && host.isAdmitted();

@@ -23,20 +23,19 @@ import java.util.stream.Stream;
 /** What the nodes that take part in an override say of their replicas, held against a charter. */
 final class Census {
   private final Charter charter;
+
+  /** Without the shards' replicas of abandoned histories, which may not have closed yet. */
   private final List<NodeReport> reports;
 
-  /** By group, and without those of abandoned histories. */
+  /** By group. */
   private final ListMultimap<Integer, ReplicaReport> replicas;
 
   Census(Charter charter, List<NodeReport> reports) {
     this.charter = charter;
-    this.reports = reports;
+    this.reports = reports.stream().map(this::withoutAbandoned).toList();
     replicas =
         Multimaps.index(
-            reports.stream()
-                .flatMap(Census::replicasOf)
-                .filter(it -> Histories.admits(charter, it.getShard(), it.getHistory()))
-                .toList(),
+            reports.stream().flatMap(Census::replicasOf).filter(this::isAdmitted).toList(),
             ReplicaReport::getShard);
   }
 
@@ -117,6 +116,17 @@ final class Census {
     return replicasOf(node)
         .filter(it -> it.getShard() == group)
         .anyMatch(it -> it.getRole() == Role.LEADER || it.getRole() == Role.FOLLOWER);
+  }
+
+  private NodeReport withoutAbandoned(NodeReport node) {
+    return node.toBuilder()
+        .clearReplicas()
+        .addAllReplicas(node.getReplicasList().stream().filter(this::isAdmitted).toList())
+        .build();
+  }
+
+  private boolean isAdmitted(ReplicaReport replica) {
+    return Histories.admits(charter, replica.getShard(), replica.getHistory());
   }
 
   private long silentAmong(List<String> voters) {

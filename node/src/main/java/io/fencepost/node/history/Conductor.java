@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -48,11 +49,21 @@ public final class Conductor {
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
-  private final Router router;
+  /** The way to the members' admin services. */
+  public interface Calls {
+    <Q, A> CompletableFuture<A> call(
+        String node, MethodDescriptor<Q, A> method, Q question, Duration timeout);
+  }
+
+  private final Calls members;
   private final BeginHistoryRequest request;
 
   public Conductor(Router router, BeginHistoryRequest request) {
-    this.router = router;
+    this(router::call, request);
+  }
+
+  public Conductor(Calls members, BeginHistoryRequest request) {
+    this.members = members;
     this.request = request;
   }
 
@@ -136,6 +147,7 @@ public final class Conductor {
           next.getOriginsList().stream()
               .filter(origin -> origin.getVotersList().contains(node.getName()))
               .map(Origin::getGroup)
+              .filter(group -> Histories.of(next, group) == Histories.lastOverride(next))
               .filter(group -> !Census.takesPart(node, group))
               .toList();
       outcome.putGoneOn(
@@ -147,7 +159,7 @@ public final class Conductor {
   private <Q, A> List<A> askAll(MethodDescriptor<Q, A> method, Q question) {
     Map<String, CompletableFuture<A>> calls =
         Maps.toMap(
-            request.getAnsweringList(), node -> router.call(node, method, question, CALL_TIMEOUT));
+            request.getAnsweringList(), node -> members.call(node, method, question, CALL_TIMEOUT));
     return calls.entrySet().stream().map(it -> answerOf(it.getKey(), it.getValue())).toList();
   }
 
@@ -155,10 +167,12 @@ public final class Conductor {
     try {
       return call.join();
     } catch (CompletionException failed) {
+      // A time-out or a closed connection has no message.
+      String why =
+          Objects.requireNonNullElse(
+              Throwables.getRootCause(failed).getMessage(), "it does not answer");
       throw new IllegalStateException(
-          "%s failed (%s). Run the command again."
-              .formatted(node, Throwables.getRootCause(failed).getMessage()),
-          failed);
+          "%s failed (%s). Run the command again.".formatted(node, why), failed);
     }
   }
 }

@@ -80,6 +80,7 @@ final class Refounding {
   Charter charter(long highestToken) {
     skipIds();
     before.getShardsList().forEach(this::addWithChildren);
+    keepOrigins();
     ShardLayout placement = before.getPlacement();
     next.setPlacement(renewed(placement, Origin.newBuilder().addAllVoters(remaining(placement))));
     before.getMembersList().stream()
@@ -94,6 +95,14 @@ final class Refounding {
         .setDatabasesVersion(before.getDatabasesVersion() + SKIPPED_VERSIONS)
         .clearLeaptTerm();
     return Charters.checkedAfter(before, next.build());
+  }
+
+  /** A node that has missed the earlier override too has yet to found those histories. */
+  private void keepOrigins() {
+    next.getShardsList().stream()
+        .filter(shard -> shard.getHistory() != number)
+        .flatMap(shard -> Histories.originOf(before, shard.getId()).stream())
+        .forEach(next::addOrigins);
   }
 
   /** A silent node may know of databases and shards whose ids must mean nothing else. */
@@ -202,7 +211,7 @@ final class Refounding {
             // A move may have left the silent nodes a majority, which no seal has stopped.
             .filter(
                 it -> it.getGroup() != shard.getId() || !census.mostAreSilent(it.getVotersList()));
-    if (ended && best.isPresent()) {
+    if (ended && best.isPresent() && !mayHaveMovedToSilentNodes(shard)) {
       Origin.Builder origin =
           Origin.newBuilder()
               .setRange(shard.getRange())
@@ -212,6 +221,23 @@ final class Refounding {
     } else {
       next.addShards(shard);
     }
+  }
+
+  /** The replica that a move has removed leaves no copy, and the others may have missed it. */
+  private boolean mayHaveMovedToSilentNodes(ShardLayout shard) {
+    long silent =
+        Stream.concat(shard.getReplicasList().stream(), shard.getLearnersList().stream())
+            .filter(census::isSilent)
+            .count();
+    return 2 * silent > shard.getReplicasCount()
+        && shard.getReplicasList().stream()
+            .anyMatch(node -> census.answers(node) && !hasCopied(node, shard));
+  }
+
+  private boolean hasCopied(String node, ShardLayout shard) {
+    return copies.stream()
+        .filter(it -> it.getHolder().equals(node) && it.getGroup() == shard.getId())
+        .anyMatch(it -> it.getSource().getHistory() == shard.getHistory());
   }
 
   /** Any move is dropped. The planner begins it again, if it is still called for. */

@@ -63,6 +63,16 @@ class LogNotesTest {
   }
 
   @Test
+  void soIsACopyFromBeforeAnOverride() throws IOException {
+    local.start().note(0, LocalDisk.HISTORY + 1, new Note(1, new Position(1, 2), true));
+    local.restore(oldCopy);
+
+    assertThat(start().stored().state().loss())
+        .as("the loss of a copy from an earlier history")
+        .isEqualTo(ReplicaState.Loss.UNBOUNDED);
+  }
+
+  @Test
   void startsThatAreCutShortDoNotMakeASoundLogLookOld() {
     assertThat(startAfterFailingAtEachStep().stored().state().loss()).isNull();
   }

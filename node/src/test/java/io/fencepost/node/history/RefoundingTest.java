@@ -86,6 +86,26 @@ class RefoundingTest {
   }
 
   @Test
+  void andOneWhoseMoveOnlyTheReplicaThatLeftCouldTellOf() {
+    answer("a", "c");
+    charter.getShardsBuilder(0).addLearners("d");
+    charter.addStepsBuilder().getMoveBuilder().setFrom("c").setTo("d");
+    copy("a", 0, 0, END);
+    assertThat(Histories.of(override(), 0)).as("the history that b and d may serve").isZero();
+
+    copy("c", 0, 0, END);
+    assertThat(Histories.of(override(), 0)).isEqualTo(NUMBER);
+  }
+
+  @Test
+  void neitherOfTwoOverridesThatMissedEachOtherFollowsTheOther() {
+    Charter earlier = charter.clone().addOverrides(NUMBER).setVersion(9).build();
+    Charter later = charter.addOverrides(7).setVersion(8).build();
+
+    assertThat(Histories.follows(earlier, later)).as("the earlier override wins").isFalse();
+  }
+
+  @Test
   void aShardOfWhichNothingIsLeftDoesNotBeginEmpty() {
     answer("a", "b", "c");
 
@@ -202,6 +222,17 @@ class RefoundingTest {
     assertThat(Stream.generate(() -> Refounding.nextNumber(census(), 1L << 50)).limit(20))
         .doesNotHaveDuplicates()
         .allMatch(number -> number > 1L << 50);
+  }
+
+  @Test
+  void theCharterKeepsTheHighestTokenThatAnyOverrideWasToldOf() {
+    answer("a", "b", "c");
+    charter.setHighestToken(5);
+
+    assertThat(Stream.of(3, 8).map(it -> new Refounding(census(), List.of(), NUMBER).charter(it)))
+        .map(Charter::getHighestToken)
+        .as("the highest token")
+        .containsExactly(5L, 8L);
   }
 
   private Charter override() {

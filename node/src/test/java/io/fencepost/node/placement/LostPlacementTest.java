@@ -1,16 +1,23 @@
 package io.fencepost.node.placement;
 
 import static io.fencepost.node.placement.Nodes.eventually;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencepost.node.disk.NodeDisk;
+import io.fencepost.node.health.Health;
+import io.fencepost.node.health.Room;
+import io.fencepost.node.log.EngineChoice;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.ReplicaReport;
-import io.fencepost.protocol.ShardLayout;
+import io.fencepost.raft.ReplicaState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** The placement group loses its disks. */
@@ -22,6 +29,7 @@ class LostPlacementTest extends PlacementFixture {
         .hasMessageContaining("Add a node first");
     nodes.stop(0);
     Nodes.copy(placementFolder(0), nodes.folder(0).resolve("old"));
+    ReplicaState old = rewriteLog(0, UnaryOperator.identity());
     nodes.start(0, 1);
     PlacementChange.Builder split = PlacementChange.newBuilder();
     split.getSplitBuilder().setShard(1);
@@ -31,6 +39,8 @@ class LostPlacementTest extends PlacementFixture {
     for (int node = 0; node < 3; node++) {
       nodes.stop(node);
       Nodes.delete(placementFolder(node));
+      ReplicaState left = node == 0 ? old : ReplicaState.empty(0);
+      rewriteLog(node, present -> left);
     }
     Nodes.copy(nodes.folder(0).resolve("old"), placementFolder(0));
     for (int node = 0; node < 3; node++) {
@@ -42,7 +52,7 @@ class LostPlacementTest extends PlacementFixture {
             () -> nodes.get(2).router().filter(it -> it.leaderlessShards().isEmpty()).isPresent());
     countAll();
 
-    for (int node = 0; node < 3; node++) {
+    for (int node = 0; node < (EngineChoice.isOwn() ? 1 : 3); node++) {
       nodes.override(node);
     }
     eventually().until(() -> nodes.describe().getCharter().getForgottenShards() > 0);
@@ -85,7 +95,8 @@ class LostPlacementTest extends PlacementFixture {
   private static Charter withoutLeaps(Charter charter) {
     Charter.Builder plain = charter.toBuilder();
     plain.getPlacementBuilder().clearHistory();
-    plain.getShardsBuilderList().forEach(ShardLayout.Builder::clearHistory);
+    // The shards keep their histories, which an override writes out.
+    plain.getShardsBuilderList().forEach(shard -> shard.setHistory(shard.getHistory()));
     if (charter.hasHighestToken()) {
       plain.clearOverrides().clearOrigins().clearHighestToken();
     }
@@ -98,6 +109,32 @@ class LostPlacementTest extends PlacementFixture {
         .clearSkippedShards()
         .clearForgottenShards()
         .build();
+  }
+
+  /**
+   * The group shares the node's log with the shards, and a state there voids the entries that it
+   * lacks. Returns the state that the log had.
+   */
+  private ReplicaState rewriteLog(int node, UnaryOperator<ReplicaState> change) {
+    if (!EngineChoice.isOwn()) {
+      return ReplicaState.empty(0);
+    }
+    Path data = nodes.folder(node);
+    try (Health health =
+            new Health("test", data.resolve("probe"), () -> new Room(1L << 40, 0, false));
+        NodeDisk disk =
+            NodeDisk.open(
+                data.resolve("shards"),
+                Charter.getDefaultInstance(),
+                "test",
+                Optional.empty(),
+                health)) {
+      ReplicaState state = requireNonNull(disk.found().get(Placement.GROUP)).stored().state();
+      long ticket = disk.append(Placement.GROUP, change.apply(state));
+      disk.wake();
+      eventually().until(() -> disk.syncedTicket() >= ticket);
+      return state;
+    }
   }
 
   private Path placementFolder(int node) {

@@ -139,6 +139,18 @@ class NewHistoryTest extends PlacementFixture {
     assertAllCounted();
   }
 
+  @Test
+  void theTokensOfTheOnlyNodeLeapThoughItServes() {
+    nodes.found(1);
+    long before = save("e", "before");
+
+    nodes.beginHistory();
+
+    assertThat(save("e", "after"))
+        .as("the next token")
+        .isGreaterThan(before + Shard.FORGOTTEN_TOKENS);
+  }
+
   private void split(int shard, int shardsAfterwards) {
     PlacementChange.Builder change = PlacementChange.newBuilder();
     change.getSplitBuilder().setShard(shard);
