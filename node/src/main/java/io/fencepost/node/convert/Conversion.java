@@ -53,6 +53,9 @@ public final class Conversion {
   /** In place of {@link #CONVERTED}, beside a damaged folder, which is to be kept. */
   private static final String LOST = ".lost";
 
+  /** Marks that the files which were set aside have been taken back, and so go like the rest. */
+  private static final String TAKEN_BACK = ".taken-back";
+
   private static final int BATCH_BYTES = 4 << 20;
 
   private final Path data;
@@ -122,7 +125,7 @@ public final class Conversion {
         SegmentedLog.open(
             new FileDisk(draft), LogSettings.DEFAULTS, new SecureRandom()::nextLong)) {
       for (int group : NodeDisk.groupsIn(data)) {
-        for (String ending : Set.of(DRAFT, CONVERTED, LOST)) {
+        for (String ending : Set.of(DRAFT, CONVERTED, LOST, TAKEN_BACK)) {
           DurableFiles.deleteTree(beside(NodeDisk.folderOf(data, group), ending));
         }
         afterStep.run();
@@ -168,6 +171,9 @@ public final class Conversion {
       afterStep.run();
       snapshots.keep(group, historyOf(group), old.get().snapshot().index(), draft);
     }
+    if (!pardoned.orElse(folder).equals(folder)) {
+      DurableFolders.create(beside(folder.root(), TAKEN_BACK));
+    }
   }
 
   private void giveUp(
@@ -201,6 +207,11 @@ public final class Conversion {
   }
 
   private void replace(Path folder) throws IOException {
+    if (Files.exists(beside(folder, TAKEN_BACK))) {
+      DurableFiles.deleteTree(DurableFiles.asideOf(folder));
+      afterStep.run();
+      DurableFiles.deleteTree(beside(folder, TAKEN_BACK));
+    }
     if (Files.exists(beside(folder, LOST))) {
       DurableFiles.setAside(folder);
       afterStep.run();

@@ -180,10 +180,14 @@ class ConversionTest {
     old(1).file("REBUILDING", "");
     DurableFiles.setAside(NodeDisk.folderOf(data, 2));
     usual(2);
+    usual(3).file("DAMAGED", "");
+    usual(4).entry(3, deep.toByteString()).file("DAMAGED", "by a later version");
     try (NodeDisk disk = start()) {
       assertThat(disk.found().values())
           .map(it -> it.stored().last().index())
-          .containsExactly(9L, 9L, 8L);
+          .containsExactly(9L, 9L, 8L, 0L, 0L);
+      assertThat(data.resolve("shard-1").toFile().list()).containsOnly("replica");
+      assertThat(data.resolve("shard-2/replica.damaged")).exists();
     }
   }
 

@@ -17,7 +17,8 @@ import java.util.List;
  */
 final class OldFiles {
   final Path root;
-  private final Segment segment;
+  private Segment segment;
+  private long firstIndex;
   private long nextIndex;
 
   OldFiles(Path root) throws IOException {
@@ -59,9 +60,22 @@ final class OldFiles {
   }
 
   OldFiles logFrom(long index) throws IOException {
-    nextIndex = index;
     Files.createFile(segment.file);
-    return append(new LogBounds(index, index, 1, 0).toRecord());
+    return keep(index, index);
+  }
+
+  /** Cuts off the entries outside those bounds. */
+  OldFiles keep(long first, long next) throws IOException {
+    firstIndex = first;
+    nextIndex = next;
+    return append(new LogBounds(first, next, 1, 0).toRecord());
+  }
+
+  OldFiles nextFile() throws IOException {
+    int bytes = (int) Files.size(segment.file);
+    segment = Segment.newName(root.resolve("log"), segment.sequence + 1);
+    Files.createFile(segment.file);
+    return append(new LogBounds(firstIndex, nextIndex, 1, bytes).toRecord());
   }
 
   OldFiles entry(long term, String command) throws IOException {
@@ -107,7 +121,9 @@ final class OldFiles {
           new ByteBuffer[] {
             record.header(segment.stamp, (int) file.size()), record.body().duplicate()
           });
-      new SyncedEnd(root.resolve("log-end"), new SyncedEnd.Position(1, (int) file.size())).close();
+      new SyncedEnd(
+              root.resolve("log-end"), new SyncedEnd.Position(segment.sequence, (int) file.size()))
+          .close();
     }
     return this;
   }
