@@ -28,6 +28,7 @@ class GrowthTest {
   void threeNodesBecomeSixUnderLoadAndEndBalanced() {
     LocalCluster processes = cluster.processes();
     HttpNode founder = new HttpNode(processes.process("node-1"));
+    int shards = Math.max(6, processes.charter().getShardsCount());
     AtomicBoolean growing = new AtomicBoolean(true);
     CompletableFuture<Integer> rounds =
         CompletableFuture.supplyAsync(() -> count(founder, growing));
@@ -46,11 +47,11 @@ class GrowthTest {
       assertThat(charter.getShardsList())
           .as("the shards that %s leads", node.name())
           .filteredOn(shard -> shard.getReplicas(0).equals(node.name()))
-          .hasSize(1);
+          .hasSize(shards / 6);
       assertThat(charter.getShardsList())
           .as("the shards that %s holds", node.name())
           .filteredOn(shard -> shard.getReplicasList().contains(node.name()))
-          .hasSize(3);
+          .hasSize(3 * shards / 6);
       for (String counter : COUNTERS) {
         assertThat(new HttpNode(node).get(counter).ok().at("/parts/records/n").asInt())
             .isEqualTo(rounds.join());

@@ -57,9 +57,7 @@ class GrpcStreamLimitsTest extends StreamLimitsTest {
 
     eventually().until(closed::isDone);
     assertThat(closed.join().isOk()).isTrue();
-    assertThat(responses)
-        .extracting(Response::getResultCase)
-        .containsExactly(Response.ResultCase.LEADER_CHANGED, Response.ResultCase.RECORD);
+    assertToldEachLeaderAndThenARecord();
   }
 
   @Test

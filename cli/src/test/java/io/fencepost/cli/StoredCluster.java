@@ -14,7 +14,8 @@ import java.util.List;
  */
 enum StoredCluster {
   FORMAT_4("cffc0f2", 5_200),
-  FORMAT_5("37e73a2e", 5_600);
+  FORMAT_5("37e73a2e", 5_600),
+  FORMAT_7("9e7cae9c", 4_800);
 
   /** Where it was made. Its config files say so. */
   static final Path ORIGIN = Path.of("/tmp/fencepost-fixture");
@@ -41,6 +42,10 @@ enum StoredCluster {
 
   Path archive() {
     return Path.of("../lab/fixtures", commit + ".tar.gz").toAbsolutePath();
+  }
+
+  boolean hasEvents() {
+    return compareTo(FORMAT_7) >= 0;
   }
 
   /** An empty one, at the address that the cluster knows. */
@@ -73,6 +78,16 @@ enum StoredCluster {
             .toList();
     String body = "{\"parts\": {" + String.join(", ", operations) + "}}";
     return insist(node, "PATCH", pathOf(patient), body, key + "-" + patient);
+  }
+
+  /** Sends an event that names the round, to a table and to a stand-in. */
+  static HttpNode.Answer order(HttpNode node, int patient, String round) {
+    String body =
+        """
+        {"events": [{"database": "charges", "type": "order", "value": {"round": "%1$s"}},
+                    {"database": "billing", "type": "order", "value": {"round": "%1$s"}}]}""";
+    return insist(
+        node, "PATCH", pathOf(patient), body.formatted(round), "order-" + round + "-" + patient);
   }
 
   static HttpNode.Answer read(HttpNode node, int patient) {

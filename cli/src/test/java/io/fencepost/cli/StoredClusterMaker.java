@@ -28,8 +28,12 @@ final class StoredClusterMaker {
                    "fields": {"n": "n", "note": "note"}}}""";
   private static final String STATEMENT =
       """
-      {"statements": {"write": "INSERT INTO charges VALUES (:entity, :value.n)"}}""";
+      {"statements": {"write": "INSERT INTO charges VALUES (:entity, :value.n)"}%s}""";
+  private static final String EVENTS =
+      """
+      , "events": {"order": "INSERT INTO orders VALUES (:entity, :token, :value.round)"}""";
 
+  private final StoredCluster stored;
   private final EarlierVersion earlier;
   private final DatabaseServer postgres;
   private final DatabaseServer mariadb;
@@ -39,6 +43,7 @@ final class StoredClusterMaker {
 
   private StoredClusterMaker(StoredCluster stored, DatabaseServer postgres, DatabaseServer mariadb)
       throws Exception {
+    this.stored = stored;
     this.postgres = postgres;
     this.mariadb = mariadb;
     earlier = EarlierVersion.of(stored.commit);
@@ -108,7 +113,12 @@ final class StoredClusterMaker {
   /** The last patient's rows are adopted, and never updated. */
   private void addRealDatabases() throws Exception {
     postgres.execute("CREATE TABLE charges (entity text, n int)");
-    add("charges", postgres, STATEMENT, "--fence-table=charges_fence");
+    postgres.execute("CREATE TABLE orders (entity text, token bigint, round text)");
+    add(
+        "charges",
+        postgres,
+        STATEMENT.formatted(stored.hasEvents() ? EVENTS : ""),
+        "--fence-table=charges_fence");
     addMapped("clinic", postgres);
     addMapped("ward", mariadb);
     run("database", "add", "lab", mariadb.url());
@@ -133,6 +143,10 @@ final class StoredClusterMaker {
   private void updateAll(String round) {
     int last = round.equals("first") ? PATIENTS : PATIENTS - 1;
     for (int patient = 1; patient <= last; patient++) {
+      if (stored.hasEvents() && patient % 3 == 0) {
+        told.withObject("/orders/" + round)
+            .set("" + patient, StoredCluster.order(node, patient, round).ok());
+      }
       JsonNode answer = StoredCluster.increment(node, patient, DATABASES, round).ok();
       told.withObject("/receipts/" + round).set("" + patient, answer);
     }

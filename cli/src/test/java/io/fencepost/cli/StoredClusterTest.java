@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableMap;
+import io.fencepost.core.Shard;
 import io.fencepost.core.state.Formats;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
@@ -105,11 +106,7 @@ class StoredClusterTest {
         JsonNode part = before.at("/parts/clinic");
         rows.add(patient + " " + (part.path("n").asInt() + 1) + " " + part.path("note").asText(""));
       }
-      eventually()
-          .untilAsserted(
-              () ->
-                  assertThat(status(cluster).databases())
-                      .allMatch(it -> it.complete() && it.pending() == 0));
+      awaitDelivery(cluster);
 
       assertThat(query(postgres, "SELECT concat(entity, ' ', n) FROM charges"))
           .containsExactlyInAnyOrderElementsOf(charges);
@@ -117,8 +114,67 @@ class StoredClusterTest {
       assertThat(query(postgres, select.formatted("clinic"))).isEqualTo(rows);
       assertThat(query(mariadb, select.formatted("ward"))).isEqualTo(rows);
       DATABASES.forEach(name -> succeed("verify", name));
+      if (stored.hasEvents()) {
+        assertThatEachOrderArrivedOnce(node, told, postgres);
+      }
       assertThat(status(cluster).alarms()).isEmpty();
+      if (converts) {
+        assertThatAnOverrideLosesNothing(cluster, node);
+      }
     }
+  }
+
+  private static void assertThatEachOrderArrivedOnce(
+      HttpNode node, JsonNode told, DatabaseServer postgres) throws SQLException {
+    List<String> orders = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> round : told.path("orders").properties()) {
+      for (Map.Entry<String, JsonNode> order : round.getValue().properties()) {
+        JsonNode version = order.getValue().path("version");
+        int patient = Integer.parseInt(order.getKey());
+        assertThat(StoredCluster.order(node, patient, round.getKey()).ok().path("version"))
+            .isEqualTo(version);
+        orders.add("patient/%d %s %s".formatted(patient, version, round.getKey()));
+      }
+    }
+    assertThat(query(postgres, "SELECT concat_ws(' ', entity, token, round) FROM orders"))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(orders);
+  }
+
+  private void assertThatAnOverrideLosesNothing(LocalCluster cluster, HttpNode node) {
+    List<JsonNode> before =
+        IntStream.rangeClosed(1, PATIENTS)
+            .mapToObj(it -> StoredCluster.read(node, it).ok())
+            .toList();
+    cluster.kill("node-3");
+    cluster.kill("node-2");
+    cluster.launch("node-2");
+    eventually().until(() -> status(cluster).nodes().get(1).state().equals("waiting"));
+    eventually().until(() -> status(cluster).shards().stream().allMatch(it -> it.leader() == null));
+    CommandRun.here("nodes", "override-guard", "--yes", "--dir", folder).assertSucceeded();
+    cluster.start("node-3");
+    cluster.awaitCaughtUp();
+    cluster.kill("node-2");
+
+    for (int patient = 1; patient <= PATIENTS; patient++) {
+      JsonNode record = before.get(patient - 1);
+      assertThat(StoredCluster.read(node, patient).ok()).isEqualTo(record);
+      assertThat(
+              StoredCluster.increment(node, patient, DATABASES, "again")
+                  .ok()
+                  .path("version")
+                  .asLong())
+          .isGreaterThan(record.path("version").asLong() + Shard.FORGOTTEN_TOKENS);
+    }
+    awaitDelivery(cluster);
+  }
+
+  private static void awaitDelivery(LocalCluster cluster) {
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(status(cluster).databases())
+                    .allMatch(it -> it.complete() && it.pending() == 0));
   }
 
   private static Map<String, String> onOwnEngine(RiggedCluster rig, String process) {

@@ -10,10 +10,12 @@ import io.fencepost.protocol.Read;
 import io.fencepost.protocol.Release;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.ShardLayout;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
@@ -105,6 +107,16 @@ abstract class StreamLimitsTest {
     eventually().until(() -> metric("streams") == 0);
   }
 
+  void assertToldEachLeaderAndThenARecord() {
+    List<Integer> shards =
+        CLUSTER.processes().charter().getShardsList().stream().map(ShardLayout::getId).toList();
+    assertThat(responses)
+        .filteredOn(Response::hasLeaderChanged)
+        .map(it -> it.getLeaderChanged().getShard())
+        .containsExactlyInAnyOrderElementsOf(shards);
+    assertThat(responses).hasSize(shards.size() + 1).last().matches(Response::hasRecord);
+  }
+
   long streamsClosed() throws IOException {
     return Files.readAllLines(http.node().log()).stream()
         .filter(line -> line.contains("Closing the stream"))
@@ -126,7 +138,8 @@ abstract class StreamLimitsTest {
       }
     }
 
-    eventually().until(() -> CLUSTER.status().shards().get(0).lockedEntities() == 0);
+    eventually()
+        .until(() -> CLUSTER.status().shards().stream().allMatch(it -> it.lockedEntities() == 0));
   }
 
   static void offer(Socket socket, byte[] bytes) {

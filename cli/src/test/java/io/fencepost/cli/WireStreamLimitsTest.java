@@ -65,11 +65,12 @@ class WireStreamLimitsTest extends StreamLimitsTest {
     write(header(Frame.MAP, 0));
     write(header(Frame.PING, 0));
 
-    eventually().until(() -> responses.size() == 2 && map.isDone() && signals.contains(Frame.PONG));
+    int shards = CLUSTER.processes().charter().getShardsCount();
+    eventually()
+        .until(
+            () -> responses.size() == shards + 1 && map.isDone() && signals.contains(Frame.PONG));
     assertThat(map.join().getCharter().getMembersCount()).isEqualTo(1);
-    assertThat(responses)
-        .extracting(Response::getResultCase)
-        .containsExactly(Response.ResultCase.LEADER_CHANGED, Response.ResultCase.RECORD);
+    assertToldEachLeaderAndThenARecord();
   }
 
   @Test

@@ -85,7 +85,7 @@ final class LocalEngines implements AutoCloseable {
     engine.whenWanted(
         group -> {
           if (!words.containsKey(node) || on(node).removed) {
-            open(node, new Words(), false);
+            open(node, words.containsKey(node) ? new Words() : state, false);
           }
         });
     return state;
@@ -191,10 +191,12 @@ final class LocalEngines implements AutoCloseable {
     words.put(node, state);
   }
 
+  /** That of d is written as an IPv6 address, which needs no IPv6 on this machine. */
   Member member(String node) {
+    String host = node.equals("d") ? "[::ffff:127.0.0.1]:" : "127.0.0.1:";
     return Member.newBuilder()
         .setName(node)
-        .setReplicationAddress("127.0.0.1:" + ports.get(NODES.indexOf(node)))
+        .setReplicationAddress(host + ports.get(NODES.indexOf(node)))
         .build();
   }
 }

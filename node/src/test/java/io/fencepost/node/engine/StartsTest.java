@@ -1,15 +1,26 @@
 package io.fencepost.node.engine;
 
 import static io.fencepost.node.engine.LocalEngines.eventually;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.fencepost.node.base.DurableFiles;
 import io.fencepost.node.convert.MarkFile;
 import io.fencepost.protocol.ReplicaMark;
+import io.fencepost.raft.Position;
+import io.fencepost.raft.Role;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StartsTest {
   private static final List<String> ALL = List.of("a", "b", "c");
+  private static final Duration A_WHILE = Duration.ofSeconds(2);
 
   @TempDir Path root;
   private LocalEngines nodes;
@@ -76,9 +88,108 @@ class StartsTest {
       DurableFiles.deleteTree(root.resolve("a").resolve(harm));
     }
     ALL.forEach(nodes::start);
-    eventually()
-        .failFast("went on", () -> ALL.stream().anyMatch(node -> nodes.on(node).ledTerm != 0))
+    withNoLeader().until(() -> nodes.report("b").getLostDisksList().equals(List.of("a", "b")));
+  }
+
+  @Test
+  void afterAFailedSyncTheNoteVouchesForNothing() {
+    nodes.stop("c");
+    nodes.healthOf("b").latch().trip("A sync failed", new IOException("planted"));
+    nodes.stop("b");
+    nodes.start("b");
+    eventually().until(() -> nodes.report("b").getWaitingForList().equals(List.of("c")));
+  }
+
+  @Test
+  void twoOldDisksWaitEvenIfTheirMachinesThenReboot() throws IOException {
+    commitThreeOnAAndBAndStop();
+    restoreOldDisk("a");
+    restoreOldDisk("b");
+    ALL.forEach(nodes::start);
+    for (String node : List.of("a", "b")) {
+      withNoLeader().until(() -> nodes.report(node).getLostDisksList().equals(List.of("a", "b")));
+    }
+
+    for (String node : ALL) {
+      nodes.stop(node);
+      reboot(node);
+    }
+    ALL.forEach(nodes::start);
+    withNoLeader()
+        .during(A_WHILE)
         .until(() -> nodes.report("b").getLostDisksList().equals(List.of("a", "b")));
+  }
+
+  @Test
+  void twoOldDisksHealIfTheThirdHasAllThatTheyHad() throws IOException {
+    List<String> followers = nodes.followers();
+    followers.forEach(nodes::stop);
+    ALL.forEach(nodes::stop);
+    for (String node : followers) {
+      restoreOldDisk(node);
+    }
+    ALL.forEach(nodes::start);
+    ALL.forEach(node -> nodes.awaitWords(node, "one", "two"));
+  }
+
+  @Test
+  void aFloorOutlivesTheProcessThatLearnedIt() throws IOException {
+    commitThreeOnAAndBAndStop();
+    reboot("a");
+    reboot("b");
+    restoreOldDisk("b");
+    // It answers the guard, and takes no other part.
+    Words held = new Words();
+    held.mark = new Position(1_000, 1_000);
+    nodes.start("a", held, false);
+    List.of("b", "c").forEach(nodes::start);
+    withNoLeader().until(() -> nodes.hostOn("b").status().role() != Role.RECOVERING);
+    nodes.stop("a", "b");
+
+    nodes.start("b");
+    withNoLeader()
+        .during(A_WHILE)
+        .until(() -> nodes.report("b").getWaitingForList().equals(List.of("a")));
+    nodes.start("a");
+    ALL.forEach(node -> nodes.awaitWords(node, "one", "two", "three"));
+  }
+
+  @Test
+  void aMachineThatIsSetBackWithItsNotesIsToldSoByItsPeer() throws IOException {
+    nodes.stop("a", "b");
+    DurableFiles.deleteTree(root.resolve("b.old"));
+    copy(root.resolve("b"), root.resolve("b.old"));
+    copy(nodes.notesOf("b"), root.resolve("b.memory"));
+    nodes.start("b");
+    // With a down, this note changes only when b and c exchange higher numbers.
+    Set<ByteString> echoes = new HashSet<>();
+    Path note = nodes.notesOf("b").resolve("node");
+    eventually()
+        .until(
+            () -> echoes.add(ByteString.copyFrom(Files.readAllBytes(note))) && echoes.size() > 10);
+    commitThreeOnAAndBAndStop();
+
+    restoreOldDisk("b");
+    DurableFiles.deleteTree(nodes.notesOf("b"));
+    Files.move(root.resolve("b.memory"), nodes.notesOf("b"));
+    List.of("b", "c").forEach(nodes::start);
+    withNoLeader().until(nodes.healthOf("b").latch()::isTripped);
+
+    nodes.stop("b");
+    nodes.start("b");
+    withNoLeader().until(() -> nodes.report("b").getWaitingForList().equals(List.of("a")));
+    nodes.start("a");
+    ALL.forEach(node -> nodes.awaitWords(node, "one", "two", "three"));
+  }
+
+  @Test
+  void aPortInUseIsNamed() throws IOException {
+    nodes.stop("a");
+    int port = HostAndPort.fromString(nodes.member("a").getReplicationAddress()).getPort();
+    try (ServerSocket squatter = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> nodes.start("a"))
+          .hasMessageContaining(":" + squatter.getLocalPort());
+    }
   }
 
   @Test
@@ -104,6 +215,16 @@ class StartsTest {
     List.of("a", "b").forEach(nodes::start);
     nodes.commit("three");
     nodes.stop("a", "b");
+  }
+
+  private ConditionFactory withNoLeader() {
+    return eventually()
+        .failFast("went on", () -> ALL.stream().anyMatch(node -> nodes.on(node).ledTerm != 0));
+  }
+
+  private void reboot(String node) throws IOException {
+    DurableFiles.deleteTree(nodes.notesOf(node));
+    Files.createDirectory(nodes.notesOf(node));
   }
 
   private void restoreOldDisk(String node) throws IOException {

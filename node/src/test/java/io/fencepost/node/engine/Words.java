@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 
 /** A state that is the list of its log's entries. */
 final class Words implements LogListener {
@@ -28,6 +29,7 @@ final class Words implements LogListener {
   volatile ReplicatedLog log;
 
   volatile CompletableFuture<Void> room = CompletableFuture.completedFuture(null);
+  volatile LongConsumer onEntry = index -> {};
   volatile Runnable check = () -> {};
   volatile Runnable whenAskedForRoom = () -> {};
   volatile Position mark = Position.NONE;
@@ -43,6 +45,7 @@ final class Words implements LogListener {
 
   @Override
   public void committed(long index, ByteBuffer entry) {
+    onEntry.accept(index);
     replayed.add(UTF_8.decode(entry).toString());
   }
 

@@ -1,13 +1,11 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.convert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import io.fencepost.node.base.DamagedDataException;
-import io.fencepost.node.convert.LogBounds;
-import io.fencepost.node.convert.LogRecord;
-import io.fencepost.node.convert.LogRecovery;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -47,7 +45,7 @@ class SegmentFuzzTest {
   }
 
   private static void recover(List<byte[]> segments, long leastNextIndex) throws IOException {
-    for (Path file : LogFiles.all(folder)) {
+    for (Path file : MoreFiles.listFiles(folder)) {
       Files.delete(file);
     }
     for (int i = 0; i < segments.size(); i++) {

@@ -1,14 +1,11 @@
-package io.fencepost.node.replication;
+package io.fencepost.node.convert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.protocol.Charter;
+import io.fencepost.raft.Position;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -27,19 +24,8 @@ class ReplicaFilesFuzzTest {
 
   @BeforeAll
   static void writeAVoteAndASnapshot() throws IOException {
-    folder().create();
-    new VoteFile(folder()).setTermAndVotedFor(TERM, PeerId.parsePeer("127.0.0.1:7401"));
-    CheckedSnapshots snapshots = new CheckedSnapshots(folder(), new RaftOptions());
-    snapshots.init(null);
-    try (SnapshotWriter writer = snapshots.create()) {
-      SnapshotMeta meta =
-          SnapshotMeta.newBuilder().setLastIncludedTerm(TERM).setLastIncludedIndex(INDEX).build();
-      writer.saveMeta(meta);
-      Files.writeString(Path.of(writer.getPath(), "shard-image"), "image");
-      Files.writeString(Path.of(writer.getPath(), "000007.sst"), "table");
-      CheckedSnapshots.addFiles(writer, meta);
-    }
-    Files.copy(folder().vote(), root.resolve("good-vote"));
+    new OldFiles(root).vote(TERM, 'a').snapshot(TERM, INDEX, "abc");
+    Files.copy(root.resolve("vote"), root.resolve("good-vote"));
     Files.copy(fileList(), root.resolve("good-list"));
   }
 
@@ -61,9 +47,10 @@ class ReplicaFilesFuzzTest {
       checksum.update(vote, Integer.BYTES, vote.length - Integer.BYTES);
       ByteBuffer.wrap(vote).putInt((int) checksum.getValue());
     }
-    Files.write(folder().vote(), vote);
+    Files.write(root.resolve("vote"), vote);
     try {
-      assertThat(new VoteFile(folder()).getVotedFor()).isNotNull();
+      assertThat(OldVote.read(root.resolve("vote")).term())
+          .isEqualTo(ByteBuffer.wrap(vote).getLong(Integer.BYTES + 1));
     } catch (DamagedDataException | IOException refused) {
       assertThat(refused).message().containsAnyOf("the vote file", "newer version");
     }
@@ -74,20 +61,17 @@ class ReplicaFilesFuzzTest {
   void aSnapshotsListOfFilesTellsTheTruthOrIsCalledDamaged(byte[] input) throws IOException {
     Files.write(fileList(), input);
     try {
-      assertThat(
-              CheckedSnapshots.endOf(
-                  new CheckedSnapshots(folder(), new RaftOptions()).verifyLatest()))
-          .isEqualTo(new Mark(0, TERM, INDEX));
+      OldSnapshot read =
+          OldSnapshot.latestIn(root.resolve("snapshots"), new Names(Charter.getDefaultInstance()))
+              .orElseThrow();
+      assertThat(read.snapshot().last()).isEqualTo(new Position(TERM, INDEX));
+      assertThat(read.files()).containsExactly(fileList().resolveSibling("image"));
     } catch (DamagedDataException damaged) {
-      assertThat(damaged).hasMessageContaining("snapshot");
+      assertThat(damaged).message().containsAnyOf("snapshot", "a list of files");
     }
   }
 
-  private static ReplicaFolder folder() {
-    return new ReplicaFolder(root);
-  }
-
   private static Path fileList() {
-    return folder().snapshot(INDEX).resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE);
+    return root.resolve("snapshots/snapshot_" + INDEX + "/__raft_snapshot_meta");
   }
 }

@@ -1,0 +1,104 @@
+package io.fencepost.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The README's examples print what it shows, also with the client of an earlier version. */
+class ReadmeTest {
+  private static final String EARLIER = "37e73a2e";
+
+  /** Every kind of call, from many threads and through a leader's death. It prints two sums. */
+  private static final String CROWD =
+      """
+      Options patient = Options.DEFAULTS.withTimeout(java.time.Duration.ofMinutes(2));
+      try (Fencepost fencepost = Fencepost.builder("%s").options(patient).connect()) {
+        try (Grant grant = fencepost.lock("bed/0")) {
+          grant.commit(Change.put("billing", "1000"));
+        }
+        IntStream.range(0, 600).parallel().forEach(call -> {
+          if (call == 100) {
+            ProcessHandle.of(%d).orElseThrow().destroyForcibly();
+          }
+          String bed = "bed/" + call %% 100;
+          fencepost.update(bed, record -> Change.put(
+              "billing", "" + (record.part("billing").map(Integer::parseInt).orElse(0) + 1)));
+          fencepost.patch("ward", Patch.create().increment("records", "/n", 1)
+              .idempotencyKey("call-" + call / 2));
+        });
+        System.out.println(IntStream.range(0, 100).map(bed ->
+            Integer.parseInt(fencepost.get("bed/" + bed).part("billing").orElseThrow())).sum());
+        System.out.println(fencepost.get("ward").part("records").orElseThrow());
+      }
+      """;
+
+  @RegisterExtension
+  final TestCluster cluster =
+      new TestCluster(
+          spec -> TestCluster.outlastingStalls(spec.databases("records", "pharmacy", "billing")));
+
+  @TempDir Path folder;
+
+  /** One story, since the examples expect a cluster that has given out no token. */
+  @Test
+  void theExamplesWorkAndSoDoesAnEarlierClient() throws Exception {
+    List<String> console = block("console").lines().filter(line -> !line.isEmpty()).toList();
+    String script =
+        console.stream()
+            .filter(line -> line.startsWith("$ "))
+            .map(line -> line.substring(2))
+            .collect(Collectors.joining("\necho\n"));
+    assertThat(StoredCluster.shell("bash", "-ec", script).lines().filter(line -> !line.isEmpty()))
+        .isEqualTo(console.stream().filter(line -> !line.startsWith("$ ")).toList());
+
+    assertThat(run(block("java"), System.getProperty("java.class.path"))).isEqualTo(block("text"));
+
+    String earlier =
+        MoreFiles.listFiles(EarlierVersion.of(EARLIER).jars()).stream()
+            .map(Path::toString)
+            .collect(Collectors.joining(":"));
+    assertThat(run(block("java").replace("patient/", "earlier/"), earlier))
+        .isEqualTo(block("text"));
+    String crowd =
+        CROWD.formatted(
+            cluster.processes().endpoints(), cluster.processes().process("node-2").pid());
+    assertThat(run(crowd, earlier).lines()).containsExactly("1600", "{\"n\":300}");
+    assertThat(cluster.processes().isAlive("node-2")).isFalse();
+  }
+
+  private String run(String statements, String classPath) throws Exception {
+    String program =
+        """
+        import io.fencepost.client.*;
+        import java.util.stream.*;
+        class Example { public static void main(String[] none) throws Exception { %s } }
+        """
+            .formatted(statements);
+    return StoredCluster.shell(
+        Path.of(System.getProperty("java.home"), "bin", "java"),
+        "-XX:TieredStopAtLevel=1",
+        "-cp",
+        classPath,
+        Files.writeString(folder.resolve("Example.java"), program));
+  }
+
+  private String block(String language) throws IOException {
+    Matcher block =
+        Pattern.compile("(?s)```" + language + "\n(.*?)```")
+            .matcher(Files.readString(Path.of("../README.md")));
+    assertThat(block.find()).as("the README has a block of %s", language).isTrue();
+    return block
+        .group(1)
+        .replace("127.0.0.1:7400", cluster.processes().process("node-1").address());
+  }
+}
