@@ -34,6 +34,7 @@ final class Guard {
 
   private final Store store;
   private final Inquiry inquiry;
+  private final Timer lastAnswer = new Timer();
 
   /** Null until it is known, and {@link Position#NONE} once it is reached. */
   private @Nullable Position floor;
@@ -45,6 +46,8 @@ final class Guard {
   private Set<NodeId> idleBefore = Set.of();
   private Set<NodeId> lostWithEveryCopy = Set.of();
   private boolean announced;
+  private boolean lacksLastAnswer;
+  private boolean waitedForLastAnswer;
   private long firstFloorIndex = Long.MAX_VALUE;
 
   /** The sync after which the disk answers for everything. */
@@ -151,10 +154,17 @@ final class Guard {
   Finding tick(long nowNanos, boolean hasLeader) {
     if (isSound() && hasLeader) {
       inquiry.finish();
+      stopWaitingForLastAnswer();
       return Finding.NOTHING;
     }
     RaftSettings settings = store.settings;
     inquiry.tick(floor == null ? settings.retryNanos() : settings.reviewNanos(), nowNanos);
+    // Nodes seldom start at the same moment, and with every answer two disks may be old.
+    long graceNanos = settings.tolerance().lastAnswerNanos();
+    if (lastAnswer.fires(lacksLastAnswer && graceNanos != Timer.NEVER, graceNanos, nowNanos)) {
+      waitedForLastAnswer = true;
+      inquiry.reconsider();
+    }
     return inquiry.takeNews() ? consider(survey()) : Finding.NOTHING;
   }
 
@@ -179,7 +189,7 @@ final class Guard {
   }
 
   boolean waitsForMarks() {
-    return floor == null && marks == Marks.ASKED;
+    return !isSound() && marks == Marks.ASKED;
   }
 
   private Finding consider(Survey survey) {
@@ -189,22 +199,33 @@ final class Guard {
       store.bury(survey.settled());
       return Finding.REMOVAL;
     }
-    if (floor == null && survey.names(store.self) && survey.isSufficient(true)) {
+    lacksLastAnswer =
+        !isSound() && survey.canSpareLastAnswer() && inquiry.hasHeardAllAlive(survey.unheard());
+    boolean goesOn = lacksLastAnswer && waitedForLastAnswer;
+    if (floor == null && survey.names(store.self) && (survey.isSufficient(true) || goesOn)) {
       if (!announced && (survey.hasManyVoters() || restarts() > 0)) {
         announce();
-      } else if (marks == Marks.HEARD || !survey.isMajorityInDoubt()) {
+      } else if (!survey.restsOnDisks() || hasMarks()) {
         takeFloor(survey);
         return Finding.FLOOR;
-      } else if (marks == Marks.UNASKED) {
-        marks = Marks.ASKED;
-        store.host.readMarks();
       }
-    } else if (floor != null && survey.names(store.self) && survey.isSufficient(announced)) {
+    } else if (floor != null
+        && survey.names(store.self)
+        && (survey.isSufficient(announced) || (goesOn && announced && hasMarks()))) {
       review(survey);
       return Finding.NOTHING;
     }
     inquiry.ask(survey.toHear());
     return Finding.NOTHING;
+  }
+
+  /** If not, it has asked for them. */
+  private boolean hasMarks() {
+    if (marks == Marks.UNASKED) {
+      marks = Marks.ASKED;
+      store.host.readMarks();
+    }
+    return marks == Marks.HEARD;
   }
 
   /**
@@ -249,6 +270,8 @@ final class Guard {
   }
 
   private void endRound(Survey survey) {
+    marks = marks == Marks.ASKED ? Marks.UNASKED : marks;
+    stopWaitingForLastAnswer();
     idleBefore = survey.idle();
     lostWithEveryCopy = survey.lostWithEveryElectableCopy();
     inquiry.endRound();
@@ -261,8 +284,15 @@ final class Guard {
     announced = false;
     firstFloorIndex = Long.MAX_VALUE;
     soundTicket = NOT_SOUND;
+    stopWaitingForLastAnswer();
     inquiry.stop();
     note();
+  }
+
+  private void stopWaitingForLastAnswer() {
+    lacksLastAnswer = false;
+    waitedForLastAnswer = false;
+    lastAnswer.stop();
   }
 
   private long restarts() {

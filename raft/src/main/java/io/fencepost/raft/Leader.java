@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.raft.Message.Accepted;
 import io.fencepost.raft.Message.Checked;
 import io.fencepost.raft.Message.Rejected;
+import io.fencepost.raft.Message.Stopping;
 import io.fencepost.raft.Message.TakeOver;
 import io.fencepost.raft.Message.WantsLead;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ final class Leader {
   private final Store store;
   private final Replay replay;
   private final Patience patience;
+  private final Absences absences;
   private final Confirmations confirmations;
   private final Map<NodeId, Progress> followers = new TreeMap<>();
   private final Timer commitStall = new Timer();
@@ -44,10 +46,11 @@ final class Leader {
   /** The successor keeps up, so no more is proposed. */
   private boolean closing;
 
-  Leader(Store store, Replay replay, Patience patience) {
+  Leader(Store store, Replay replay, Patience patience, Absences absences) {
     this.store = store;
     this.replay = replay;
     this.patience = patience;
+    this.absences = absences;
     confirmations = new Confirmations(store);
     firstIndex = store.last().index() + 1;
     trackMembers();
@@ -104,6 +107,8 @@ final class Leader {
       progress.take(rejected);
     } else if (reply instanceof Checked checked) {
       confirmations.take(from, checked);
+    } else if (reply instanceof Stopping) {
+      absences.hurry();
     } else if (reply instanceof WantsLead && isAtRest()) {
       handOverTo(from);
     }
@@ -165,6 +170,7 @@ final class Leader {
   long nanosLeft(long nowNanos) {
     long nanos = Math.min(commitStall.nanosLeft(nowNanos), confirmationStall.nanosLeft(nowNanos));
     nanos = Math.min(nanos, confirmations.nanosLeft(nowNanos));
+    nanos = Math.min(nanos, absences.nanosLeft());
     nanos = Math.min(nanos, handOverLimit.nanosLeft(nowNanos));
     for (Progress progress : followers.values()) {
       nanos = Math.min(nanos, progress.nanosLeft(nowNanos));
@@ -206,20 +212,14 @@ final class Leader {
     Members next = now;
     if (now.isJoint()) {
       next = Members.of(now.voters(), Set.of(), now.learners(), now.suspended());
-    } else if (goal != null && !isReached(goal, now)) {
-      next = new MemberPlan(now, goal, this::isAlive, this::isReady).next();
+    } else if (!MemberPlan.isAtRest(now, goal, absences.givenUp(), this::isAlive)) {
+      next = new MemberPlan(now, goal, absences.givenUp(), this::isAlive, this::isReady).next();
     }
     if (!next.voters().contains(store.self)) {
       next.voters().stream().filter(this::isReady).forEach(this::handOverTo);
     } else if (next != now) {
       append(ByteString.EMPTY, next);
     }
-  }
-
-  private static boolean isReached(Goal goal, Members now) {
-    return now.learners().isEmpty()
-        && now.voters().equals(goal.active())
-        && goal.suspended().containsAll(now.suspended());
   }
 
   private void trackMembers() {

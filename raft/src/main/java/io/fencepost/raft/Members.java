@@ -15,7 +15,8 @@ import java.util.function.ToLongFunction;
  * @param outgoing the earlier voters while the voters change, and otherwise empty. A quorum then
  *     takes a majority of each set.
  * @param learners are sent the log, and count for nothing
- * @param suspended keep their data, but are sent nothing and count for nothing
+ * @param suspended keep their data and their seats, but count for nothing. One that is on its way
+ *     back is a learner too.
  */
 public record Members(
     ImmutableSortedSet<NodeId> voters,
@@ -51,6 +52,16 @@ public record Members(
   /** All who are sent the log. */
   public Set<NodeId> named() {
     return Sets.union(Sets.union(voters, outgoing), learners);
+  }
+
+  /** All who vote, or will again when they are back. */
+  public Set<NodeId> seats() {
+    return Sets.union(voters, suspended);
+  }
+
+  /** Whether no change is under way. A voter may be suspended. */
+  public boolean isCalm() {
+    return !isJoint() && learners.isEmpty();
   }
 
   /** Whether that node must keep its data. */

@@ -49,6 +49,9 @@ public sealed interface Message {
   /** A follower asks its leader to hand over. Asking proves that messages pass both ways. */
   record WantsLead(long term) implements InTerm {}
 
+  /** The sender is about to stop, and its next start would wait for a silent peer. */
+  record Stopping(long term) implements InTerm {}
+
   record Append(long term, long attempt, Position previous, List<Entry> entries, long commitIndex)
       implements Replication {}
 

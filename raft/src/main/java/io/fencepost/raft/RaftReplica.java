@@ -14,6 +14,7 @@ import io.fencepost.raft.Message.PreVote;
 import io.fencepost.raft.Message.PreVoted;
 import io.fencepost.raft.Message.Question;
 import io.fencepost.raft.Message.Rejected;
+import io.fencepost.raft.Message.Stopping;
 import io.fencepost.raft.Message.TakeOver;
 import io.fencepost.raft.Message.VoteRequest;
 import io.fencepost.raft.Message.Voted;
@@ -43,6 +44,7 @@ public final class RaftReplica {
   private final Follower follower;
   private final Replay replay;
   private final Patience patience;
+  private final Absences absences;
   private Role role = Role.RECOVERING;
 
   /** Another node, while this one follows it. */
@@ -62,6 +64,7 @@ public final class RaftReplica {
     election = new Election(store, guard, patience);
     follower = new Follower(store, guard);
     replay = new Replay(store);
+    absences = new Absences(store);
     store.save(stored.state());
     if (stored.isTombstoneOf(self)) {
       role = Role.REMOVED;
@@ -168,6 +171,7 @@ public final class RaftReplica {
       tickGuard(nowNanos);
     }
     tickElection(nowNanos);
+    absences.tick(nowNanos, leader != null);
     if (leader != null && !leader.tick(nowNanos)) {
       become(Role.FOLLOWER);
       return 0;
@@ -207,6 +211,7 @@ public final class RaftReplica {
   /** To be called when {@link RaftHost#isAlive} changes, and for each new connection. */
   public void peerChanged(NodeId peer) {
     guard.peerChanged(peer);
+    absences.peerChanged();
     if (leader != null) {
       leader.nudge(peer);
     } else if (peer.equals(followed) && !store.host.isAlive(peer)) {
@@ -268,6 +273,21 @@ public final class RaftReplica {
     if (leader != null) {
       leader.seek(goal);
     }
+  }
+
+  /**
+   * Has the leader suspend a silent voter at once, for whom this replica's next start would wait.
+   * Call it again and again before an orderly stop, until it says that no more can be done.
+   */
+  public boolean prepareToStop() {
+    if (!takesPart() || !absences.holdUpRestart()) {
+      return true;
+    } else if (followed != null) {
+      store.send(followed, new Stopping(store.term()));
+    } else {
+      absences.hurry();
+    }
+    return false;
   }
 
   /** A leader hands over to that voter, if that catches up in time. */
@@ -429,7 +449,7 @@ public final class RaftReplica {
   private void tickElection(long nowNanos) {
     if (role == Role.CANDIDATE && election.isWon()) {
       become(Role.LEADER);
-      leader = new Leader(store, replay, patience);
+      leader = new Leader(store, replay, patience, absences);
     }
     if (election.isDue(nowNanos, hasLeader())
         && !(role == Role.PRE_CANDIDATE && election.isWon())) {

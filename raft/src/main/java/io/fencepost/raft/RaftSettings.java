@@ -22,7 +22,8 @@ public record RaftSettings(
     long reviewNanos,
     int appendBytes,
     long windowBytes,
-    long cacheBytes) {
+    long cacheBytes,
+    Tolerance tolerance) {
   private static final long MILLISECOND = 1_000_000;
 
   public static final RaftSettings DEFAULTS =
@@ -40,5 +41,37 @@ public record RaftSettings(
         electionNanos > 0 && stallNanos > 0 && retryNanos > 0 && reviewNanos > 0,
         "every time must be positive");
     checkArgument(appendBytes > 0 && windowBytes > 0 && cacheBytes >= 0, "a bound is too low");
+  }
+
+  /** For replicas that never give up on a silent peer. */
+  public RaftSettings(
+      long electionNanos,
+      long stallNanos,
+      long retryNanos,
+      long reviewNanos,
+      int appendBytes,
+      long windowBytes,
+      long cacheBytes) {
+    this(
+        electionNanos,
+        stallNanos,
+        retryNanos,
+        reviewNanos,
+        appendBytes,
+        windowBytes,
+        cacheBytes,
+        Tolerance.ENDLESS);
+  }
+
+  public RaftSettings with(Tolerance other) {
+    return new RaftSettings(
+        electionNanos,
+        stallNanos,
+        retryNanos,
+        reviewNanos,
+        appendBytes,
+        windowBytes,
+        cacheBytes,
+        other);
   }
 }

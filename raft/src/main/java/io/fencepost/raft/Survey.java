@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Survey {
   /** Up to so many voters, a replica must hear everyone, and no restart is announced. */
-  private static final int FEW_VOTERS = 3;
+  static final int FEW_VOTERS = 3;
 
   private final Map<NodeId, Answer> answers;
   private final Set<NodeId> expected;
@@ -130,9 +130,24 @@ final class Survey {
     if (unheard().isEmpty()) {
       return lostBesideDoubted().isEmpty();
     }
-    return announced
-        && hasManyVoters()
-        && !hasMajority(node -> !answers.containsKey(node) || isInDoubt(node));
+    return announced && hasManyVoters() && !restsOnDisks();
+  }
+
+  /** Whether some majority has no sound replica that answered, so that disks must be believed. */
+  boolean restsOnDisks() {
+    return hasMajority(node -> !answers.containsKey(node) || isInDoubt(node));
+  }
+
+  /**
+   * Rules only_one_is_left_out, all_but_one_kept_their_disks and one_old_disk_among_four. Every
+   * majority then has two disks among those who answered, which is enough if only one may be old.
+   */
+  boolean canSpareLastAnswer() {
+    return hasManyVoters()
+        && unheard().size() == 1
+        && voterSets.stream()
+            .flatMap(Set::stream)
+            .noneMatch(node -> isInDoubt(node) && isLost(node));
   }
 
   boolean isMajorityInDoubt() {

@@ -42,6 +42,73 @@ class FiveVotersTest extends Scene {
     assertThat(b.status().waitingFor()).containsExactly(e.id);
   }
 
+  @Test
+  void afterAPowerCutFourGoOnWithoutTheFifthThoughOneHasAnOldDisk() {
+    begin(5, SuspensionTest.IMPATIENT);
+    List<LogRecord> old = b.copyOfDisk();
+    commitOnlyOnABAndC();
+    b.restartOn(old);
+    List.of(c, d, e).forEach(Actor::restart);
+
+    stage.pass(900);
+    assertThat(c.status().waitingFor()).containsExactly(a.id);
+    stage.pass(500);
+
+    assertThat(stage.canElect(d)).isFalse();
+    stage.elect(c);
+    stage.pass(200);
+    assertThat(b.replayed).containsExactly("x");
+  }
+
+  @Test
+  void fourWaitForTheFifthIfOneHasLostItsDisk() {
+    begin(5, SuspensionTest.IMPATIENT);
+    List<LogRecord> old = b.copyOfDisk();
+    commitOnlyOnABAndC();
+    b.restartOn(old);
+    c.restartEmpty();
+
+    stage.pass(5_000);
+
+    assertThat(stage.canElect(d)).isFalse();
+  }
+
+  @Test
+  void threeNeverGoOnAfterAPowerCut() {
+    begin(5, SuspensionTest.IMPATIENT);
+    List<LogRecord> old = b.copyOfDisk();
+    commitOnlyOnABAndC();
+    stage.isolate(c);
+    b.restartOn(old);
+
+    stage.pass(5_000);
+
+    assertThat(stage.canElect(d)).isFalse();
+  }
+
+  @Test
+  void aMarkStopsFourOfWhomTwoHaveOldDisks() {
+    begin(5, SuspensionTest.IMPATIENT);
+    List<LogRecord> oldB = b.copyOfDisk();
+    List<LogRecord> oldC = c.copyOfDisk();
+    commitOnlyOnABAndC();
+    b.mark = a.status().last();
+    c.mark = b.mark;
+    b.restartOn(oldB);
+    c.restartOn(oldC);
+
+    stage.pass(5_000);
+
+    assertThat(stage.canElect(d)).isFalse();
+  }
+
+  /** And then A is lost. */
+  private void commitOnlyOnABAndC() {
+    stage.cut(a, d, e);
+    stage.commit(a, "x");
+    stage.isolate(a);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aForgottenVoteDoesNotElectACandidateThatTheVoterMissed(boolean voteComesLate) {

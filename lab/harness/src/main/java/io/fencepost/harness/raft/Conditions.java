@@ -2,6 +2,7 @@ package io.fencepost.harness.raft;
 
 import io.fencepost.harness.timeline.Timeline;
 import io.fencepost.raft.RaftSettings;
+import io.fencepost.raft.Tolerance;
 import io.fencepost.raft.log.LogSettings;
 
 /**
@@ -39,6 +40,24 @@ public record Conditions(
         timeline.oneOf(120, 120, 350) * Timeline.MILLISECOND,
         timeline.chance(0.3),
         timeline.chance(0.3));
+  }
+
+  /** Silent peers are given up within the time that a fault lasts, in some runs. */
+  Conditions impatient(Timeline timeline) {
+    long lastAnswerNanos =
+        timeline.chance(0.5) ? Long.MAX_VALUE : timeline.oneOf(20, 400) * MILLISECOND_NANOS;
+    Tolerance tolerance =
+        new Tolerance(
+            timeline.oneOf(20, 300, 3_000, 3_000) * MILLISECOND_NANOS,
+            20 * MILLISECOND_NANOS,
+            lastAnswerNanos);
+    return new Conditions(
+        raft.with(tolerance), log, wireMicros, syncMicros, silenceMicros, keepsNotes, hasMarks);
+  }
+
+  /** Whether four of five go on without the fifth, which assumes one old disk at most. */
+  boolean sparesLastAnswer() {
+    return raft.tolerance().lastAnswerNanos() != Long.MAX_VALUE;
   }
 
   /** Syncs or round trips take longer than a first election is given. */

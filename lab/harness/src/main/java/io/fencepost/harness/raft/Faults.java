@@ -65,7 +65,7 @@ final class Faults {
     reckless = timeline.chance(0.35);
     boolean reshapes = timeline.chance(0.5);
     // The assumption: fewer than a majority of the voters are on old disks at once.
-    mostOldDisks = reshapes ? 1 : replicas / 2;
+    mostOldDisks = reshapes || site.conditions.sparesLastAnswer() ? 1 : replicas / 2;
     kinds.addAll(List.of(this::cutOff, unlessAnyIsLost(this::restart), this::takeSnapshot));
     addSome(
         this::cutOff,
@@ -74,6 +74,7 @@ final class Faults {
         this::pause,
         this::stallDisk,
         this::standAside,
+        this::prepareToStop,
         placement::transfer);
     addSome(
         unlessAnyIsLost(this::restart),
@@ -289,6 +290,11 @@ final class Faults {
     boolean aside = timeline.chance(0.5);
     Machine machine = victim();
     machine.later(1, () -> machine.forEachHost(host -> host.replica.standAside(aside)));
+  }
+
+  private void prepareToStop() {
+    Machine machine = victim();
+    machine.later(1, () -> machine.forEachHost(host -> host.replica.prepareToStop()));
   }
 
   private void takeSnapshot() {

@@ -55,7 +55,7 @@ public final class History {
     this.first = first;
     pledges = new Pledges(site);
     id = site.timeline.anyLong();
-    goal = Goal.of(first.configuration().members().voters());
+    goal = Goal.of(first.configuration().members().seats());
   }
 
   Position lastCommitted() {

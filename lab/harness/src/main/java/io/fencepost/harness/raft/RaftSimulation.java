@@ -19,7 +19,7 @@ public final class RaftSimulation {
 
   /** Throws if a {@link Promise} is broken, or if a replica stops itself. */
   public static void run(Timeline timeline) {
-    Conditions usual = Conditions.draw(timeline);
+    Conditions usual = Conditions.draw(timeline).impatient(timeline);
     Conditions conditions = timeline.chance(0.02) ? usual.slowed(timeline) : usual;
     int replicas = timeline.oneOf(3, 3, 5);
     long stormMicros = timeline.between(2 * Timeline.SECOND, 8 * Timeline.SECOND);
@@ -37,6 +37,11 @@ public final class RaftSimulation {
     faults.end();
     clients.over = true;
     new Healing(site, placement).run();
+    // Rot may lie unnoticed until the next start, and then rightly calls for an operator.
+    if (!site.mayRot && timeline.chance(0.25)) {
+      new Bereavement(site).run();
+      new Healing(site, placement).run();
+    }
   }
 
   /** Everyone who believes that it leads is called, deposed leaders too. */

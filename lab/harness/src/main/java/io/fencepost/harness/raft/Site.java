@@ -122,9 +122,7 @@ public final class Site {
   /** A split in the midst of a move splits nothing. */
   boolean maySplit(History parent) {
     Members members = parent.configuration().members();
-    return shards.size() < MOST_SHARDS
-        && shards.contains(parent)
-        && members.equals(Members.of(members.voters()));
+    return shards.size() < MOST_SHARDS && shards.contains(parent) && members.isCalm();
   }
 
   History beginChild(Members members) {
