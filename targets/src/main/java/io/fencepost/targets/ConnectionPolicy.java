@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,12 +38,21 @@ public record ConnectionPolicy(
 
   /** A database that is refused behaves as one that is down, so its updates are kept for it. */
   public Target connect(Database database, FenceOwner owner) {
+    return connect(database, owner, Targets.IN_A_MOMENT);
+  }
+
+  /**
+   * The same for a node's shards, whose calls share transactions.
+   *
+   * @param gathering runs a task once the other shards have had time to join a call
+   */
+  public Target connect(Database database, FenceOwner owner, Executor gathering) {
     try {
       Optional<String> refusal = refusal(database);
       refusal.ifPresent(why -> LOG.warn("Refused to connect to {}: {}", database.getName(), why));
       return refusal
           .<Target>map(RefusedTarget::new)
-          .orElseGet(() -> Targets.connect(database, owner, tls));
+          .orElseGet(() -> Targets.connect(database, owner, tls, gathering));
     } catch (IllegalArgumentException unusable) {
       // An older version may have listed it. It would otherwise stop every node, at every start.
       return new RefusedTarget(

@@ -106,7 +106,7 @@ public final class DatabaseSpec {
           unsafe.orElse(""));
       checkOptions(database.getJdbc());
       // It connects to nothing yet. Were it to throw once listed, it would stop every node.
-      Targets.connect(database, () -> Usage.NEW, Optional.empty()).close();
+      Targets.connect(database, () -> Usage.NEW, Optional.empty(), Targets.IN_A_MOMENT).close();
     } else {
       checkArgument(
           DividedStore.storesOf(database.getAddress()).stream().allMatch(DatabaseSpec::isStore),

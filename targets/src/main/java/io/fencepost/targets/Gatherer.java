@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -21,10 +20,6 @@ import java.util.function.ToIntFunction;
  * and gives each its own answers. Calls never wait for each other. Any thread may use it.
  */
 final class Gatherer<I, A> {
-  /** Shards keep a common beat, but on several threads. */
-  static final Executor IN_A_MOMENT =
-      CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS, Runnable::run);
-
   static final int FULL_ITEMS = 2_000;
   static final int FULL_BYTES = 1 << 20;
 

@@ -14,8 +14,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class MarkGatherer {
   /** Shards that have nothing to deliver mark on a common beat, but each on its own thread. */
-  private static final Executor AFTER_A_BEAT =
-      CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS, Runnable::run);
+  private static final long UNHURRIED_MILLIS = 8;
 
   interface Transaction {
     CompletableFuture<List<ShardMark>> run(List<MarkChange> changes, boolean beforeDelivery);
@@ -34,8 +33,11 @@ final class MarkGatherer {
   private Round next = new Round();
   private boolean underWay;
 
-  MarkGatherer(Transaction transaction) {
-    this(transaction, Gatherer.IN_A_MOMENT, AFTER_A_BEAT);
+  MarkGatherer(Transaction transaction, Executor gathering) {
+    this(
+        transaction,
+        gathering,
+        CompletableFuture.delayedExecutor(UNHURRIED_MILLIS, TimeUnit.MILLISECONDS, gathering));
   }
 
   /**
@@ -51,12 +53,16 @@ final class MarkGatherer {
   /** See {@link Target#mark}. */
   CompletableFuture<List<ShardMark>> add(MarkChange change, boolean beforeDelivery) {
     Round round;
+    boolean needsTimer;
     synchronized (this) {
       round = next;
+      needsTimer = round.changes.isEmpty() || (beforeDelivery && !round.beforeDelivery);
       round.changes.add(change);
       round.beforeDelivery |= beforeDelivery;
     }
-    (beforeDelivery ? soon : later).execute(() -> fallDue(round));
+    if (needsTimer) {
+      (beforeDelivery ? soon : later).execute(() -> fallDue(round));
+    }
     return round.held.copy();
   }
 

@@ -8,6 +8,7 @@ import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.ShardMark;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -24,13 +25,15 @@ final class OwnedMarks {
   private final long founding;
   private final AsOwner asOwner;
   private final Supplier<CompletableFuture<Boolean>> passPauseIfOwn;
-  private final MarkGatherer gatherer = new MarkGatherer(this::commit);
+  private final MarkGatherer gatherer;
 
   OwnedMarks(
       StampedTarget fence,
       FenceStamp own,
       AsOwner asOwner,
-      Supplier<CompletableFuture<Boolean>> passPauseIfOwn) {
+      Supplier<CompletableFuture<Boolean>> passPauseIfOwn,
+      Executor gathering) {
+    gatherer = new MarkGatherer(this::commit, gathering);
     this.fence = fence;
     this.asOwner = asOwner;
     this.passPauseIfOwn = passPauseIfOwn;

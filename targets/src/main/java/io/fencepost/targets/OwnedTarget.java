@@ -69,24 +69,27 @@ public final class OwnedTarget implements Target {
   private final FenceOwner owner;
   private final FenceStamp own;
   private final OwnedMarks marks;
-  private final Gatherer<Write, Answer> batches =
-      Gatherer.ofWrites(this::apply, Gatherer.IN_A_MOMENT);
-  private final Gatherer<String, HeldRow> reads =
-      Gatherer.ofReads(
-          (entities, wanted) -> read(entities, /* withValues= */ false), Gatherer.IN_A_MOMENT);
+  private final Gatherer<Write, Answer> batches;
+  private final Gatherer<String, HeldRow> reads;
 
   /** By whether it is for an empty batch. Calls that need one at the same time share it. */
   private final Map<Boolean, CompletableFuture<Boolean>> claims = new HashMap<>();
 
-  private OwnedTarget(StampedTarget fence, FenceOwner owner, FenceStamp own) {
+  private OwnedTarget(StampedTarget fence, FenceOwner owner, FenceStamp own, Executor gathering) {
     this.fence = fence;
     this.owner = owner;
     this.own = own;
-    marks = new OwnedMarks(fence, own, this::asOwner, this::passPauseIfOwn);
+    marks = new OwnedMarks(fence, own, this::asOwner, this::passPauseIfOwn, gathering);
+    batches = Gatherer.ofWrites(this::apply, gathering);
+    reads =
+        Gatherer.ofReads((entities, wanted) -> read(entities, /* withValues= */ false), gathering);
   }
 
-  public static Target of(StampedTarget fence, FenceOwner owner) {
-    return owner.stamp().<Target>map(own -> new OwnedTarget(fence, owner, own)).orElse(fence);
+  public static Target of(StampedTarget fence, FenceOwner owner, Executor gathering) {
+    return owner
+        .stamp()
+        .<Target>map(own -> new OwnedTarget(fence, owner, own, gathering))
+        .orElse(fence);
   }
 
   @Override

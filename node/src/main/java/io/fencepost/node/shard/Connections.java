@@ -31,11 +31,17 @@ final class Connections implements AutoCloseable {
   private final ConnectionPolicy policy;
   private final Function<Database, FenceOwner> owners;
   private final Executor closing;
+  private final Gathering gathering;
 
   /**
    * @param closing may have to wait for a database that hangs
    */
-  Connections(ConnectionPolicy policy, Function<Database, FenceOwner> owners, Executor closing) {
+  Connections(
+      ConnectionPolicy policy,
+      Function<Database, FenceOwner> owners,
+      Executor closing,
+      Gathering gathering) {
+    this.gathering = gathering;
     this.owners = owners;
     this.policy = policy;
     this.closing = closing;
@@ -43,7 +49,7 @@ final class Connections implements AutoCloseable {
 
   Target to(Database database) {
     return targets.computeIfAbsent(
-        Way.to(database), way -> policy.connect(database, owners.apply(database)));
+        Way.to(database), way -> policy.connect(database, owners.apply(database), gathering));
   }
 
   boolean has(Database database) {

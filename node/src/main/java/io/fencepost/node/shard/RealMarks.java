@@ -37,7 +37,7 @@ record RealMarks(
     Runnable send =
         () -> {
           if (mayDeliver.test(database)) {
-            RealPorts.bringBack(
+            node.bringBack(
                 node.call(database, target -> target.mark(change, beforeDelivery)),
                 shardThread,
                 answered,

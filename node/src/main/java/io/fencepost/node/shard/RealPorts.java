@@ -176,7 +176,7 @@ final class RealPorts {
           return;
         }
         BooleanSupplier mayLead = WaryDatabases.mayLeadFromNow(isInTouch, System::nanoTime);
-        bringBack(
+        node.bringBack(
             node.call(database, target -> call.apply(target, mayLead)),
             shardThread,
             answered,
@@ -190,7 +190,7 @@ final class RealPorts {
           boolean withValues,
           Consumer<List<HeldRow>> answered,
           Consumer<String> failed) {
-        bringBack(
+        node.bringBack(
             node.call(
                 database,
                 target ->
@@ -202,19 +202,6 @@ final class RealPorts {
             failed);
       }
     };
-  }
-
-  static <T> void bringBack(
-      CompletableFuture<T> call,
-      Executor shardThread,
-      Consumer<T> answered,
-      Consumer<String> failed) {
-    call.whenComplete(
-        (answer, failure) ->
-            shardThread.execute(
-                failure == null
-                    ? () -> answered.accept(answer)
-                    : () -> failed.accept(describe(failure))));
   }
 
   private static Workers workers(

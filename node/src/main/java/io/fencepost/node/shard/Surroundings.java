@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -87,6 +88,7 @@ final class Surroundings implements AutoCloseable {
 
   final MarkSurvey marks = new MarkSurvey(database -> target(database).marks(), errands);
 
+  private final Gathering gathering;
   private final Connections connections;
   private final Multiset<Integer> openCalls = ConcurrentHashMultiset.create();
   private final BacklogRoom backlogRoom;
@@ -107,7 +109,8 @@ final class Surroundings implements AutoCloseable {
     latch = health.latch();
     this.onServing = onServing;
     backlogRoom = new BacklogRoom(data, health.room());
-    connections = new Connections(policy, owners, errands);
+    gathering = new Gathering(TimeUnit.MILLISECONDS.toNanos(settings.deliveryMillis()));
+    connections = new Connections(policy, owners, errands, gathering);
     borders = new Borders(data);
     stores = new Stores(settings.storeMemoryBytes());
     fetchers =
@@ -166,6 +169,27 @@ final class Surroundings implements AutoCloseable {
           if (failure == null) {
             probes.answered(database);
           }
+        });
+  }
+
+  /** Passes the outcome of a {@link #call} to the shard that made it. */
+  <T> void bringBack(
+      CompletableFuture<T> call,
+      Executor shardThread,
+      Consumer<T> answered,
+      Consumer<String> failed) {
+    call.whenComplete(
+        (answer, failure) -> {
+          long cameNanos = System.nanoTime();
+          shardThread.execute(
+              () -> {
+                gathering.noteDelay(System.nanoTime() - cameNanos);
+                if (failure == null) {
+                  answered.accept(answer);
+                } else {
+                  failed.accept(RealPorts.describe(failure));
+                }
+              });
         });
   }
 

@@ -14,6 +14,7 @@ import io.fencepost.protocol.tls.Tls;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.OwnedTarget;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
 import io.fencepost.targets.Usage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -43,14 +45,15 @@ public final class DividedStore implements Target {
   }
 
   public static Target connect(String address, FenceOwner owner) {
-    return connect(address, owner, Tls.ofProcess());
+    return connect(address, owner, Tls.ofProcess(), Targets.IN_A_MOMENT);
   }
 
   /** Each store bears the stamp by itself. */
-  public static Target connect(String address, FenceOwner owner, Optional<Tls> tls) {
+  public static Target connect(
+      String address, FenceOwner owner, Optional<Tls> tls, Executor gathering) {
     List<Target> stores =
         storesOf(address).stream()
-            .map(it -> OwnedTarget.of(new StoreClient(it, owner.stamp(), tls), owner))
+            .map(it -> OwnedTarget.of(new StoreClient(it, owner.stamp(), tls), owner, gathering))
             .toList();
     return stores.size() == 1 ? stores.get(0) : new DividedStore(stores);
   }
