@@ -96,7 +96,8 @@ public final class FencepostBuilder {
   public Fencepost connect() {
     Optional<Tls> own = Optional.ofNullable(tls).or(Tls::ofProcess);
     NettyLoop loop = new NettyLoop();
-    return connect(loop, (address, listener) -> new WireStream(loop, address, own, listener));
+    return connect(
+        loop, (address, beyond, listener) -> new WireStream(loop, address, beyond, own, listener));
   }
 
   Fencepost connect(Loop loop, Transport transport) {

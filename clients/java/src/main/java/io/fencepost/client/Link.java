@@ -11,19 +11,28 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The stream to one node: opens it, reopens it, and matches answers to requests. */
-final class Link implements Transport.Listener {
+/**
+ * The stream to one node: opens it, reopens it, and matches answers to requests. If the node cannot
+ * be reached, the stream may take a detour through another, until a direct one works again.
+ */
+final class Link {
+  /** A node that has died is no longer said to lead by then, so no detour is tried in vain. */
+  static final long DETOUR_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final String address;
   private final Transport transport;
+  private final Timers timers;
   private final ShardRouter router;
+  private final Way direct = new Way();
+  private final Way detour = new Way();
   private final Map<Long, Consumer<Response>> unanswered = new HashMap<>();
   private final Backoff backoff = new Backoff();
   private final Timers.Timer reconnection;
   private final Timers.Timer silenceCheck;
-  private Transport.@Nullable Stream stream;
-  private boolean up;
+  private @Nullable Way inUse;
+  private long triedNanos;
   private boolean heardSinceCheck;
   private long lastId;
   private String trouble = "no answer yet";
@@ -31,22 +40,33 @@ final class Link implements Transport.Listener {
   Link(String address, Transport transport, Timers timers, ShardRouter router) {
     this.address = address;
     this.transport = transport;
+    this.timers = timers;
     this.router = router;
+    triedNanos = timers.nanos();
     reconnection = timers.create(this::connect);
     silenceCheck = timers.create(this::checkSilence);
   }
 
-  /**
-   * The stream is opened before the map is asked for, so that no change of leader falls between.
-   */
   void connect() {
-    stream = transport.open(address, this);
-    stream.describe(router.members().greeting());
+    direct.open(address, null);
+  }
+
+  /**
+   * That other node says that this one, which has that name, leads a shard for which calls wait.
+   */
+  void tryThrough(Link other, String name) {
+    if (!isUp()
+        && detour.stream == null
+        && other.direct.isInUse()
+        && timers.nanos() - triedNanos >= DETOUR_AFTER_NANOS) {
+      triedNanos = timers.nanos();
+      detour.open(other.address, name);
+    }
   }
 
   /** Whether the node has shown, on the present stream, that it is of the right cluster. */
   boolean isUp() {
-    return up;
+    return inUse != null;
   }
 
   /** Why the link is not up. */
@@ -72,8 +92,8 @@ final class Link implements Transport.Listener {
   }
 
   void send(Request.Builder request) {
-    if (up && stream != null) {
-      stream.send(RequestForms.toSend(request).build());
+    if (inUse != null && inUse.stream != null) {
+      inUse.stream.send(RequestForms.toSend(request).build());
     }
   }
 
@@ -83,60 +103,22 @@ final class Link implements Transport.Listener {
   }
 
   void describe(DescribeRequest request) {
-    if (up && stream != null) {
-      stream.describe(request);
+    if (inUse != null && inUse.stream != null) {
+      inUse.stream.describe(request);
     }
   }
 
   void close() {
-    up = false;
-    unanswered.clear();
+    dropCalls();
     reconnection.cancel();
+    direct.close();
+    detour.close();
+  }
+
+  private void dropCalls() {
+    inUse = null;
+    unanswered.clear();
     silenceCheck.cancel();
-    if (stream != null) {
-      stream.close();
-      stream = null;
-    }
-  }
-
-  @Override
-  public void described(ClusterMap map) {
-    String objection = router.members().objectionTo(map);
-    if (objection != null) {
-      broken(objection);
-      return;
-    }
-    if (up) {
-      router.described(this, map);
-    } else if (map.hasCharter() || router.members().areKnown()) {
-      up = true;
-      backoff.reset();
-      router.connected(this, map);
-    }
-  }
-
-  @Override
-  public void received(Response response) {
-    if (!up) {
-      return;
-    }
-    if (response.hasLeaderChanged()) {
-      router.announced(this, response.getLeaderChanged());
-      return;
-    }
-    heardSinceCheck = true;
-    Consumer<Response> onAnswer = unanswered.remove(response.getId());
-    if (onAnswer != null) {
-      onAnswer.accept(response);
-    }
-  }
-
-  @Override
-  public void broken(String reason) {
-    trouble = reason;
-    close();
-    reconnection.setAfter(backoff.nextNanos());
-    router.broken(this);
   }
 
   /** Silence may only be a long wait for a lock, so it leads to questions and not to a verdict. */
@@ -149,5 +131,79 @@ final class Link implements Transport.Listener {
     }
     heardSinceCheck = false;
     silenceCheck.setAfter(SILENCE_NANOS);
+  }
+
+  /** One connection to the node. */
+  private final class Way implements Transport.Listener {
+    private Transport.@Nullable Stream stream;
+
+    /** It is opened before the map is asked for, so that no change of leader falls between. */
+    void open(String to, @Nullable String beyond) {
+      stream = transport.open(to, beyond, this);
+      stream.describe(router.members().greeting());
+    }
+
+    void close() {
+      if (stream != null) {
+        stream.close();
+        stream = null;
+      }
+    }
+
+    boolean isInUse() {
+      return stream != null && equals(inUse);
+    }
+
+    @Override
+    public void described(ClusterMap map) {
+      String objection = router.members().objectionTo(map);
+      if (objection != null) {
+        broken(objection);
+      } else if (isInUse()) {
+        router.described(Link.this, map);
+      } else if (map.hasCharter() || router.members().areKnown()) {
+        if (equals(direct)) {
+          backoff.reset();
+          detour.end();
+        }
+        inUse = this;
+        router.connected(Link.this, map);
+      }
+    }
+
+    @Override
+    public void received(Response response) {
+      if (!isInUse()) {
+        return;
+      }
+      if (response.hasLeaderChanged()) {
+        router.announced(Link.this, response.getLeaderChanged());
+        return;
+      }
+      heardSinceCheck = true;
+      Consumer<Response> onAnswer = unanswered.remove(response.getId());
+      if (onAnswer != null) {
+        onAnswer.accept(response);
+      }
+    }
+
+    @Override
+    public void broken(String reason) {
+      if (equals(direct)) {
+        trouble = reason;
+        reconnection.setAfter(backoff.nextNanos());
+      }
+      end();
+    }
+
+    private void end() {
+      boolean wasInUse = isInUse();
+      close();
+      if (wasInUse) {
+        dropCalls();
+        triedNanos = timers.nanos();
+        router.broken(Link.this);
+      }
+    }
   }
 }

@@ -252,8 +252,11 @@ final class Route {
     beingProbed.remove(link);
     if (response.hasFailure()) {
       router.heard(link, response.getFailure().getLeader());
-      if (!claimant.isEmpty() && router.members().linkTo(claimant) == null) {
+      Link claimed = router.members().linkTo(claimant);
+      if (!claimant.isEmpty() && claimed == null) {
         router.members().fetchFrom(link);
+      } else if (claimed != null && claimant.equals(response.getFailure().getLeader().getNode())) {
+        claimed.tryThrough(link, claimant);
       }
     } else if (term == termAsked && equals(router.routeTo(hash))) {
       follow(link);

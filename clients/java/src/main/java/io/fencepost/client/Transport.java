@@ -4,11 +4,16 @@ import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import org.jspecify.annotations.Nullable;
 
 /** The network, as the client's logic sees it. */
 interface Transport {
-  /** Makes one attempt to connect. The listener is called on the loop, never from within a call. */
-  Stream open(String address, Listener listener);
+  /**
+   * Makes one attempt to connect. The listener is called on the loop, never from within a call.
+   *
+   * @param beyond another member, to which the node at that address is to pass the connection on
+   */
+  Stream open(String address, @Nullable String beyond, Listener listener);
 
   /** One connection. It breaks if the node owes an answer and gives no sign of life. */
   interface Stream {

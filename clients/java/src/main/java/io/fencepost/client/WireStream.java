@@ -45,7 +45,12 @@ final class WireStream extends SimpleChannelInboundHandler<ByteBuf>
   private boolean describing;
   private boolean closed;
 
-  WireStream(NettyLoop loop, String address, Optional<Tls> tls, Transport.Listener listener) {
+  WireStream(
+      NettyLoop loop,
+      String address,
+      @Nullable String beyond,
+      Optional<Tls> tls,
+      Transport.Listener listener) {
     super(ByteBuf.class);
     this.loop = loop;
     this.address = address;
@@ -57,6 +62,9 @@ final class WireStream extends SimpleChannelInboundHandler<ByteBuf>
             () -> !closed && (describing || answersOwed > 0),
             () -> queue(Frame.empty(Frame.PING)),
             () -> broken("it has gone silent"));
+    if (beyond != null) {
+      queue(Frame.detour(beyond));
+    }
     queue(Frame.hello());
     Dialer.dial(loop, address).whenCompleteAsync(this::dialed, loop);
   }

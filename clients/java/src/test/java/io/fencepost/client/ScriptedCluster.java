@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A client on a manual loop, and three scripted nodes with one shard, which the first leads. */
 abstract class ScriptedCluster {
@@ -23,6 +24,7 @@ abstract class ScriptedCluster {
 
   final ManualLoop loop = new ManualLoop();
   final ScriptedNode first = new ScriptedNode("first", loop, map());
+  final ScriptedNode firstByDetour = new ScriptedNode("first", loop, map());
   final ScriptedNode second = new ScriptedNode("second", loop, map());
   final ScriptedNode third = new ScriptedNode("third", loop, map());
   final ScriptedNode newcomer = new ScriptedNode("newcomer", loop, map());
@@ -31,7 +33,13 @@ abstract class ScriptedCluster {
       Fencepost.builder(first.address())
           .executor(Runnable::run)
           .maxOpenCalls(1_000)
-          .connect(loop, (address, listener) -> nodeAt(address).accept(listener));
+          .connect(loop, this::open);
+
+  private Transport.Stream open(
+      String address, @Nullable String beyond, Transport.Listener listener) {
+    assertThat(beyond).isIn(null, "first");
+    return (beyond == null ? nodeAt(address) : firstByDetour).accept(listener);
+  }
 
   static Options within(long millis) {
     return Options.DEFAULTS.withTimeout(Duration.ofMillis(millis));

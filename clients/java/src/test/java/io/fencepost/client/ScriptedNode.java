@@ -94,6 +94,10 @@ final class ScriptedNode implements Transport.Stream {
         .build();
   }
 
+  void thaw() {
+    frozen = false;
+  }
+
   void freeze() {
     frozen = true;
   }

@@ -32,6 +32,7 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int MAX_CALLS_PER_CONNECTION = 65_536;
 
   private final Exchanges exchanges;
+  private final Detours detours;
   private final CoordinatorService calls;
   private final Server server;
   private final InetSocketAddress address;
@@ -74,6 +76,7 @@ public final class ApiServer implements AutoCloseable {
     this.tls = policy.tls();
     long budgetBytes = KeptRequests.bytesForWaitingCallers();
     Admission admission = new Admission(budgetBytes);
+    detours = new Detours(() -> host.identity().getCharter(), policy, admission);
     exchanges = new Exchanges(host, admission, budgetBytes);
     calls = new CoordinatorService(host);
     AdminCallLimits errands = new AdminCallLimits(admission);
@@ -82,7 +85,7 @@ public final class ApiServer implements AutoCloseable {
         .decorator(new CrossSite(hostNames))
         .setHeader(HttpHeaderNames.CACHE_CONTROL, "no-store");
     builder.childChannelPipelineCustomizer(
-        pipeline -> pipeline.addFirst(new Sniffer(exchanges), new ExpectHeader()));
+        pipeline -> pipeline.addFirst(new Sniffer(exchanges, detours), new ExpectHeader()));
     builder
         .route()
         .path("/" + CoordinatorGrpc.getExchangeMethod().getFullMethodName())
@@ -202,6 +205,11 @@ public final class ApiServer implements AutoCloseable {
         + address.getHostString()
         + ":"
         + address.getPort();
+  }
+
+  /** By a member's name: how many clients reach it through this node. */
+  public Map<String, Integer> detours() {
+    return detours.counts();
   }
 
   @Override

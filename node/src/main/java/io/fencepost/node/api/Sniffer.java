@@ -16,15 +16,18 @@ import java.util.function.Supplier;
  */
 final class Sniffer extends ChannelInboundHandlerAdapter {
   private final Exchanges exchanges;
+  private final Detours detours;
 
-  Sniffer(Exchanges exchanges) {
+  Sniffer(Exchanges exchanges, Detours detours) {
+    this.detours = detours;
     this.exchanges = exchanges;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (message instanceof ByteBuf bytes && bytes.isReadable()) {
-      if (bytes.getUnsignedByte(bytes.readerIndex()) == Frame.HELLO) {
+      int kind = bytes.getUnsignedByte(bytes.readerIndex());
+      if (kind == Frame.HELLO || kind == Frame.DETOUR) {
         if (TlsGate.callerOn(context.channel())
             .filter(it -> !Access.allows(it, Access.FRAMES))
             .isPresent()) {
@@ -33,6 +36,11 @@ final class Sniffer extends ChannelInboundHandlerAdapter {
           return;
         }
         takeOver(context);
+        if (kind == Frame.HELLO) {
+          serve(context);
+        } else {
+          detours.begin(context.channel());
+        }
       }
       context.pipeline().remove(this);
     }
@@ -46,15 +54,20 @@ final class Sniffer extends ChannelInboundHandlerAdapter {
     while (!equals(pipeline.last())) {
       pipeline.removeLast();
     }
+  }
+
+  private void serve(ChannelHandlerContext context) {
     String name =
         ApiServer.callerName(
             (InetSocketAddress) context.channel().remoteAddress(),
             TlsGate.callerOn(context.channel()));
     Supplier<ChannelHandler> wire = () -> new WireExchange(exchanges, name, context.channel());
-    pipeline.addLast(
-        exchanges
-            .nextLoop()
-            .<ChannelHandler>map(loop -> new Relocation(loop, wire))
-            .orElseGet(wire));
+    context
+        .pipeline()
+        .addLast(
+            exchanges
+                .nextLoop()
+                .<ChannelHandler>map(loop -> new Relocation(loop, wire))
+                .orElseGet(wire));
   }
 }

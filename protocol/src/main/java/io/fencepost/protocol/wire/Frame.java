@@ -3,6 +3,7 @@ package io.fencepost.protocol.wire;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Hello;
 import java.io.IOException;
@@ -31,6 +32,13 @@ public record Frame(int kind, MessageLite body) {
 
   /** A client's first frame. No HTTP request and no TLS handshake begins with this byte. */
   public static final int HELLO = 0xFE;
+
+  /** A member's name, before the hello. All later bytes pass to and from that member. */
+  public static final int DETOUR = 0xFD;
+
+  public static Frame detour(String node) {
+    return new Frame(DETOUR, StringValue.of(node));
+  }
 
   public static Frame hello() {
     return new Frame(HELLO, Hello.newBuilder().setVersion(VERSION).build());

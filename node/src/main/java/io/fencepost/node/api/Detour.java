@@ -1,0 +1,172 @@
+package io.fencepost.node.api;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.StringValue;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.wire.Frame;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's connection to another member, whose bytes pass through unread. So the client cannot
+ * tell it from a direct one, and whatever goes wrong only breaks it. Its event loop owns it.
+ */
+final class Detour extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final int LONGEST_NAME_BYTES = 1 << 10;
+
+  /** Before its first answer, a client has only a hello and a question to send. */
+  private static final int MOST_EARLY_BYTES = Admission.CALL_OVERHEAD_BYTES;
+
+  private static final int OVERHEAD_BYTES = 2 * Admission.CALL_OVERHEAD_BYTES + MOST_EARLY_BYTES;
+  private static final Failure MALFORMED =
+      Failure.newBuilder()
+          .setCode(Code.INVALID)
+          .setDetail("A detour must name a member, and go on with a hello. See docs/wire.md.")
+          .build();
+
+  private final Detours detours;
+  private final Channel client;
+  private final ByteBuf early = Unpooled.wrappedBuffer(new byte[MOST_EARLY_BYTES]).clear();
+
+  private @Nullable Channel member;
+  private boolean dialling;
+  private boolean refused;
+
+  Detour(Detours detours, Channel client) {
+    super(ByteBuf.class);
+    this.detours = detours;
+    this.client = client;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    if (detours.admission.tryTake(OVERHEAD_BYTES, true)) {
+      client.closeFuture().addListener(closed -> detours.admission.giveBack(OVERHEAD_BYTES));
+    } else {
+      refuse(Admission.BUSY);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    if (member != null) {
+      pass(bytes, client, member);
+    } else if (bytes.readableBytes() > early.writableBytes()) {
+      refuse(MALFORMED);
+    } else if (!refused) {
+      early.writeBytes(bytes);
+      dialOnceNamed();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    client.close();
+  }
+
+  /** Only a hello may follow, so that no detour leads to another. */
+  private void dialOnceNamed() {
+    if (dialling || early.readableBytes() < Frame.HEADER_BYTES) {
+      return;
+    }
+    int length = early.getInt(1);
+    if (length < 0 || length > LONGEST_NAME_BYTES) {
+      refuse(MALFORMED);
+    } else if (early.readableBytes() > Frame.HEADER_BYTES + length) {
+      dialling = true;
+      ByteBuf body = early.skipBytes(Frame.HEADER_BYTES).readSlice(length);
+      String name = early.getUnsignedByte(early.readerIndex()) == Frame.HELLO ? nameIn(body) : "";
+      detours
+          .find(name)
+          .ifPresentOrElse(
+              found -> found.thenAcceptAsync(address -> dial(name, address), client.eventLoop()),
+              () -> refuse(MALFORMED));
+    }
+  }
+
+  private static String nameIn(ByteBuf body) {
+    try {
+      return StringValue.parseFrom(body.nioBuffer()).getValue();
+    } catch (InvalidProtocolBufferException malformed) {
+      return "";
+    }
+  }
+
+  private void dial(String name, InetSocketAddress address) {
+    ChannelFuture connecting = detours.dial(address, client, new Answers(name));
+    Channel far = connecting.channel();
+    client.closeFuture().addListener(closed -> far.close());
+    connecting.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            member = far;
+            far.closeFuture().addListener(closed -> client.close());
+            pass(early, client, far);
+          } else {
+            client.close();
+          }
+        });
+  }
+
+  /** While the receiver is backed up, the sender is not read. */
+  private void pass(ByteBuf bytes, Channel from, Channel to) {
+    int count = bytes.readableBytes();
+    if (!detours.admission.tryTake(count, false)) {
+      client.close();
+      return;
+    }
+    to.writeAndFlush(bytes.retain())
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+        .addListener(
+            written -> {
+              detours.admission.giveBack(count);
+              from.config().setAutoRead(true);
+            });
+    if (!to.isWritable()) {
+      from.config().setAutoRead(false);
+    }
+  }
+
+  private void refuse(Failure why) {
+    if (!refused) {
+      refused = true;
+      client
+          .writeAndFlush(Unpooled.wrappedBuffer(Frame.encode(List.of(Frame.goodbye(why)))))
+          .addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  private final class Answers extends SimpleChannelInboundHandler<ByteBuf> {
+    private final String name;
+    private boolean counted;
+
+    Answers(String name) {
+      super(ByteBuf.class);
+      this.name = name;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+      if (!counted) {
+        counted = true;
+        detours.inUse.add(name);
+        client.closeFuture().addListener(closed -> detours.inUse.remove(name));
+      }
+      pass(bytes, context.channel(), client);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      client.close();
+    }
+  }
+}
