@@ -163,7 +163,7 @@ export const cluster = {
         async () => {
           const status = (await (await fetch(`${url}/v1/status`)).json()) as Status;
           const allUp = status.complete && status.nodes.every(({ state }) => state === "up");
-          return allUp && (await fetch(`${url}/readyz`)).ok;
+          return allUp && (await fetch(`${url}/readyz?shards=all`)).ok;
         },
         200,
       );

@@ -6,6 +6,7 @@ import io.fencepost.core.state.Formats;
 import io.fencepost.node.api.ApiServer;
 import io.fencepost.node.api.Host;
 import io.fencepost.node.backup.Backups;
+import io.fencepost.node.fitness.Finding;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Room;
@@ -395,6 +396,7 @@ public final class Node implements Host, AutoCloseable {
             .orElse(CompletableFuture.completedFuture(List.of()));
     Runtime runtime = Runtime.getRuntime();
     Room room = health.room();
+    Finding finding = health.condition().finding();
     NodeReport.Builder report =
         NodeReport.newBuilder()
             .setName(config.member().getName())
@@ -406,6 +408,9 @@ public final class Node implements Host, AutoCloseable {
             .setDiskReserveBytes(room.reserveBytes())
             .setShortOfDisk(room.isShort())
             .setTraffic(sampler.report())
+            .setFitness(finding.fitness())
+            .setHandicap(finding.why())
+            .putAllDetours(server.detours())
             .setSickness(sickness().orElse(""));
     router()
         .ifPresent(it -> report.setBeginsHistories(it.shards().replication().beginsHistories()));

@@ -6,6 +6,7 @@ import io.fencepost.node.traffic.Buckets;
 import io.fencepost.node.traffic.LogSyncs;
 import io.fencepost.node.traffic.Sampler;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Fitness;
 import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.QueueReport;
@@ -69,6 +70,7 @@ final class Metrics {
       if (report.hasBackupAgeMs()) {
         node.gauge("backup.age.seconds", report.getBackupAgeMs() / 1000.0);
       }
+      node.gauge("unfit", report.getFitnessValue() > Fitness.DEMOTED_VALUE ? 1 : 0);
       node.gauge("sick", report.getSickness().isEmpty() ? 0 : 1);
       for (Database database : host.identity().getCharter().getDatabasesList()) {
         boolean missing =

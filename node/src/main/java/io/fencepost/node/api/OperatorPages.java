@@ -45,7 +45,7 @@ final class OperatorPages {
   void addTo(ServerBuilder server) {
     server
         .service("/healthz", page(context -> HttpResponse.of("ok\n")))
-        .service("/readyz", page(context -> readiness()))
+        .service("/readyz", page(this::readiness))
         .service("/v1/status", page(this::status))
         .service("/v1/versions", page(this::versions))
         .service("/v1/databases/{database}/retry", this::retry)
@@ -65,13 +65,17 @@ final class OperatorPages {
     };
   }
 
-  private HttpResponse readiness() {
+  /** A shard that has no leader anywhere is no reason to drop this node, and so every node. */
+  private HttpResponse readiness(ServiceRequestContext context) {
     Optional<String> sickness = host.sickness();
     if (sickness.isPresent()) {
       throw Problem.of(Code.NO_QUORUM, "This node is sick: %s.".formatted(sickness.get()));
     }
     List<Integer> leaderless = router().leaderlessShards();
-    if (!leaderless.isEmpty()) {
+    if (!leaderless.isEmpty()
+        && ("all".equals(context.queryParam("shards"))
+            || leaderless.size() == router().owners().size()
+            || router().shards().health().reachesFewerThanAPeer())) {
       throw Problem.of(
           Code.NO_QUORUM,
           "This node reaches no leader for shards %s. See `fencepost status`."

@@ -1,6 +1,7 @@
 package io.fencepost.node.engine;
 
 import io.fencepost.node.log.LogListener;
+import io.fencepost.protocol.Fitness;
 import io.fencepost.raft.Acknowledged;
 import io.fencepost.raft.Members;
 import io.fencepost.raft.NodeId;
@@ -11,10 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
- * Steers the lead of one group to the replica that should have it: the first that the charter
- * names, and the next when that one dies or stops (journal/transport.md).
+ * Steers the lead of one group to the replica that should have it: the first in its {@link Lineup},
+ * and the next when that one dies or stops (journal/transport.md, journal/fitness.md).
  */
 final class Leadership {
   private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -25,8 +27,12 @@ final class Leadership {
   private final ReplicaHost host;
   private final NodeId self;
   private final HandBack handBack = new HandBack();
-  private List<NodeId> succession = List.of();
+  private final HandOver handOver = new HandOver();
+  private List<NodeId> replicas = List.of();
+  private Lineup lineup = new Lineup(List.of(), List.of());
   private boolean isFirst;
+  private boolean isSpare;
+  private long gaveWayNanos = System.nanoTime() - LOOK_NANOS;
 
   /** After a start, the replica that should lead gets the first try, which saves a hand-back. */
   private boolean yields;
@@ -38,24 +44,49 @@ final class Leadership {
     this.host = host;
     self = host.node.self();
     heed(Services.ids(host.node.layoutOf(host.group).getReplicasList()));
-    yields = succession.indexOf(self) > 0;
+    yields = lineup.succession().indexOf(self) > 0;
   }
 
   /** Takes the group's replicas in the charter's order. */
-  void heed(List<NodeId> replicas) {
-    succession = replicas;
-    isFirst = replicas.indexOf(self) == 0;
-    host.replica.lineUp(replicas);
+  void heed(List<NodeId> listed) {
+    replicas = listed;
+    review();
+  }
+
+  /** Call it when a node's fitness, or whether it is alive, may have changed. */
+  void review() {
+    lineup = Lineup.of(replicas, self, host.node.transport()::fitnessOf, host::isAlive);
+    isFirst = lineup.succession().indexOf(self) == 0;
+    isSpare = lineup.fitterAreMajority(any -> true);
+    if (host.node.transport().fitnessOf(self) == Fitness.FIT) {
+      handOver.forgive();
+    }
+    host.replica.lineUp(lineup.succession());
+    standAsideIfDue();
+  }
+
+  private void standAsideIfDue() {
+    host.replica.standAside(yields || leaving || isSpare);
   }
 
   /** Comes before each tick of the replica, and returns in how long it wants the next. */
   long tick(long nowNanos) {
     yields &= host.status().leader() == null;
-    host.replica.standAside(yields || leaving);
+    standAsideIfDue();
     boolean serves = host.feed.ledTerm() != 0;
     handBack.leads(serves, nowNanos);
     if (serves && hasAsked) {
       hasAsked = false;
+      host.node.transfers().end(host.group);
+    }
+    if (host.replica.role() == Role.LEADER && !lineup.fitter().isEmpty()) {
+      if (nowNanos - gaveWayNanos >= LOOK_NANOS) {
+        gaveWayNanos = nowNanos;
+        giveWay(nowNanos);
+      }
+      return LOOK_NANOS;
+    }
+    if (handOver.end()) {
       host.node.transfers().end(host.group);
     }
     if (!isFirst || leaving || host.replica.role() != Role.FOLLOWER || !couldTakeOver()) {
@@ -97,24 +128,48 @@ final class Leadership {
   /** Stops seeking to lead. Says whether it began to hand the lead over. */
   boolean leave() {
     leaving = true;
-    ReplicaStatus status = host.replica.status();
-    Map<NodeId, Acknowledged> followers = host.replica.followers();
-    long nearIndex = Math.max(1, status.commitIndex() - MOST_ENTRIES_BEHIND);
-    Optional<NodeId> heir =
-        followers.entrySet().stream()
-            .filter(it -> status.latest().members().voters().contains(it.getKey()))
-            .filter(it -> host.isAlive(it.getKey()))
-            .min(
-                Comparator.comparingLong(
-                        (Map.Entry<NodeId, Acknowledged> it) ->
-                            Math.max(0, nearIndex - it.getValue().index()))
-                    .thenComparingInt(it -> placeOf(it.getKey())))
-            .map(Map.Entry::getKey);
+    Optional<NodeId> heir = heirAmong(any -> true);
     heir.ifPresent(host.replica::transferTo);
     return heir.isPresent();
   }
 
-  private int placeOf(NodeId node) {
-    return succession.contains(node) ? succession.indexOf(node) : succession.size();
+  /** A slow node gives up all its shards at once, and any other a few at a time. */
+  private void giveWay(long nowNanos) {
+    Optional<NodeId> heir = heirAmong(it -> lineup.fitter().contains(it) && keepsUp(it));
+    if (heir.isEmpty()) {
+      return;
+    }
+    boolean slow = host.node.transport().fitnessOf(self) == Fitness.SLOW;
+    if (handOver.mayOffer(nowNanos)) {
+      if (slow || host.node.transfers().tryBegin(host.group, nowNanos)) {
+        handOver.offered(nowNanos);
+        host.replica.transferTo(heir.get());
+      }
+    } else if (slow && handOver.isOverdue(nowNanos) && lineup.fitterAreMajority(this::keepsUp)) {
+      host.replica.abdicate(heir.get());
+    }
+  }
+
+  /** By its own word. Its acknowledgements may be late through this node's fault. */
+  private boolean keepsUp(NodeId voter) {
+    return host.node
+        .health()
+        .of(voter.name())
+        .filter(health -> health.getBehindList().contains(host.group))
+        .isEmpty();
+  }
+
+  private Optional<NodeId> heirAmong(Predicate<NodeId> eligible) {
+    ReplicaStatus status = host.replica.status();
+    long nearIndex = Math.max(1, status.commitIndex() - MOST_ENTRIES_BEHIND);
+    return host.replica.followers().entrySet().stream()
+        .filter(it -> status.latest().members().voters().contains(it.getKey()))
+        .filter(it -> host.isAlive(it.getKey()) && eligible.test(it.getKey()))
+        .min(
+            Comparator.comparingLong(
+                    (Map.Entry<NodeId, Acknowledged> it) ->
+                        Math.max(0, nearIndex - it.getValue().index()))
+                .thenComparingInt(it -> lineup.placeOf(it.getKey())))
+        .map(Map.Entry::getKey);
   }
 }

@@ -44,7 +44,11 @@ record Reception(Services node, Hosts hosts, Wanted wanted) implements Receiver 
       if (host.status().latest().members().lists(peer)) {
         host.silences.peerChanged(peer);
       }
-      host.now(raft -> raft.peerChanged(peer));
+      host.now(
+          raft -> {
+            host.leadership.review();
+            raft.peerChanged(peer);
+          });
     }
   }
 

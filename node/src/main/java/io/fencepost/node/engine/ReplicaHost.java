@@ -324,6 +324,11 @@ final class ReplicaHost implements RaftHost {
   }
 
   @Override
+  public long roundNanos() {
+    return node.health().condition().roundNanos();
+  }
+
+  @Override
   public long random() {
     return NOISE.nextLong();
   }

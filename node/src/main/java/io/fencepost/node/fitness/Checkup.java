@@ -3,6 +3,7 @@ package io.fencepost.node.fitness;
 import io.fencepost.protocol.Figures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,25 +48,22 @@ public final class Checkup {
 
   public void hear(String peer, Figures figures, long nowNanos) {
     News news = peers.computeIfAbsent(peer, unknown -> new News());
-    news.figures = figures;
     news.heardNanos = nowNanos;
     news.tempo.add(figures);
+    news.figures = news.tempo.smoothed(figures);
   }
 
   /**
    * Call it at each beat. Returns new figures for the peers, when there are any.
    *
-   * @param linksNanos the round trip to the nearer half of the peers
+   * @param tripsNanos the round trip to each peer that was heard lately
    */
   public Optional<Figures> beat(
-      long linksNanos, Predicate<String> isAlive, boolean demoted, long nowNanos) {
+      long[] tripsNanos, Predicate<String> isAlive, boolean demoted, long nowNanos) {
     peers.values().removeIf(news -> nowNanos - news.heardNanos > FRESH_NANOS);
     Optional<Figures> taken = Optional.empty();
-    if (gauges.sample(linksNanos, nowNanos) >= Judge.SPAN.toNanos()) {
-      Figures own = condition.withDatabases(gauges.take());
-      tempo.add(own);
-      measured = judge.look(own, peers.values().stream().map(it -> it.figures).toList(), nowNanos);
-      taken = Optional.of(own);
+    if (gauges.sample(toNearerHalf(tripsNanos), nowNanos) >= Judge.SPAN.toNanos()) {
+      taken = Optional.of(look(nowNanos));
     }
     List<Tempo> alive = new ArrayList<>(List.of(tempo));
     peers.forEach(
@@ -80,6 +78,23 @@ public final class Checkup {
         demoted && measured.equals(Finding.NONE) ? Finding.DEMOTED : measured,
         TimeUnit.MICROSECONDS.toNanos(roundMicros));
     return taken;
+  }
+
+  private Figures look(long nowNanos) {
+    List<Figures> heard = peers.values().stream().map(it -> it.figures).toList();
+    boolean asks = judge.asksForShares();
+    double share =
+        condition.trials().take(asks || heard.stream().anyMatch(Figures::getAsksForShares));
+    Figures own = condition.withDatabases(gauges.take(share).setAsksForShares(asks));
+    tempo.add(own);
+    measured = judge.look(own, heard, nowNanos);
+    return own;
+  }
+
+  /** One slow link is no more this end's fault than the other's, and a majority can avoid it. */
+  private static long toNearerHalf(long[] tripsNanos) {
+    int nearer = Math.max(0, tripsNanos.length - 1) / 2;
+    return Arrays.stream(tripsNanos).sorted().skip(nearer).findFirst().orElse(0);
   }
 
   /** For so long, half of the nodes or more have lately stood still. */

@@ -6,12 +6,17 @@ import java.util.function.Consumer;
 /** Where the rest of a node meets its {@link Checkup}. Any thread may call it. */
 public final class Condition {
   private final WriteTimes writes = new WriteTimes();
+  private final ShareTrials trials = new ShareTrials();
   private volatile Consumer<Figures.Builder> databases = figures -> {};
   private volatile Finding finding = Finding.NONE;
   private volatile long roundNanos;
 
   public WriteTimes writes() {
     return writes;
+  }
+
+  public ShareTrials trials() {
+    return trials;
   }
 
   /** The source adds the databases that are missed and those that answer. It must not block. */

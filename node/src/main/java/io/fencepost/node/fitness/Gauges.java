@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.fencepost.protocol.Figures;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the disk, the loops and the links at each beat, and sums the samples up as figures. */
 public final class Gauges {
@@ -20,15 +21,16 @@ public final class Gauges {
   }
 
   /** A loop that has work, and gets less of a processor than this, is starved. */
-  private static final double FAIR_SHARE = 0.75;
+  static final double FAIR_SHARE = 0.75;
 
   private final List<? extends Worker> loops;
   private final WriteTimes writes;
   private final long beatNanos;
   private final long[] usedNanos;
 
-  private long sampledNanos;
+  private @Nullable Long sampledNanos;
   private long spanNanos;
+  private long pausedNanos;
   private long longestTurnNanos;
 
   // Each sample counts for as long as it is since the one before.
@@ -37,17 +39,16 @@ public final class Gauges {
   private double behind;
   private double starved;
 
-  public Gauges(List<? extends Worker> loops, WriteTimes writes, Duration beat, long nowNanos) {
+  public Gauges(List<? extends Worker> loops, WriteTimes writes, Duration beat) {
     this.loops = loops;
     this.writes = writes;
     beatNanos = beat.toNanos();
     usedNanos = new long[loops.size()];
-    sampledNanos = nowNanos;
   }
 
   /** Returns for how long it has sampled since {@link #take}. */
   long sample(long linksNanos, long nowNanos) {
-    long gapNanos = nowNanos - sampledNanos;
+    long gapNanos = sampledNanos == null ? beatNanos : nowNanos - sampledNanos;
     sampledNanos = nowNanos;
     // A beat that is late shows a pause of the whole process, which no loop may remember by now.
     long pauseNanos = Math.max(0, gapNanos - beatNanos);
@@ -70,12 +71,17 @@ public final class Gauges {
     behind += (double) gapNanos * behindNanos;
     starved += (double) gapNanos * starvedNanos;
     spanNanos += gapNanos;
+    pausedNanos += pauseNanos;
     return spanNanos;
   }
 
-  Figures.Builder take() {
+  /**
+   * @param triedShare of a processor. A trial is short, and may fall between two pauses
+   */
+  Figures.Builder take(double triedShare) {
     Figures.Builder figures =
         Figures.newBuilder()
+            .setProcessorShare((float) (triedShare * (spanNanos - pausedNanos) / spanNanos))
             .setDiskMicros(meanMicros(disk))
             .setLinksMicros(meanMicros(links))
             .setBehindMicros(meanMicros(behind))
@@ -86,6 +92,7 @@ public final class Gauges {
     behind = 0;
     starved = 0;
     spanNanos = 0;
+    pausedNanos = 0;
     longestTurnNanos = 0;
     return figures;
   }

@@ -1,5 +1,6 @@
 package io.fencepost.node.fitness;
 
+import io.fencepost.node.fitness.Finding.Handicap;
 import io.fencepost.protocol.Figures;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,7 @@ final class Judge {
   // A bit for each of the last looks.
   private int slowLooks;
   private int doubtfulLooks;
+  private int starvedLooks;
 
   private long probationNanos;
   private long wellSinceNanos;
@@ -57,11 +59,16 @@ final class Judge {
    */
   Finding look(Figures own, List<Figures> peers, long nowNanos) {
     Finding slow = peers.size() < LEAST_PEERS ? Finding.NONE : slowness.of(own, peers);
-    slowLooks = remember(slowLooks, slow);
-    doubtfulLooks = remember(doubtfulLooks, slowness.halved().of(own, peers));
+    Finding doubt = slowness.halved().of(own, peers);
+    boolean lacksProcessor = Slowness.peersHaveMoreProcessor(own, peers);
+    slowLooks = remember(slowLooks, !slow.equals(Finding.NONE));
+    doubtfulLooks = remember(doubtfulLooks, !doubt.equals(Finding.NONE) || lacksProcessor);
+    starvedLooks = remember(starvedLooks, doubt.handicap() == Handicap.PROCESSOR);
     Finding cut = cuts.of(own, peers);
 
-    if (!slow.equals(Finding.NONE) && Integer.bitCount(slowLooks) >= SLOW_LOOKS) {
+    if (!slow.equals(Finding.NONE)
+        && Integer.bitCount(slowLooks) >= SLOW_LOOKS
+        && (slow.handicap() != Handicap.PROCESSOR || lacksProcessor)) {
       convict(slow, nowNanos);
     } else if (!finding.equals(Finding.NONE) && Integer.bitCount(doubtfulLooks) >= LOOKS / 2) {
       wellSinceNanos = nowNanos;
@@ -71,6 +78,10 @@ final class Judge {
       finding = Finding.NONE;
     }
     return finding;
+  }
+
+  boolean asksForShares() {
+    return Integer.bitCount(starvedLooks) > 1 || finding.handicap() == Handicap.PROCESSOR;
   }
 
   private void convict(Finding found, long nowNanos) {
@@ -87,7 +98,7 @@ final class Judge {
     wellSinceNanos = nowNanos;
   }
 
-  private static int remember(int looks, Finding latest) {
-    return (looks << 1 | (latest.equals(Finding.NONE) ? 0 : 1)) & ((1 << LOOKS) - 1);
+  private static int remember(int looks, boolean latest) {
+    return (looks << 1 | (latest ? 1 : 0)) & ((1 << LOOKS) - 1);
   }
 }

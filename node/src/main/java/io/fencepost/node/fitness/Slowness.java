@@ -12,23 +12,41 @@ import java.util.function.ToLongFunction;
  * @param leastMicros a shorter delay is not worth a hand-over
  */
 record Slowness(long leastMicros, int timesWorse) {
+  /** Shares on crowded machines differ this much by chance. */
+  private static final double TIMES_THE_SHARE = 3;
+
+  private static final double FULL_SHARE = 0.9;
+
+  /**
+   * Whether the peers' machines would give a busy loop much more time. On equally crowded ones,
+   * whoever leads is starved, and the others look well only because they have less to do.
+   */
+  static boolean peersHaveMoreProcessor(Figures own, List<Figures> peers) {
+    double share = own.getProcessorShare();
+    double enough = Math.min(FULL_SHARE, TIMES_THE_SHARE * share);
+    return share > 0
+        && share < Gauges.FAIR_SHARE
+        && peers.stream().filter(it -> it.getProcessorShare() >= enough).count() > peers.size() / 2;
+  }
+
   Slowness halved() {
     return new Slowness(leastMicros / 2, timesWorse / 2);
   }
 
   /**
    * A loop that is behind with a processor to itself is only busy, or not compiled yet. Its load
-   * would do the same to the next node. The processor comes first, since it delays the others.
+   * would do the same to the next node. Its pauses are not held against its disk or links.
    */
   Finding of(Figures own, List<Figures> peers) {
     long usual = Tempo.median(peers, delayWith(Figures::getLongestTurnMicros));
     long usualLoaded = Tempo.median(peers, delayWith(Figures::getBehindMicros));
+    long pauseMicros = own.getLongestTurnMicros() / 2;
     if (exceeds(own.getStarvedMicros(), usualLoaded)) {
       return finding(
           Handicap.PROCESSOR, "its processor keeps work waiting", own.getStarvedMicros());
-    } else if (exceeds(own.getDiskMicros(), usual)) {
+    } else if (exceeds(own.getDiskMicros() - pauseMicros, usual)) {
       return finding(Handicap.DISK, "its disk syncs in", own.getDiskMicros());
-    } else if (exceeds(own.getLinksMicros(), usual)) {
+    } else if (exceeds(own.getLinksMicros() - pauseMicros, usual)) {
       return finding(Handicap.LINKS, "its links lose packets or take", own.getLinksMicros());
     }
     return Finding.NONE;

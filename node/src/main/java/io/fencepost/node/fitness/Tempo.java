@@ -33,6 +33,15 @@ final class Tempo {
     hiccupMicros = recent.stream().mapToLong(Figures::getLongestTurnMicros).max().orElse(0);
   }
 
+  /** Those figures with its usual times, so that one hiccup there hides no slowness elsewhere. */
+  Figures smoothed(Figures latest) {
+    return latest.toBuilder()
+        .setDiskMicros((int) median(last, Figures::getDiskMicros))
+        .setLinksMicros((int) median(last, Figures::getLinksMicros))
+        .setLongestTurnMicros((int) median(last, Figures::getLongestTurnMicros))
+        .build();
+  }
+
   /** How long it usually takes to be sent something, sync it and answer. */
   long roundMicros() {
     return roundMicros;

@@ -66,10 +66,12 @@ public final class Health implements AutoCloseable {
   private volatile @Nullable String failureBeingRepaired;
   private volatile boolean diskWasBad;
   private volatile boolean awaitsFirstCall;
+  private volatile boolean reachesFewer;
   private volatile NodeHealth own = NodeHealth.getDefaultInstance();
   private volatile @Nullable Sickness sickness;
   private volatile Runnable onStuck = () -> {};
   private long judgedNanos = System.nanoTime();
+  private long judgedToReachFewer;
   private @Nullable Sickness told;
   private Finding toldFinding = Finding.NONE;
 
@@ -97,7 +99,7 @@ public final class Health implements AutoCloseable {
     every(JUDGE_MILLIS, "health", this::judge);
     every(ROOM_MILLIS, "health-room", this::measureRoom);
     every(PROBE_MILLIS, "health-probe", this::diskWorks);
-    every(SHARE_MILLIS, "health-share", () -> watchdog.allowForStarvation(ProcessorShare::measure));
+    every(SHARE_MILLIS, "health-share", this::tryProcessor);
     every(JUDGE_MILLIS, "health-news", this::tell);
   }
 
@@ -181,6 +183,11 @@ public final class Health implements AutoCloseable {
     return Optional.ofNullable(sickness).map(Sickness::why);
   }
 
+  /** Whether a well peer has for some seconds had answers from more nodes than this one has. */
+  public boolean reachesFewerThanAPeer() {
+    return reachesFewer;
+  }
+
   /** Whether replicas could open on the disk. It tries it, and so may wait for long. */
   public boolean diskWorks() {
     boolean hasRoom = disk.get().freeBytes() >= LEAST_BYTES_TO_OPEN;
@@ -213,6 +220,11 @@ public final class Health implements AutoCloseable {
 
   public void reopened() {
     failureBeingRepaired = null;
+  }
+
+  private void tryProcessor() {
+    watchdog.allowForStarvation(ProcessorShare::measure);
+    condition.trials().runIfWanted(ProcessorShare::measure);
   }
 
   private void measureRoom() {
@@ -255,6 +267,15 @@ public final class Health implements AutoCloseable {
       stallToldNanos = System.nanoTime();
     }
     sickness = diagnose(failure, stall);
+    compareReach(peers.values());
+  }
+
+  private void compareReach(Collection<NodeHealth> heard) {
+    boolean fewer =
+        heard.stream()
+            .anyMatch(it -> it.getAsideCount() == 0 && it.getReachesCount() > heard.size());
+    judgedToReachFewer = fewer ? judgedToReachFewer + 1 : 0;
+    reachesFewer = judgedToReachFewer >= Participation.UNREACHABLE_JUDGEMENTS;
   }
 
   /**

@@ -42,6 +42,8 @@ public record ClusterStatus(
   /**
    * @param state up, waiting, catching_up or unreachable
    * @param standing active, draining, drained, leaving or gone
+   * @param fitness to lead: fit, demoted, cut_from_database, slow or unknown
+   * @param handicap why it is not fit, or else empty
    * @param zone empty if it names none
    * @param format the newest that it reads, or 0 if it is unreachable or too old to say
    */
@@ -49,6 +51,8 @@ public record ClusterStatus(
       String name,
       String state,
       String standing,
+      String fitness,
+      String handicap,
       String zone,
       String address,
       int format,

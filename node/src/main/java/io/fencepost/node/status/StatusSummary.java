@@ -46,6 +46,7 @@ final class StatusSummary {
     answers.forEach(node -> findings.checkPlacementReplica(node.getName(), node.getPlacement()));
     findings.alarms().addAll(0, MarkAdvice.alarms(answers, shards));
     answers.forEach(findings::checkHealth);
+    findings.warnings().addAll(FitnessAdvice.warnings(answers));
     answers.forEach(findings::checkSeals);
     answers.stream()
         .filter(summary::onlySeemsUp)
@@ -95,6 +96,8 @@ final class StatusSummary {
         member.getName(),
         reports.containsKey(member.getName()) ? stateOf(report) : "unreachable",
         PlacementSummary.standingOf(member.getName(), placement),
+        reports.containsKey(member.getName()) ? word(report.getFitness()) : "unknown",
+        report.getHandicap(),
         member.getZone(),
         member.getAddress(),
         report.getFormat(),

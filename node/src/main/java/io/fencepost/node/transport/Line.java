@@ -162,6 +162,11 @@ final class Line extends FrameReader {
     return takenBytes.get() - writtenBytes.get();
   }
 
+  /** How much the kernel has taken. */
+  long writtenBytes() {
+    return writtenBytes.get();
+  }
+
   long takenBytes() {
     return takenBytes.get();
   }

@@ -5,8 +5,10 @@ import static io.fencepost.node.transport.Sockets.BULK;
 import static io.fencepost.node.transport.Sockets.FIRST_LOOP;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.loop.Loops;
+import io.fencepost.protocol.Fitness;
 import io.fencepost.protocol.PeerWire.Beat;
 import io.fencepost.protocol.PeerWire.Greeting;
 import io.fencepost.protocol.PeerWire.Head;
@@ -15,12 +17,14 @@ import io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +41,15 @@ final class Peer {
 
   private static final long LONG_AGO = Integer.MIN_VALUE;
 
+  /** More than the largest packet of a real network. */
+  private static final Frame BALLAST =
+      new Frame(
+          Head.newBuilder().setBallast(true).build(),
+          List.of(ByteString.copyFrom(new byte[10_000])));
+
   final NodeId id;
   final Routes routes = new Routes(this);
+  final Transit transit = new Transit();
 
   private final Roster roster;
   private final Sockets sockets;
@@ -51,6 +62,7 @@ final class Peer {
   /** Null while it is not heard. */
   private volatile @Nullable Standing standing;
 
+  private volatile Fitness fitness = Fitness.FIT;
   private volatile boolean askedFor;
 
   /** Where the line of the beats went, so that all the others go to the same machine. */
@@ -103,6 +115,11 @@ final class Peer {
     return now != null && !now.aside.isEmpty() && now.aside.contains(group);
   }
 
+  /** What it last said of itself. Any thread may ask. */
+  Fitness fitness() {
+    return fitness;
+  }
+
   /** Any thread may ask. */
   @Nullable Line line(int slot) {
     return lines.get(slot);
@@ -122,15 +139,17 @@ final class Peer {
 
   /**
    * @param own what this node tells all its peers
+   * @param provesLinks whether to test the way with large packets, as only a leader's entries would
    */
-  void tick(Beat own) {
+  void tick(Beat own, long hiccupMillis, boolean provesLinks) {
     news = own;
     beats++;
     if (askedFor || roster.partners().contains(id)) {
       askedFor = false;
       neededAt = beats;
     }
-    if (standing != null && (beats - answeredAt) * Pulse.BEAT_MILLIS > Pulse.silenceMillis()) {
+    if (standing != null
+        && (beats - answeredAt) * Pulse.BEAT_MILLIS > Pulse.silenceMillis(hiccupMillis)) {
       publish(null);
     }
     if (beats - calledAt > Pulse.BEATS_TO_HANG_UP) {
@@ -143,14 +162,28 @@ final class Peer {
     }
     lines.forEach(
         (slot, line) -> {
-          if (line.isOpen() && line.countBeat() > Pulse.BEATS_TO_REPLACE) {
+          if (line.isOpen() && line.countBeat() > Pulse.beatsToReplace(hiccupMillis)) {
             line.close(new CancellationException("nothing arrives"));
           }
         });
     if (beats - dialledAt >= Pulse.BEATS_TO_REDIAL) {
       dialMissing();
     }
+    if (provesLinks && beats % Pulse.BEATS_FOR_BALLAST == 0) {
+      send(BULK, BALLAST);
+    }
+    watchLinesFrom(provesLinks ? BULK : FIRST_LOOP);
     beat();
+  }
+
+  private void watchLinesFrom(int firstSlot) {
+    List<Line> open =
+        IntStream.range(firstSlot, sockets.slots())
+            .mapToObj(lines::get)
+            .filter(line -> line != null && line.isOpen())
+            .toList();
+    boolean whole = standing == null || open.size() == sockets.slots() - firstSlot;
+    transit.watch(open, whole, System.nanoTime());
   }
 
   private boolean isNeeded() {
@@ -164,6 +197,7 @@ final class Peer {
   private void beat() {
     Beat.Builder beat = news.toBuilder().setEcho(greetings.echoFor(id)).setNeeded(isNeeded());
     callers.values().forEach(caller -> beat.addReceipts(caller.receipt()));
+    transit.stamp(beat, System.nanoTime());
     send(BEATS, Frame.of(Head.newBuilder().setBeat(beat)));
   }
 
@@ -182,6 +216,11 @@ final class Peer {
           answered |= line == lines.get(BEATS);
         }
       }
+    }
+    transit.hear(beat, System.nanoTime());
+    if (beat.getFitness() != fitness) {
+      fitness = beat.getFitness();
+      changed.run();
     }
     if (Histories.conflict(roster.overrides(), beat.getOverridesList())) {
       // Each has missed an override of the other's, and only an operator can say which counts.
@@ -214,6 +253,9 @@ final class Peer {
     }
     if (earlier != null) {
       earlier.close();
+    }
+    if (greeting.getSlot() == BEATS) {
+      transit.forgetClock();
     }
     calledAt = beats;
     callers.put(greeting.getSlot(), caller);

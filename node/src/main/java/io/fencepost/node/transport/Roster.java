@@ -21,6 +21,7 @@ final class Roster {
 
   private volatile Set<NodeId> partners = Set.of();
   private volatile List<Long> overrides = List.of();
+  private volatile boolean demoted;
   private long version;
 
   Roster(NodeId self, Charter first) {
@@ -49,6 +50,10 @@ final class Roster {
     }
     sharing.retainAll(addresses.keySet());
     partners = Set.copyOf(sharing);
+  }
+
+  boolean isDemoted() {
+    return demoted;
   }
 
   List<Long> overrides() {

@@ -28,7 +28,8 @@ final class Routes {
     return message instanceof Message.PreVote
         || message instanceof Message.PreVoted
         || message instanceof Message.VoteRequest
-        || message instanceof Message.Voted;
+        || message instanceof Message.Voted
+        || message instanceof Message.TakeOver;
   }
 
   boolean send(int group, int loop, Message message, Frame frame) {

@@ -8,11 +8,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.fencepost.node.fitness.Checkup;
+import io.fencepost.node.fitness.Condition;
+import io.fencepost.node.fitness.Finding;
+import io.fencepost.node.fitness.Gauges;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.loop.Loop;
 import io.fencepost.node.loop.Loops;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Figures;
+import io.fencepost.protocol.Fitness;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.PeerWire;
 import io.fencepost.protocol.PeerWire.Beat;
@@ -26,9 +32,11 @@ import io.fencepost.targets.ConnectionPolicy;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +54,8 @@ public final class Switchboard implements Transport {
   private final Loops loops;
   private final FailureLatch latch;
   private final Supplier<? extends Collection<Integer>> groupsAside;
+  private final Condition condition;
+  private final Checkup checkup;
   private final Roster roster;
   private final Greetings greetings;
   private final Sockets sockets;
@@ -67,12 +77,17 @@ public final class Switchboard implements Transport {
       ConnectionPolicy policy,
       FailureLatch latch,
       Supplier<? extends Collection<Integer>> groupsAside,
+      Condition condition,
       Loops loops,
       Echoes.Memory memory) {
     this.self = self;
     this.loops = loops;
     this.latch = latch;
     this.groupsAside = groupsAside;
+    this.condition = condition;
+    Duration beat = Duration.ofMillis(Pulse.BEAT_MILLIS);
+    Gauges gauges = new Gauges(loops.all(), condition.writes(), beat);
+    checkup = new Checkup(condition, gauges, Duration.ofMillis(Pulse.toleranceMillis()));
     roster = new Roster(self, charter);
     greetings = new Greetings(charter, self, loops.count(), roster, memory, latch);
     sockets = new Sockets(loops, policy);
@@ -95,7 +110,8 @@ public final class Switchboard implements Transport {
     NodeId id = new NodeId(self.getName());
     Supplier<List<Integer>> aside = () -> health.own().getAsideList();
     int port = HostAndPort.fromString(self.getReplicationAddress()).getPort();
-    return new Switchboard(charter, id, policy, health.latch(), aside, loops, memory)
+    return new Switchboard(
+            charter, id, policy, health.latch(), aside, health.condition(), loops, memory)
         .listen(listenHost, port);
   }
 
@@ -136,6 +152,15 @@ public final class Switchboard implements Transport {
   public boolean isHeard(NodeId node, int group) {
     Peer peer = needed(node);
     return peer != null && peer.isHeard(group);
+  }
+
+  @Override
+  public Fitness fitnessOf(NodeId node) {
+    if (node.equals(self)) {
+      return condition.finding().fitness();
+    }
+    Peer peer = peers.get(node);
+    return peer == null ? Fitness.FIT : peer.fitness();
   }
 
   @Override
@@ -219,26 +244,42 @@ public final class Switchboard implements Transport {
       return;
     }
     Set<Integer> groups = Set.copyOf(groupsAside.get());
-    if (!groups.equals(aside)) {
+    Fitness before = condition.finding().fitness();
+    Optional<Figures> figures = checkUp();
+    Finding finding = condition.finding();
+    if (!groups.equals(aside) || finding.fitness() != before) {
       aside = groups;
       onEachLoop(loop -> peers.keySet().forEach(peer -> receiver().peerChanged(loop, peer)));
     }
-    Beat own =
+    Beat.Builder own =
         Beat.newBuilder()
             .setStalledLoops(stalledLoops())
             .addAllAside(groups)
             .addAllOverrides(roster.overrides())
-            .build();
+            .setFitness(finding.fitness());
+    figures.ifPresent(own::setFigures);
     roster.partners().forEach(this::peer);
-    peers.values().forEach(peer -> peer.tick(own));
+    for (Peer peer : peers.values()) {
+      peer.tick(own.build(), checkup.hiccupMillis(), finding.handicap() == Finding.Handicap.LINKS);
+    }
     if (beatsToDigest.decrementAndGet() <= 0) {
       beatsToDigest.set(Pulse.BEATS_FOR_A_DIGEST);
       onEachLoop(this::sendDigests);
     }
   }
 
+  private Optional<Figures> checkUp() {
+    long nowNanos = System.nanoTime();
+    long[] trips =
+        peers.values().stream()
+            .flatMapToLong(peer -> peer.transit.roundTripNanos(nowNanos).stream())
+            .toArray();
+    return checkup.beat(
+        trips, name -> peer(new NodeId(name)).isHeard(), roster.isDemoted(), nowNanos);
+  }
+
   private long stalledLoops() {
-    long limitNanos = MILLISECONDS.toNanos(Pulse.silenceMillis());
+    long limitNanos = MILLISECONDS.toNanos(Pulse.stallMillis(checkup.hiccupMillis()));
     long stalled = 0;
     for (int loop = 0; loop < loops.count(); loop++) {
       stalled |= loops.at(loop).lateNanos() > limitNanos ? 1L << loop : 0;
@@ -281,11 +322,15 @@ public final class Switchboard implements Transport {
         checkArgument(from.getSlot() == BEATS, "a beat is on the wrong connection");
         if (greetings.hear(peer.id, head.getBeat().getEcho())) {
           peer.hear(from, head.getBeat());
+          if (head.getBeat().hasFigures()) {
+            checkup.hear(peer.id.name(), head.getBeat().getFigures(), System.nanoTime());
+          }
         }
       }
       case DIGEST -> deliver(peer.id, from, head.getDigest());
       case COPY_REQUEST -> now.lender.serve(peer, head.getCopyRequest());
       case COPY_REPLY -> now.copies.answered(head.getCopyReply(), ByteString.copyFrom(load));
+      case BALLAST -> {}
       case GREETING, KIND_NOT_SET -> throw new IllegalArgumentException("a frame is of no kind");
     }
   }

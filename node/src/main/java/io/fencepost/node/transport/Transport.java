@@ -1,6 +1,7 @@
 package io.fencepost.node.transport;
 
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Fitness;
 import io.fencepost.raft.Envelope;
 import io.fencepost.raft.NodeId;
 import io.fencepost.raft.Snapshot;
@@ -28,6 +29,9 @@ public interface Transport extends AutoCloseable {
    * thread may ask. Asking about a member of the cluster begins to connect to it.
    */
   boolean isHeard(NodeId peer, int group);
+
+  /** What that node, which may be this one, last said of itself. Any thread may ask. */
+  Fitness fitnessOf(NodeId node);
 
   /** Whether more entries that are long committed should be read for that node now. */
   boolean hasRoomToCatchUp(NodeId peer);

@@ -207,7 +207,9 @@ paths:
   /readyz:
     get:
       operationId: readiness
-      summary: Whether this node is well, and reaches a leader for every shard.
+      summary: Whether this node is well, and can pass requests on as well as any other.
+      parameters:
+        - { name: shards, in: query, schema: { enum: [all] }, description: It must also reach a leader for every shard. }
       responses: { "200": { $ref: "#/components/responses/Text" }, "503": { $ref: "#/components/responses/NoQuorum" } }
   /openapi.yaml:
     get:
@@ -423,11 +425,13 @@ components:
         backup_age_ms: { type: [integer, "null"], description: Since the last whole backup began. Null if no node knows of one. }
     Node:
       type: object
-      required: [name, state, standing, zone, address, format, heap_used_bytes, disk_free_bytes, updates_per_second, replicas]
+      required: [name, state, standing, fitness, handicap, zone, address, format, heap_used_bytes, disk_free_bytes, updates_per_second, replicas]
       properties:
         name: { type: string }
         state: { enum: [up, waiting, catching_up, sick, unreachable] }
         standing: { enum: [active, draining, drained, leaving, gone] }
+        fitness: { enum: [fit, demoted, cut_from_database, slow, unknown] }
+        handicap: { type: string }
         zone: { type: string }
         address: { type: string }
         format: { type: integer }

@@ -1,5 +1,6 @@
 package io.fencepost.node.transport;
 
+import io.fencepost.node.fitness.Condition;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Watchdog;
 import io.fencepost.node.loop.Loops;
@@ -54,7 +55,7 @@ final class Station implements Receiver, AutoCloseable {
     id = new NodeId(name);
     loops = new Loops(loopCount, new Watchdog(), crashes::add);
     transport =
-        new Switchboard(charter, id, policy, latch, () -> aside, loops, memory)
+        new Switchboard(charter, id, policy, latch, () -> aside, new Condition(), loops, memory)
             .listen(Stations.HOST, port);
     transport.start(this);
   }

@@ -103,8 +103,16 @@ public record Report(
   /** The cluster after its last {@code add_node}. */
   public record Growth(int nodes, int shards, @Nullable Double balancedAt) {}
 
+  /**
+   * @param culprits a sentence for each node that was unfit to lead, and each starved machine
+   */
   public record Nodes(
-      double cpuUsPerOp, double cores, long peakHeapMb, long peakRssMb, long peakDiskMb) {}
+      double cpuUsPerOp,
+      double cores,
+      long peakHeapMb,
+      long peakRssMb,
+      long peakDiskMb,
+      List<String> culprits) {}
 
   /** Shows whether the benchmark measured itself. */
   public record Generator(

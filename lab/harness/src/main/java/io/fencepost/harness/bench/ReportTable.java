@@ -4,6 +4,7 @@ import io.fencepost.harness.rate.RateSearch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A report as people read it. A column with nothing in it is left out. */
@@ -189,7 +190,10 @@ public final class ReportTable {
                 cell(generator.lateMaxMs()),
                 generator.untimedFailures()),
         of(report.machine()) + network(report.network()),
-        stolen(report.machine()));
+        stolen(report.machine())
+            + nodes.culprits().stream()
+                .map(it -> "\nCulprit:   " + it)
+                .collect(Collectors.joining()));
   }
 
   private static String stolen(Report.Machine machine) {

@@ -23,6 +23,7 @@ import io.fencepost.protocol.Charter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -132,8 +133,28 @@ final class Run implements AutoCloseable {
     Played played = playing.join();
     faults.addAll(played.faults());
     effort = played.effort();
-    stolen = effort.stolen().worst(usage.stolen(zeroMicros, round.endMicros()));
+    stolen = stolenByMachine().values().stream().reduce(StolenTime.NONE, StolenTime::worst);
     drain(live);
+  }
+
+  private Map<String, StolenTime> stolenByMachine() {
+    Map<String, StolenTime> all = usage.stolenByProcess(round.zeroMicros(), round.endMicros());
+    all.put("the load", effort.stolen());
+    return all;
+  }
+
+  private List<String> culprits() {
+    List<String> culprits = new ArrayList<>(status.unfitNodes(round.zeroMicros()));
+    stolenByMachine()
+        .forEach(
+            (process, lost) -> {
+              if (lost.meanCores() >= Report.Machine.MOST_STOLEN_CORES) {
+                culprits.add(
+                    "the machine of %s lost %.2f cores to its host"
+                        .formatted(process.replaceFirst(" since .*", ""), lost.meanCores()));
+              }
+            });
+    return culprits;
   }
 
   Report check(double scale, Report.Machine machine, RateSearch.@Nullable Result search) {
@@ -216,7 +237,8 @@ final class Run implements AutoCloseable {
         cores(nodesCpuNanos),
         status.peakHeapBytes() >> 20,
         usage.peakResidentBytes() >> 20,
-        usage.peakDiskBytes() >> 20);
+        usage.peakDiskBytes() >> 20,
+        culprits());
   }
 
   private double cores(long usedNanos) {

@@ -43,9 +43,10 @@ final class UsageWatch implements AutoCloseable {
   }
 
   /** From the nodes' machines, each window having the mean of the second around it. */
-  synchronized StolenTime stolen(long fromMicros, long untilMicros) {
-    StolenTime worst = StolenTime.NONE;
-    for (TreeMap<Long, Long> samples : stolenNanosByProcess.values()) {
+  synchronized Map<String, StolenTime> stolenByProcess(long fromMicros, long untilMicros) {
+    Map<String, StolenTime> stolen = new TreeMap<>();
+    for (var process : stolenNanosByProcess.entrySet()) {
+      TreeMap<Long, Long> samples = process.getValue();
       List<Double> cores = new ArrayList<>();
       for (long at = fromMicros; at < untilMicros; at += StolenTime.WINDOW_MICROS) {
         var before = samples.floorEntry(at);
@@ -57,9 +58,9 @@ final class UsageWatch implements AutoCloseable {
                     / 1e3
                     / (after.getKey() - before.getKey()));
       }
-      worst = worst.worst(StolenTime.of(cores));
+      stolen.put(process.getKey(), StolenTime.of(cores));
     }
-    return worst;
+    return stolen;
   }
 
   @Override

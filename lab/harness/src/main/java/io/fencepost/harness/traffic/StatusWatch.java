@@ -33,6 +33,7 @@ public final class StatusWatch implements AutoCloseable {
   private final Supplier<String> endpoints;
   private final List<StatusSample> samples = new ArrayList<>();
   private final Thread thread = new Thread(this::watch, "status-watch");
+  private final UnfitNodes unfit = new UnfitNodes();
   private long peakHeapBytes;
 
   public StatusWatch(String endpoints) {
@@ -52,6 +53,11 @@ public final class StatusWatch implements AutoCloseable {
 
   public synchronized Optional<StatusSample> latest() {
     return samples.isEmpty() ? Optional.empty() : Optional.of(samples.get(samples.size() - 1));
+  }
+
+  /** A sentence for each time that a node was not fit to lead, with seconds counted from then. */
+  public synchronized List<String> unfitNodes(long zeroMicros) {
+    return unfit.describe(zeroMicros);
   }
 
   /** The most heap that any one node said it was using. */
@@ -116,6 +122,7 @@ public final class StatusWatch implements AutoCloseable {
 
   private synchronized boolean keep(JsonNode status, long askedMicros) {
     for (JsonNode node : status.path("nodes")) {
+      unfit.see(node, askedMicros);
       peakHeapBytes = Math.max(peakHeapBytes, node.path("heap_used_bytes").asLong());
     }
     JsonNode shards = status.path("shards");
