@@ -28,6 +28,8 @@ import io.fencepost.protocol.Limits;
  * @param snapshotBytes how much log is written between two snapshots
  * @param storeMemoryBytes what a node's records and tables may take outside the heap; 0 takes a
  *     share of the machine
+ * @param suspendAfterMillis of a voter's silence, after which its groups do without its vote
+ * @param replaceAfterMillis of a node's silence, after which its replicas are made anew on others
  * @param lockFirst whether callers who offer to work ahead get a grant all the same. No function
  *     then runs on a preview, and slow ones gain: their p99 was 114 to 161 ms against 173 to 189.
  *     It is off because the others lose: the peak's p99 was 33 to 44 ms against 20 to 33, and a
@@ -52,6 +54,8 @@ public record Settings(
     long receiptBudgetBytes,
     long snapshotBytes,
     long storeMemoryBytes,
+    int suspendAfterMillis,
+    int replaceAfterMillis,
     boolean lockFirst) {
 
   public static final Settings DEFAULTS =
@@ -73,6 +77,8 @@ public record Settings(
           /* receiptBudgetBytes= */ 0,
           /* snapshotBytes= */ 64 << 20,
           /* storeMemoryBytes= */ 0,
+          /* suspendAfterMillis= */ 60_000,
+          /* replaceAfterMillis= */ 5 * 60_000,
           /* lockFirst= */ false);
 
   public Settings {
@@ -93,6 +99,8 @@ public record Settings(
     atLeast(0, backlogBudgetBytes, "backlog_budget_bytes");
     atLeast(0, receiptBudgetBytes, "receipt_budget_bytes");
     atLeast(1, snapshotBytes, "snapshot_bytes");
+    atLeast(1_000, suspendAfterMillis, "suspend_after_millis");
+    atLeast(1_000, replaceAfterMillis, "replace_after_millis");
     if (storeMemoryBytes != 0) {
       atLeast(32 << 20, storeMemoryBytes, "store_memory_bytes");
     }

@@ -31,7 +31,8 @@ import java.util.stream.Stream;
 
 /** Draws up and checks charters. What is wrong is thrown as {@link IllegalArgumentException}. */
 public final class Charters {
-  public static final int REPLICAS = 3;
+  public static final int USUAL_REPLICAS = 3;
+  public static final int MOST_REPLICAS = 5;
 
   /** A node should share shards with no more others, since it sends to each of them apart. */
   public static final int PEERS = 8;
@@ -55,6 +56,20 @@ public final class Charters {
     return Math.min(MAX_SHARDS, nodes * Ints.constrainToRange(MAX_SHARDS / nodes, 1, led));
   }
 
+  /** How many replicas each group should have, given enough nodes. */
+  public static int replicasOf(Charter charter) {
+    return charter.getReplicas() == 0 ? USUAL_REPLICAS : charter.getReplicas();
+  }
+
+  /** A cluster of one or two nodes may ask for three, and gets them as it grows. */
+  public static void checkReplicaCount(int replicas, int nodes) {
+    require(
+        replicas == USUAL_REPLICAS || replicas == MOST_REPLICAS, "A shard has 3 replicas or 5.");
+    require(
+        replicas == USUAL_REPLICAS || nodes >= replicas,
+        "Five replicas need five active nodes, and there are %d.".formatted(nodes));
+  }
+
   /** Equal hash ranges, which the members take turns to lead. */
   public static Charter draft(
       String clusterId, List<Member> members, int shards, Map<String, String> databaseAddresses) {
@@ -68,13 +83,21 @@ public final class Charters {
   /** The same, for databases with options. They get their ids here. */
   public static Charter draft(
       String clusterId, List<Member> members, int shards, List<Database> databases) {
+    return draft(clusterId, members, shards, USUAL_REPLICAS, databases);
+  }
+
+  /** The same, with so many replicas of each group. */
+  public static Charter draft(
+      String clusterId, List<Member> members, int shards, int copies, List<Database> databases) {
+    checkReplicaCount(copies, members.size());
     require(!members.isEmpty(), "A cluster needs at least one node.");
     require(shards >= 1 && shards <= MAX_SHARDS, "A cluster has 1 to " + MAX_SHARDS + " shards.");
     Charter.Builder charter = Charter.newBuilder().setClusterId(clusterId).addAllMembers(members);
-    Founders founders = new Founders(members);
+    Founders founders = new Founders(members, copies);
+    charter.setReplicas(copies == USUAL_REPLICAS ? 0 : copies);
     IntFunction<List<String>> replicas =
-        shards > members.size() && members.size() >= REPLICAS
-            ? spread(members, shards)::get
+        shards > members.size() && members.size() >= copies
+            ? spread(members, shards, copies)::get
             : founders::pick;
     for (int id = 0; id < shards; id++) {
       ShardLayout.Builder shard = charter.addShardsBuilder().setId(id);
@@ -92,12 +115,12 @@ public final class Charters {
   }
 
   /** A node leads consecutive shards, which its loops then share evenly. */
-  private static List<List<String>> spread(List<Member> members, int shards) {
+  private static List<List<String>> spread(List<Member> members, int shards, int copies) {
     Ring ring = new Ring(members);
     List<List<String>> groups = new ArrayList<>();
     for (int node = 0; node < members.size(); node++) {
       int led = shards * (node + 1) / members.size() - groups.size();
-      groups.addAll(ring.ledBy(members.get(node), led));
+      groups.addAll(ring.ledBy(members.get(node), led, copies));
     }
     return groups;
   }
@@ -176,6 +199,7 @@ public final class Charters {
         "The cluster has reached a format that this version does not read. Upgrade this node.");
     Set<String> members = checkMembers(charter.getMembersList());
     checkShards(charter.getShardsList(), members);
+    checkReplicaCount(replicasOf(charter), MOST_REPLICAS);
     require(
         charter.getPlacement().getId() == PLACEMENT_GROUP, "A cluster needs a placement group.");
     checkReplicas(charter.getPlacement(), members);

@@ -14,10 +14,12 @@ import java.util.Map;
  */
 final class Founders {
   private final List<Member> members;
+  private final int replicas;
   private final boolean hasZones;
   private final Map<Member, Integer> timesFollower = new HashMap<>();
 
-  Founders(List<Member> members) {
+  Founders(List<Member> members, int replicas) {
+    this.replicas = replicas;
     this.members = members;
     this.hasZones = members.stream().anyMatch(member -> !member.getZone().isEmpty());
   }
@@ -27,7 +29,7 @@ final class Founders {
     List<Member> others = new ArrayList<>(members);
     Collections.rotate(others, -turn);
     List<Member> picked = new ArrayList<>(List.of(others.remove(0)));
-    while (picked.size() < Charters.REPLICAS && !others.isEmpty()) {
+    while (picked.size() < replicas && !others.isEmpty()) {
       Member next =
           Collections.min(
               others,

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntBinaryOperator;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Lays out a new cluster in which each node leads several shards. The members stand in a ring, with
@@ -42,8 +42,8 @@ final class Ring {
             .toList();
   }
 
-  /** The replicas of that many shards which the member leads. It takes three members at least. */
-  List<List<String>> ledBy(Member member, int shards) {
+  /** The replicas of that many shards which the member leads. Each has three at least. */
+  List<List<String>> ledBy(Member member, int shards, int replicas) {
     int leader = ring.indexOf(member);
     List<Followers> choices = choicesFor(leader);
     int[] timesHeir = new int[ring.size()];
@@ -57,10 +57,32 @@ final class Ring {
                   .thenComparingInt(it -> timesOther[it.other()]));
       timesHeir[next.heir()]++;
       timesOther[next.other()]++;
-      groups.add(
-          Stream.of(leader, next.heir(), next.other()).map(it -> ring.get(it).getName()).toList());
+      List<Integer> group = new ArrayList<>(List.of(leader, next.heir(), next.other()));
+      while (group.size() < replicas) {
+        int further = furtherFor(group, it -> timesHeir[it] + timesOther[it]);
+        timesOther[further]++;
+        group.add(further);
+      }
+      groups.add(group.stream().map(it -> ring.get(it).getName()).toList());
     }
     return groups;
+  }
+
+  /** One of the zone that the group has least, as near and as seldom used as can be. */
+  private int furtherFor(List<Integer> group, ToIntFunction<Integer> timesUsed) {
+    return IntStream.range(1, ring.size())
+        .mapToObj(step -> (group.get(0) + step) % ring.size())
+        .filter(it -> !group.contains(it))
+        .min(
+            Comparator.comparingInt(
+                    (Integer it) -> group.stream().mapToInt(other -> clash(it, other)).sum())
+                .thenComparingInt(
+                    it ->
+                        group.stream()
+                            .mapToInt(other -> distance(it, other))
+                            .reduce(REACH, Math::max))
+                .thenComparingInt(timesUsed))
+        .orElseThrow();
   }
 
   /** Those in the most zones, as near as can be. The far ones come first, as they fit fewer. */

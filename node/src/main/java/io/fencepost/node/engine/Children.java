@@ -1,13 +1,10 @@
 package io.fencepost.node.engine;
 
-import com.google.common.collect.Lists;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.log.LogListener;
-import io.fencepost.protocol.Member;
+import io.fencepost.node.log.Splits;
 import io.fencepost.protocol.Split;
 import io.fencepost.raft.Founding;
-import io.fencepost.raft.Members;
-import io.fencepost.raft.NodeId;
 import io.fencepost.raft.RaftReplica;
 import io.fencepost.raft.ReplicaState;
 import io.fencepost.raft.Snapshot;
@@ -15,7 +12,6 @@ import io.fencepost.raft.Start;
 import io.fencepost.raft.StoredReplica;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 
 /** Founds this node's replica of a split's child. Any thread but a loop may call it. */
 record Children(Services node, Hosts hosts) {
@@ -32,8 +28,7 @@ record Children(Services node, Hosts hosts) {
       ofAnOverride.attach(child);
       return ofAnOverride;
     }
-    List<NodeId> voters = Services.ids(Lists.transform(split.getVotersList(), Member::getName));
-    Snapshot first = Snapshot.founding(Starts.ORIGIN, Members.of(voters));
+    Snapshot first = Snapshot.founding(Starts.ORIGIN, Splits.membersOf(split));
     ReplicaState founder = ReplicaState.founder(parent.history(), first, true);
     Founding founding = parent.inspect(raft -> raft.foundChild(founder, recordIndex));
 

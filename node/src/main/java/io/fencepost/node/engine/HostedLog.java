@@ -5,12 +5,12 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fencepost.node.health.Participation;
 import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.node.log.Splits;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.ShardLeader;
-import io.fencepost.raft.Members;
-import io.fencepost.raft.NodeId;
+import io.fencepost.protocol.Split;
 import io.fencepost.raft.ReplicaStatus;
 import io.fencepost.raft.Snapshot;
 import java.util.List;
@@ -79,11 +79,10 @@ final class HostedLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean hasOnlyVotersAt(long index, List<Member> voters) {
+  public boolean hasMembersAt(long index, Split split) {
     Snapshot replayed = host.replica.replayed();
     checkState(replayed.index() == index, "Entry %s is not the one being replayed.", index);
-    List<NodeId> listed = Services.ids(voters.stream().map(Member::getName).toList());
-    return replayed.configuration().members().equals(Members.of(listed));
+    return replayed.configuration().members().equals(Splits.membersOf(split));
   }
 
   @Override

@@ -32,11 +32,9 @@ record Mover(ReplicaHost host) {
   Optional<List<Member>> votersForSplit() {
     ReplicaStatus status = host.status();
     Members members = status.latest().members();
-    List<Member> voters = membersNamed(Services.names(members.voters()));
-    boolean isCalm =
-        members.equals(Members.of(members.voters()))
-            && status.latest().index() <= status.commitIndex();
-    return host.feed.ledTerm() != 0 && isCalm && voters.size() == members.voters().size()
+    List<Member> voters = membersNamed(Services.names(members.seats()));
+    boolean isCalm = members.isCalm() && status.latest().index() <= status.commitIndex();
+    return host.feed.ledTerm() != 0 && isCalm && voters.size() == members.seats().size()
         ? Optional.of(voters)
         : Optional.empty();
   }
@@ -46,13 +44,15 @@ record Mover(ReplicaHost host) {
     ReplicaStatus status = raft.status();
     Members members = status.latest().members();
     long index = status.latest().index();
-    if (!members.equals(Members.of(goal.voters())) || index > status.commitIndex()) {
+    if (!areInPlace(members, goal) || index > status.commitIndex()) {
       String what = obstacle(members, goal);
       return waiting(host.saver.hasCutForRoom() ? what + ". " + SnapshotSaver.NO_ROOM : what);
     }
     // Until a voter has settled the new members, its restart may wait for those who have left.
     Set<NodeId> unsettled =
-        Maps.filterValues(raft.followers(), it -> it.commitIndex() < index).keySet();
+        Sets.filter(
+            Maps.filterValues(raft.followers(), it -> it.commitIndex() < index).keySet(),
+            node -> members.isVoter(node) && !isGivenUp(node));
     return unsettled.isEmpty()
         ? ReshapeResponse.newBuilder().setDone(true).build()
         : waiting(Services.names(unsettled) + " to learn of the new members").toBuilder()
@@ -60,8 +60,21 @@ record Mover(ReplicaHost host) {
             .build();
   }
 
+  /** A suspended voter holds no move up, whether it is away or on its way back. */
+  private static boolean areInPlace(Members members, Goal goal) {
+    return !members.isJoint()
+        && goal.voters().equals(members.seats())
+        && members.suspended().containsAll(members.learners());
+  }
+
+  /** Of five voters, a second may be silent for good beside the one that is suspended. */
+  private boolean isGivenUp(NodeId voter) {
+    return host.silences.nanosOf(voter) >= host.node.settings().tolerance().suspendNanos();
+  }
+
   private String obstacle(Members members, Goal goal) {
-    List<NodeId> silent = Reports.silent(host, Sets.union(goal.voters(), members.named()));
+    Set<NodeId> concerned = Sets.union(goal.voters(), members.named());
+    List<NodeId> silent = Reports.silent(host, Sets.difference(concerned, members.suspended()));
     Set<NodeId> learning = Sets.intersection(members.learners(), goal.voters());
     if (!silent.isEmpty()) {
       return Services.names(silent) + " to answer";

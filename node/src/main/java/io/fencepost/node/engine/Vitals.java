@@ -30,7 +30,10 @@ final class Vitals implements Participation.Replica {
 
   @Override
   public boolean isBehind() {
-    return !host.lag.isKeepingUp() || !host.status().sound() || host.feed.isLoading();
+    return host.status().settled().members().suspended().contains(host.node.self())
+        || !host.lag.isKeepingUp()
+        || !host.status().sound()
+        || host.feed.isLoading();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.ShardLeader;
+import io.fencepost.protocol.Split;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,16 +45,17 @@ public interface ReplicatedLog {
   CompletableFuture<ReshapeResponse> moveTowards(List<String> voters);
 
   /**
-   * The voters for a split record that is proposed next. Empty unless this replica leads, with no
-   * learner and no change under way. A move may still get into the log before the record.
+   * The voters for a split record that is proposed next, a suspended one among them. Empty unless
+   * this replica leads, with no learner and no change under way. A move may still get into the log
+   * before the record.
    */
   Optional<List<Member>> votersForSplit();
 
   /**
-   * Whether exactly those vote at that entry, with no learner and no joint configuration. Every
-   * replica says the same. Call it only from {@link LogListener#committed} of that entry.
+   * Whether that entry has exactly the split's members, with no learner and no joint configuration.
+   * Every replica says the same. Call it only from {@link LogListener#committed} of that entry.
    */
-  boolean hasOnlyVotersAt(long index, List<Member> voters);
+  boolean hasMembersAt(long index, Split split);
 
   /** Whether the node's health lets this replica take part, and on what terms. */
   Participation participation();

@@ -64,11 +64,15 @@ final class Layouts {
     return standing(charter, node) == State.GONE;
   }
 
+  static boolean isAbsent(Charter charter, String node) {
+    return charter.getAbsentList().contains(node);
+  }
+
   /** Whether one of its nodes is gone, or it has fewer than it could have. */
   static boolean lacksReplica(Charter charter, int group) {
     List<String> replicas = group(charter, group).getReplicasList();
     return replicas.stream().anyMatch(node -> isGone(charter, node))
-        || replicas.size() < Math.min(Charters.REPLICAS, activeNodes(charter).size());
+        || replicas.size() < Math.min(Charters.replicasOf(charter), activeNodes(charter).size());
   }
 
   static List<String> activeNodes(Charter charter) {

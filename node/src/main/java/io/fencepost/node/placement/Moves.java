@@ -1,6 +1,5 @@
 package io.fencepost.node.placement;
 
-import io.fencepost.node.charter.Charters;
 import io.fencepost.node.placement.ProjectedLayout.Group;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.MoveStep;
@@ -50,12 +49,12 @@ final class Moves {
     return all;
   }
 
-  /** Gives every group three replicas, all on active nodes. */
+  /** Gives every group its replicas, all on active nodes. */
   List<Move> repairs() {
     List<Move> all = new ArrayList<>();
     for (Group group : outlook.groups()) {
       List<String> leaving = Layouts.except(group.replicas(), outlook::isActive);
-      if (!leaving.isEmpty() || group.replicas().size() < Charters.REPLICAS) {
+      if (!leaving.isEmpty() || group.replicas().size() < outlook.replicas()) {
         all.addAll(best(elsewhere(group, leaving.isEmpty() ? List.of("") : leaving)));
       }
     }
@@ -82,6 +81,7 @@ final class Moves {
         }
       }
     }
+    all.removeIf(move -> !outlook.canRepair(move.group(), move.step()));
     List<Move> handOvers = all.stream().filter(Move::isHandOver).toList();
     List<Move> moves =
         handOvers.isEmpty() ? amongPeers(Layouts.except(all, it -> clashes(it) > 0)) : handOvers;
@@ -115,7 +115,7 @@ final class Moves {
    * halves of a split share their files, so a copy of either costs as much as one of the whole.
    */
   List<Move> toEmptyNodes() {
-    long share = Charters.REPLICAS * KeyHash.SPACE / outlook.active().size();
+    long share = outlook.replicas() * KeyHash.SPACE / outlook.active().size();
     if (outlook.groups().stream().anyMatch(group -> group.width() > share + ROUNDING)) {
       return List.of();
     }
@@ -134,6 +134,7 @@ final class Moves {
     for (String to : Layouts.except(outlook.active(), group.replicas()::contains)) {
       sources.forEach(from -> moves.add(Move.of(group, from, to)));
     }
+    moves.removeIf(move -> !outlook.canRepair(group, move.step()));
     return moves;
   }
 

@@ -58,6 +58,7 @@ final class NodeChanges {
       case REMOVE -> remove(charter, change.getRemove());
       case DECLARE_GONE -> declareGone(charter, change.getDeclareGone());
       case REPLACE -> replace(charter, change.getReplace());
+      case REPLICAS -> raiseReplicas(charter, change.getReplicas());
       case SPLIT -> split(charter, change.getSplit());
       case ADD_DATABASE, REPLACE_DATABASE, REMOVE_DATABASE ->
           DatabaseChanges.grant(charter, change);
@@ -237,12 +238,27 @@ final class NodeChanges {
     return next.build();
   }
 
+  private static Charter raiseReplicas(Charter charter, int replicas) {
+    if (replicas == Charters.replicasOf(charter)) {
+      return charter;
+    } else if (replicas == Charters.USUAL_REPLICAS) {
+      throw new Refusal("A cluster cannot go back from five replicas to three.");
+    }
+    try {
+      Charters.checkReplicaCount(replicas, Layouts.activeNodes(charter).size());
+    } catch (IllegalArgumentException impossible) {
+      throw new Refusal("%s", String.valueOf(impossible.getMessage()));
+    }
+    return charter.toBuilder().setReplicas(replicas).build();
+  }
+
   private static void checkEnoughStay(Charter charter, String name) {
     int staying = Layouts.activeNodes(charter).size() - 1;
-    if (staying < Charters.REPLICAS) {
+    if (staying < Charters.replicasOf(charter)) {
+      boolean five = Charters.replicasOf(charter) == Charters.MOST_REPLICAS;
       throw new Refusal(
-          "Three replicas need three active nodes, and without %s there would be %d. Add a node first, or use `fencepost nodes replace`.",
-          name, staying);
+          "%s active nodes, and without %s there would be %d. Add a node first, or use `fencepost nodes replace`.",
+          five ? "Five replicas need five" : "Three replicas need three", name, staying);
     }
   }
 

@@ -51,6 +51,7 @@ public final class Placement implements AutoCloseable {
   private final Consumer<Charter> onCommitted;
   private final BooleanSupplier listsPeers;
   private final Driver driver;
+  private final RollCall rollCall;
   private final Semaphore roomForCalls = new Semaphore(MAX_CALLS);
 
   /** Written under this object's lock. */
@@ -77,7 +78,9 @@ public final class Placement implements AutoCloseable {
     this.peers = peers;
     this.onCommitted = onCommitted;
     this.listsPeers = listsPeers;
-    this.driver = new Driver(self, router::charter, new StepCalls(router, peers));
+    StepCalls calls = new StepCalls(router, peers);
+    this.driver = new Driver(self, router::charter, calls);
+    this.rollCall = new RollCall(this::isSilent, calls::lacksRoom);
   }
 
   /**
@@ -131,6 +134,31 @@ public final class Placement implements AutoCloseable {
     return voter().map(it -> it.log().report());
   }
 
+  /**
+   * If this node leads, it has the replicas of a member that has been silent for that long made
+   * anew. One thread calls it, about once a second, whether this node leads or not.
+   */
+  public void replaceSilentMembers(Duration after) {
+    if (voter().isEmpty() || !replication.beginsHistories()) {
+      return;
+    }
+    Charter seen = router.charter();
+    UnaryOperator<Charter> noting = rollCall.take(seen, after, System.nanoTime());
+    Optional<PlacementReplica> leading = voter().filter(PlacementReplica::leads);
+    if (leading.isPresent() && !noting.apply(seen).equals(seen)) {
+      bounded(() -> driver.change(leading.get(), noting));
+    }
+  }
+
+  /** One broken link does not make a node silent. A disk that stays broken does. */
+  private boolean isSilent(String node) {
+    if (node.equals(self) || router.reaches(node)) {
+      return router.healthOf(node).getDiskFailed();
+    }
+    return router.charter().getMembersList().stream()
+        .noneMatch(other -> router.healthOf(other.getName()).getReachesList().contains(node));
+  }
+
   /** If this node leads, it asks all members what they read, and notes a finished upgrade. */
   public void finishUpgrade() {
     Optional<PlacementReplica> leading = voter().filter(PlacementReplica::leads);
@@ -181,6 +209,9 @@ public final class Placement implements AutoCloseable {
     // Every node on the way checks, since the group's leader may be too old to.
     if (Formats.neededBy(change) > Formats.reachedBy(router.charter())) {
       return bounded(() -> refuseUntilUpgraded(Formats.neededBy(change)));
+    }
+    if (change.hasReplicas() && !replication.beginsHistories()) {
+      return CompletableFuture.failedFuture(new Refusal("Five replicas need the new engine."));
     }
     Optional<PlacementReplica> leading = voter().filter(PlacementReplica::leads);
     if (leading.isEmpty()) {

@@ -19,10 +19,10 @@ import java.util.function.Supplier;
  * Decides which steps to begin. It is a function of the charter alone, so a new leader goes on
  * exactly where the last one stopped. Time only lets a repair begin sooner.
  *
- * <p>Its aims have an order: three replicas on active nodes, a shard for each node, different
- * zones, even leadership, even replicas. Each step serves the first aim that is not met, and harms
- * none before it. If the best step must wait for a busy node, the planner waits, rather than take a
- * lesser one that a later move would have to correct.
+ * <p>Its aims have an order: all replicas on active nodes that are not absent, a shard for each
+ * node, different zones, even leadership, even replicas. Each step serves the first aim that is not
+ * met, and harms none before it. If the best step must wait for a busy node, the planner waits,
+ * rather than take a lesser one that a later move would have to correct.
  *
  * <p>One thing goes before splitting: an empty node first gets a whole shard, and then leads half
  * of it (journal/moving.md).
@@ -62,6 +62,9 @@ final class Planner {
       String to = step.getMove().getTo();
       if (!to.isEmpty()
           && (Layouts.standing(charter, to) != State.ACTIVE
+              || Layouts.isAbsent(charter, to)
+              || (Layouts.isAbsent(charter, step.getMove().getFrom())
+                  && charter.getUnfitList().contains(to))
               || goneIn(charter, Layouts.group(charter, step.getShard())).isPresent())) {
         step.getMoveBuilder().setCalledOff(true);
       }

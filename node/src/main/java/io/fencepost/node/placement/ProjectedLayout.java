@@ -32,6 +32,7 @@ final class ProjectedLayout {
 
   private record Copy(String sender, String receiver, boolean isOverdue) {}
 
+  private final Charter charter;
   private final List<Group> groups = new ArrayList<>();
   private final List<String> active;
   private final Set<String> activeSet;
@@ -46,7 +47,8 @@ final class ProjectedLayout {
   private final Set<String> splitting = new HashSet<>();
 
   ProjectedLayout(Charter charter, Set<PlacementStep> overdue) {
-    active = Layouts.activeNodes(charter);
+    this.charter = charter;
+    active = Layouts.except(Layouts.activeNodes(charter), charter.getAbsentList()::contains);
     activeSet = Set.copyOf(active);
     for (Member member : charter.getMembersList()) {
       zones.put(member.getName(), member.getZone());
@@ -88,6 +90,20 @@ final class ProjectedLayout {
 
   boolean isActive(String node) {
     return activeSet.contains(node);
+  }
+
+  int replicas() {
+    return Charters.replicasOf(charter);
+  }
+
+  /** A replica is made anew only from a majority, and only on a node that can take it now. */
+  boolean canRepair(Group group, MoveStep move) {
+    return 2 * absentFrom(group) < group.replicas().size()
+        && !charter.getUnfitList().contains(move.getTo());
+  }
+
+  private int absentFrom(Group group) {
+    return (int) group.replicas().stream().filter(charter.getAbsentList()::contains).count();
   }
 
   long held(String node) {
@@ -147,7 +163,7 @@ final class ProjectedLayout {
    * group that lacks a replica waits for no overdue copy, since that may never finish.
    */
   boolean canBegin(Group group, MoveStep move) {
-    boolean lacksReplica = group.replicas().size() < Charters.REPLICAS;
+    boolean lacksReplica = group.replicas().size() < replicas() || absentFrom(group) > 0;
     boolean crowded =
         copies.stream()
             .filter(copy -> !(lacksReplica && copy.isOverdue()))

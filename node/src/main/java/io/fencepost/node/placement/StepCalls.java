@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -59,6 +60,7 @@ final class StepCalls {
   private final Router router;
   private final Peers peers;
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private final Map<String, Long> refusedBytes = new ConcurrentHashMap<>();
 
   StepCalls(Router router, Peers peers) {
     this.router = router;
@@ -121,14 +123,32 @@ final class StepCalls {
         .report()
         .thenCompose(
             report ->
-                report.getVotersList().contains(to)
+                seatsIn(report).contains(to)
                         || report.getLearnersList().contains(to)
                         || report.getSnapshotBytes() < health.getSpareBytes()
                     ? move(charter, step, leader, silence)
-                    : completedFuture(
-                        Outcome.waiting(
-                            "%s to have room for %d MiB besides its reserve"
-                                .formatted(to, 1 + (report.getSnapshotBytes() >> 20)))));
+                    : completedFuture(awaitRoom(to, report.getSnapshotBytes())));
+  }
+
+  private Outcome awaitRoom(String node, long bytes) {
+    refusedBytes.put(node, bytes);
+    return Outcome.waiting(
+        "%s to have room for %d MiB besides its reserve".formatted(node, 1 + (bytes >> 20)));
+  }
+
+  /**
+   * Whether it is short of disk, or still too full for the last copy that it could not take. Any
+   * thread may ask.
+   */
+  boolean lacksRoom(String node) {
+    NodeHealth health = router.healthOf(node);
+    return health.getShortOfDisk()
+        || (health.hasSpareBytes()
+            && health.getSpareBytes() <= refusedBytes.getOrDefault(node, 0L));
+  }
+
+  private static List<String> seatsIn(ReplicaReport report) {
+    return report.getVotersList();
   }
 
   private static CompletableFuture<Outcome> split(PlacementStep step, ShardLeader leader) {
@@ -163,8 +183,9 @@ final class StepCalls {
         .report()
         .thenCompose(
             report ->
-                report.getLearnersList().stream().anyMatch(unwanted)
-                    ? leader.moveTowards(report.getVotersList())
+                Layouts.except(report.getLearnersList(), seatsIn(report)::contains).stream()
+                        .anyMatch(unwanted)
+                    ? leader.moveTowards(seatsIn(report))
                     : completedFuture(ReshapeResponse.getDefaultInstance()));
   }
 
@@ -208,7 +229,7 @@ final class StepCalls {
   private static CompletableFuture<Outcome> callOff(
       Charter charter, PlacementStep step, Leader leader, ReplicaReport report) {
     MoveStep move = step.getMove();
-    List<String> present = report.getVotersList();
+    List<String> present = seatsIn(report);
     if (report.getRole() != ReplicaReport.Role.LEADER) {
       return completedFuture(Outcome.waiting("a leader of " + Layouts.nameOf(step.getShard())));
     }
@@ -222,7 +243,7 @@ final class StepCalls {
     // A voter that is gone takes no snapshot. The next step drops it, and waits for the others'.
     boolean asFarAsItGets =
         !halfway
-            && report.getLearnersCount() == 0
+            && present.containsAll(report.getLearnersList())
             && voters.stream().anyMatch(it -> Layouts.isGone(charter, it));
     return leader
         .moveTowards(voters)

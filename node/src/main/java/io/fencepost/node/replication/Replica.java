@@ -15,6 +15,7 @@ import io.fencepost.protocol.ReplicaMark;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.ShardLeader;
+import io.fencepost.protocol.Split;
 import io.fencepost.protocol.tls.Tls;
 import io.fencepost.targets.AllowedHosts;
 import java.io.IOException;
@@ -201,9 +202,9 @@ final class Replica implements ReplicatedLog {
   }
 
   @Override
-  public boolean hasOnlyVotersAt(long index, List<Member> voters) {
+  public boolean hasMembersAt(long index, Split split) {
     ConfigurationEntry inForce = EngineFields.configurationAt(node, index);
-    Lineup listed = Lineup.of(voters.stream().map(Roster::addressOf).toList());
+    Lineup listed = Lineup.of(split.getVotersList().stream().map(Roster::addressOf).toList());
     return inForce.isStable() && Lineup.of(inForce.getConf()).equals(listed);
   }
 

@@ -1,6 +1,7 @@
 package io.fencepost.node.salvage;
 
 import io.fencepost.core.state.ShardState;
+import io.fencepost.node.log.Splits;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.LogEntry;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -66,11 +66,8 @@ final class Salvage {
   }
 
   private LogEntry withoutOvertakenSplit(LogEntry entry) {
-    List<NodeId> voters =
-        entry.getBeginReign().getSplit().getVotersList().stream()
-            .map(voter -> new NodeId(voter.getName()))
-            .toList();
-    return voters.isEmpty() || members.equals(Members.of(voters))
+    Split split = entry.getBeginReign().getSplit();
+    return split.getVotersCount() == 0 || members.equals(Splits.membersOf(split))
         ? entry
         : entry.toBuilder().setBeginReign(entry.getBeginReign().toBuilder().clearSplit()).build();
   }

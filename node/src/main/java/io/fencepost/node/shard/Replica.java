@@ -452,7 +452,7 @@ final class Replica implements LogListener {
   /** Those whom it lists may have left the shard, and would then never found the child. */
   private boolean isOvertakenSplit(long index, LogEntry entry) {
     return entry.getBeginReign().getSplit().getVotersCount() > 0
-        && !log().hasOnlyVotersAt(index, entry.getBeginReign().getSplit().getVotersList());
+        && !log().hasMembersAt(index, entry.getBeginReign().getSplit());
   }
 
   private long tick() {

@@ -24,6 +24,7 @@ import io.fencepost.raft.Message.PreVote;
 import io.fencepost.raft.Message.PreVoted;
 import io.fencepost.raft.Message.Question;
 import io.fencepost.raft.Message.Rejected;
+import io.fencepost.raft.Message.Stopping;
 import io.fencepost.raft.Message.TakeOver;
 import io.fencepost.raft.Message.VoteRequest;
 import io.fencepost.raft.Message.Voted;
@@ -106,6 +107,8 @@ final class Letters {
       letter.setTakeOver(true);
     } else if (message instanceof WantsLead) {
       letter.setWantsLead(true);
+    } else if (message instanceof Stopping) {
+      letter.setStopping(true);
     } else if (message instanceof Question question) {
       letter.getQuestionBuilder().setRound(question.round()).setAwaited(question.awaited());
     } else {
@@ -139,6 +142,7 @@ final class Letters {
       case VOTED -> new Voted(term, letter.getVoted());
       case TAKE_OVER -> new TakeOver(term);
       case WANTS_LEAD -> new WantsLead(term);
+      case STOPPING -> new Stopping(term);
       case QUESTION ->
           new Question(letter.getQuestion().getRound(), letter.getQuestion().getAwaited());
       case ANSWER -> read(term, letter.getAnswer());

@@ -1,5 +1,7 @@
 package io.fencepost.node.engine;
 
+import io.fencepost.protocol.Split;
+
 import static io.fencepost.node.engine.LocalEngines.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 

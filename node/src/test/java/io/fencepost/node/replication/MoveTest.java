@@ -12,6 +12,7 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaCall;
 import io.fencepost.protocol.ReplicaReport.Role;
+import io.fencepost.protocol.Split;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -307,7 +308,10 @@ class MoveTest {
       Site b = sites.get(1);
       Map<String, Boolean> verdicts = new ConcurrentHashMap<>();
       b.state().onValue =
-          (index, value) -> verdicts.put(value, b.log().hasOnlyVotersAt(index, voters));
+          (index, value) ->
+              verdicts.put(
+                  value,
+                  b.log().hasMembersAt(index, Split.newBuilder().addAllVoters(voters).build()));
 
       sites.write("before");
       sites.addLearnerFor("abd");

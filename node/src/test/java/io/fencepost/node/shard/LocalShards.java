@@ -261,6 +261,8 @@ final class LocalShards implements AutoCloseable {
         usual.receiptBudgetBytes(),
         snapshotBytes,
         usual.storeMemoryBytes(),
+        usual.suspendAfterMillis(),
+        usual.replaceAfterMillis(),
         usual.lockFirst());
   }
 }

@@ -59,6 +59,7 @@ class FramesTest {
               new Message.Voted(TERM, false),
               new Message.TakeOver(TERM),
               new Message.WantsLead(TERM),
+              new Message.Stopping(TERM),
               new Message.Question(-5, true),
               new Message.Question(5, false),
               new Message.Answer(-5, TERM, LATE, EARLY, SETTLED, List.of(LATER), null, null, true),

@@ -63,6 +63,8 @@ record Scenario(
         Settings.DEFAULTS.receiptBudgetBytes(),
         Settings.DEFAULTS.snapshotBytes(),
         Settings.DEFAULTS.storeMemoryBytes(),
+        Settings.DEFAULTS.suspendAfterMillis(),
+        Settings.DEFAULTS.replaceAfterMillis(),
         /* lockFirst= */ false);
   }
 }
