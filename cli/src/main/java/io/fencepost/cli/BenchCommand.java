@@ -208,6 +208,7 @@ final class BenchCommand implements Callable<Integer> {
     ClusterSpec.Builder nodes =
         ClusterSpec.builder()
             .nodes(workload().nodes())
+            .replicas(workload().replicas())
             .secure(secure)
             .nodeHeapMegabytes(heapMegabytes())
             // As a node started by the launcher does; tests and the demo prefer a quick start.

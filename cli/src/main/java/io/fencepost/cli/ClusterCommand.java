@@ -5,6 +5,7 @@ import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.GivenDatabase;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.cluster.OwnFolder;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.tls.Role;
 import io.fencepost.protocol.tls.Tls;
 import java.io.PrintWriter;
@@ -61,8 +62,14 @@ final class ClusterCommand {
     @Spec CommandSpec command;
     @Mixin Folder folder;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "Default: 3.")
+    @Option(names = "--nodes", paramLabel = "N", description = "Default: one for each replica.")
     @Nullable Integer nodes;
+
+    @Option(
+        names = "--replicas",
+        paramLabel = "N",
+        description = "Of each shard: 3 or 5. Default: 3.")
+    @Nullable Integer replicas;
 
     @Option(names = "--shards", paramLabel = "N", description = "Default: as for init.")
     int shards;
@@ -122,6 +129,10 @@ final class ClusterCommand {
     private ClusterSpec spec() {
       ClusterSpec.Builder spec =
           ClusterSpec.builder().shards(shards).basePort(port == null ? DEFAULT_PORT : port);
+      if (replicas != null) {
+        Charters.checkReplicaCount(replicas, nodes == null ? replicas : nodes);
+        spec.replicas(replicas).nodes(replicas);
+      }
       if (nodes != null) {
         spec.nodes(nodes);
       }
@@ -162,6 +173,8 @@ final class ClusterCommand {
             "--set is for a new cluster; edit the files in " + folder.path.resolve("config"));
       }
       cluster.up();
+      requireSame(
+          "--replicas", replicas == null || replicas == Charters.replicasOf(cluster.charter()));
       return cluster;
     }
 

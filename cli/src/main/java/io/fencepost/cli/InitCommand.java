@@ -90,6 +90,16 @@ final class InitCommand implements Callable<Integer> {
   @Option(names = "--shards", paramLabel = "N", description = "Default: one for each node.")
   private @Nullable Integer shards;
 
+  // With five, two nodes may be lost at once, and a power cut from which one never returns needs no
+  // operator. It is off because it takes five machines, and five copies of every update. Give it if
+  // you have them. See journal/voters.md.
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description =
+          "Of each shard: 3, or 5 to outlast the loss of two nodes. Default: ${DEFAULT-VALUE}.")
+  private int replicas = Charters.USUAL_REPLICAS;
+
   @Option(names = "--cluster-id", paramLabel = "ID", description = "Default: a random one.")
   private @Nullable String clusterId;
 
@@ -103,6 +113,10 @@ final class InitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     nodes.forEach(address -> Charters.checkDialable("The node", address));
+    Charters.checkReplicaCount(replicas, nodes.size());
+    if (replicas != Charters.USUAL_REPLICAS && !EngineChoice.isOwn()) {
+      throw new IllegalArgumentException("Five replicas need the new engine.");
+    }
     List<Database> described = describedDatabases();
     try (NodeLinks links = new NodeLinks()) {
       List<Identity> identities = awaitAll(links, identity -> true, "does not answer. Start it");
@@ -217,6 +231,7 @@ final class InitCommand implements Callable<Integer> {
             clusterId != null ? clusterId : earlierId.orElse(UUID.randomUUID().toString()),
             identities.stream().map(Identity::getMember).toList(),
             shards != null ? shards : usualShards(),
+            replicas,
             described)
         .toBuilder()
         .setFormat(earlier.map(Charter::getFormat).orElse(Math.min(readByAll, Formats.NEWEST)))

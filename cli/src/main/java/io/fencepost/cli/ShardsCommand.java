@@ -1,7 +1,9 @@
 package io.fencepost.cli;
 
 import io.fencepost.cli.Rearrangement.Wish;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.SplitWish;
@@ -14,7 +16,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "shards",
-    description = "Lists and splits shards.",
+    description = "Lists and splits shards, and gives them five replicas.",
     footerHeading = NodesCommand.EXAMPLES,
     footer = {"  fencepost shards list", "  fencepost shards split 2 --wait"})
 final class ShardsCommand {
@@ -33,6 +35,31 @@ final class ShardsCommand {
         json
             ? ClusterStatus.toJson(status.shards())
             : StatusText.shards(status) + "\n" + StatusText.placement(status.placement()));
+  }
+
+  @Command(
+      name = "replicas",
+      description = {
+        "Gives every shard five replicas, so that two nodes may be lost at once.",
+        "",
+        "It needs five active nodes. The shards serve meanwhile, and a repeat does nothing."
+      },
+      footerHeading = NodesCommand.EXAMPLES,
+      footer = "  fencepost shards replicas 5 --wait")
+  void replicas(
+      @Mixin Rearrangement rearrangement,
+      @Mixin Question question,
+      @Parameters(paramLabel = "N", description = "The number of replicas.") int replicas)
+      throws IOException, InterruptedException {
+    Charter charter = rearrangement.describe().getCharter();
+    Charters.checkReplicaCount(replicas, charter.getMembersCount());
+    if (replicas > Charters.replicasOf(charter)) {
+      question.confirm("Every shard will get five replicas, and can never go back to three.");
+    }
+    rearrangement.request(
+        new Wish(
+            PlacementChange.newBuilder().setReplicas(replicas),
+            "Every shard is to have %d replicas.".formatted(replicas)));
   }
 
   @Command(

@@ -1,5 +1,6 @@
 package io.fencepost.node;
 
+import io.fencepost.core.base.Settings;
 import io.fencepost.node.engine.Engine;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.log.Logs;
@@ -9,6 +10,7 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Member;
 import io.fencepost.targets.ConnectionPolicy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 
 /** Starts a node's replicas on the engine that is chosen, and again each time that they reopen. */
@@ -41,9 +43,11 @@ public final class Engines implements AutoCloseable {
   /**
    * @param notes the folder for the replicas' notes, if there is one
    */
-  public Logs start(Charter charter, Path data, Optional<Path> notes) {
+  public Logs start(Charter charter, Path data, Optional<Path> notes, Settings settings) {
+    Duration suspendAfter = Duration.ofMillis(settings.suspendAfterMillis());
     return loops.isPresent()
-        ? Engine.start(charter, self, listenHost, policy, health, loops.get(), data, notes)
+        ? Engine.start(
+            charter, self, listenHost, policy, health, loops.get(), data, notes, suspendAfter)
         : Replication.start(charter, self, listenHost, policy, health, notes);
   }
 

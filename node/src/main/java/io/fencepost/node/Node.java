@@ -171,7 +171,7 @@ public final class Node implements Host, AutoCloseable {
       folder.shutOutEarlierVersions(identity());
       shardsFolder = folder.shards();
       Optional<Path> notes = NoteFolder.prepare(NoteFolder.place(), config.data());
-      logs = engines.start(identity().getCharter(), shardsFolder, notes);
+      logs = engines.start(identity().getCharter(), shardsFolder, notes, config.settings());
     } catch (UncheckedIOException failed) {
       if (!health.absorbsFailureToOpen(failed)) {
         throw failed;
@@ -193,12 +193,14 @@ public final class Node implements Host, AutoCloseable {
             peers,
             this::heard,
             other -> keeper.execute(orEnd(() -> membership.yieldTo(other))));
+    Duration replaceAfter = Duration.ofMillis(config.settings().replaceAfterMillis());
     long intervalMillis = Gossip.INTERVAL.toMillis();
     keeper.scheduleWithFixedDelay(
         orEnd(
             () -> {
               gossip.swap(identity().getCharter());
               placement().ifPresent(Placement::finishUpgrade);
+              placement().ifPresent(it -> it.replaceSilentMembers(replaceAfter));
               placement().ifPresent(this::confirmCharter);
               placement().ifPresent(this::finishOverride);
             }),

@@ -27,6 +27,7 @@ import io.fencepost.raft.NodeId;
 import io.fencepost.raft.RaftSettings;
 import io.fencepost.raft.ReplicaStatus;
 import io.fencepost.raft.Role;
+import io.fencepost.raft.Tolerance;
 import io.fencepost.targets.ConnectionPolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,7 +71,8 @@ public final class Engine implements Logs {
       NodeDisk disk,
       Health health,
       Seals seals,
-      SetAside setAside) {
+      SetAside setAside,
+      Tolerance tolerance) {
     this.charter = charter;
     node =
         new Services(
@@ -81,7 +83,7 @@ public final class Engine implements Logs {
             health,
             chores,
             new Transfers(),
-            settings(),
+            settings().with(tolerance),
             () -> this.charter,
             seals);
     hosts = new Hosts(node);
@@ -106,7 +108,8 @@ public final class Engine implements Logs {
       Health health,
       Loops loops,
       Path data,
-      Optional<Path> noteFolder) {
+      Optional<Path> noteFolder,
+      Duration suspendAfter) {
     Seals seals = new Seals(data);
     Conversion.runIfDue(data, charter, self.getName());
     NodeDisk disk = NodeDisk.open(data, charter, self.getName(), noteFolder, health);
@@ -126,7 +129,8 @@ public final class Engine implements Logs {
             disk,
             health,
             seals,
-            new SetAside(data));
+            new SetAside(data),
+            Tolerance.suspendingAfter(suspendAfter));
     disk.whenSynced(ticket -> engine.hosts.diskHasSynced());
     disk.whenSnapshotWanted(engine::freeLog);
     engine.starts.hostTombstones();
@@ -213,6 +217,7 @@ public final class Engine implements Logs {
 
   @Override
   public void handOver() {
+    Farewell.prepareRestart(hosts.all());
     Map<ReplicaHost, CompletableFuture<Boolean>> handing = new HashMap<>();
     for (ReplicaHost host : hosts.all()) {
       handing.put(host, host.ask(raft -> host.leadership.leave()).exceptionally(stopped -> false));

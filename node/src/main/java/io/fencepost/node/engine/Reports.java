@@ -10,6 +10,7 @@ import io.fencepost.raft.ReplicaStatus;
 import io.fencepost.raft.Role;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,11 @@ final class Reports {
   static ReplicaReport of(ReplicaHost host) {
     ReplicaStatus status = host.status();
     Members members = status.latest().members();
+    Members settled = status.settled().members();
+    // One that is being suspended passes for a voter for as long as a restart would wait for it.
+    Set<NodeId> suspended = Sets.filter(members.suspended(), node -> !settled.isVoter(node));
+    Set<NodeId> voters =
+        Sets.difference(Sets.union(members.seats(), members.outgoing()), suspended);
     ReplicaReport.Builder report =
         ReplicaReport.newBuilder()
             .setShard(host.group)
@@ -32,7 +38,8 @@ final class Reports {
             .setTerm(status.term())
             .setLeader(host.log().leader().map(ShardLeader::getNode).orElse(""))
             .setCommittedIndex(status.commitIndex())
-            .addAllVoters(Services.names(Sets.union(members.voters(), members.outgoing())))
+            .addAllVoters(Services.names(voters))
+            .addAllSuspended(Services.names(suspended))
             .addAllLearners(Services.names(members.learners()));
     if (status.leader() == null) {
       report
@@ -46,7 +53,7 @@ final class Reports {
       report
           .setRole(ReplicaReport.Role.LEADER)
           .setSnapshotBytes(host.files.snapshotBytes())
-          .addAllSilentVoters(Services.names(longSilent(host, members.voters())));
+          .addAllSilentVoters(Services.names(longSilent(host, members.seats())));
     } else if (takesPart && !new Vitals(host).isBehind()) {
       report.setRole(ReplicaReport.Role.FOLLOWER);
     } else {

@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Asks a group's leader, once, to get on with a step. The driver's thread calls it. */
 final class StepCalls {
@@ -148,7 +149,9 @@ final class StepCalls {
   }
 
   private static List<String> seatsIn(ReplicaReport report) {
-    return report.getVotersList();
+    return Stream.concat(report.getVotersList().stream(), report.getSuspendedList().stream())
+        .distinct()
+        .toList();
   }
 
   private static CompletableFuture<Outcome> split(PlacementStep step, ShardLeader leader) {

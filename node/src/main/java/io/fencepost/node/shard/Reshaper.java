@@ -49,10 +49,12 @@ final class Reshaper {
     if (voters.isEmpty()) {
       return completedFuture(waiting("the shard is moving, or has another leader"));
     }
+    Split.Builder founding = split.toBuilder().clearVoters().clearSuspended();
+    founding.addAllVoters(voters.get()).addAllSuspended(parent.log().report().getSuspendedList());
     CompletableFuture<Boolean> gap = gaps.open(parent.range());
     return parent
         .operatorCalls()
-        .split(split.toBuilder().clearVoters().addAllVoters(voters.get()).build())
+        .split(founding.build())
         .thenApply(
             failure -> {
               gap.complete(true);

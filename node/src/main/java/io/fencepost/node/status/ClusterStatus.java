@@ -83,7 +83,8 @@ public record ClusterStatus(
    * It has a leader only if that node itself answered that it serves.
    *
    * @param replicas where the charter has it, starting with the node that should lead
-   * @param voters by the shard's own log. During a move they are four for a moment
+   * @param voters by the shard's own log. During a move there is one more for a moment
+   * @param suspended the replica that has no vote for now, since it was silent
    * @param databasesVersion of the list of databases that its leader goes by
    * @param longestWaitMs of those who wait for a lock now
    * @param receipts absent unless a leader has told of them
@@ -94,6 +95,7 @@ public record ClusterStatus(
       List<String> replicas,
       List<String> voters,
       List<String> learners,
+      List<String> suspended,
       Range range,
       long term,
       long databasesVersion,
@@ -129,6 +131,7 @@ public record ClusterStatus(
       @Nullable String leader,
       List<String> voters,
       List<String> learners,
+      List<String> suspended,
       long charterVersion,
       boolean balanced,
       List<Step> steps) {}

@@ -2,9 +2,13 @@ package io.fencepost.node.status;
 
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.MoveStep;
+import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.NodeStanding;
 import io.fencepost.protocol.PlacementStep;
 import io.fencepost.protocol.PlacementView;
+import io.fencepost.protocol.ReplicaReport;
+import java.util.Comparator;
+import java.util.List;
 
 /** What the placement group says, in an operator's words. */
 public final class PlacementSummary {
@@ -20,11 +24,26 @@ public final class PlacementSummary {
   }
 
   public static ClusterStatus.Placement of(PlacementView view) {
+    return of(view, List.of());
+  }
+
+  static ClusterStatus.Placement of(PlacementView view, List<NodeReport> answers) {
     Charter charter = view.getCharter();
+    List<String> suspended =
+        answers.stream()
+            .map(NodeReport::getPlacement)
+            .max(
+                Comparator.comparingLong(ReplicaReport::getHistory)
+                    .thenComparingLong(ReplicaReport::getCommittedIndex))
+            .orElse(ReplicaReport.getDefaultInstance())
+            .getSuspendedList();
     return new ClusterStatus.Placement(
         view.getLeader().isEmpty() ? null : view.getLeader(),
-        charter.getPlacement().getReplicasList(),
+        charter.getPlacement().getReplicasList().stream()
+            .filter(it -> !suspended.contains(it))
+            .toList(),
         charter.getPlacement().getLearnersList(),
+        suspended,
         charter.getVersion(),
         view.getBalanced(),
         view.getStepsList().stream().map(step -> step(step, charter)).toList());

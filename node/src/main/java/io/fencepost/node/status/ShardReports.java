@@ -127,6 +127,7 @@ final class ShardReports {
         layout.getReplicasCount() > 0 ? layout.getReplicasList() : replica.getVotersList(),
         reported ? replica.getVotersList() : layout.getReplicasList(),
         reported ? replica.getLearnersList() : layout.getLearnersList(),
+        replica.getSuspendedList(),
         new ClusterStatus.Range(range.getFrom(), range.getUntil()),
         replica.getTerm(),
         report.getDatabasesVersion(),

@@ -41,10 +41,11 @@ final class StatusSummary {
         charter.getDatabasesList().stream()
             .map(it -> new QueueSum(summary.queuesOf(it.getName())).status(it.getName(), complete))
             .toList();
-    ClusterStatus.Placement group = PlacementSummary.of(placement);
+    ClusterStatus.Placement group = PlacementSummary.of(placement, answers);
     StatusAdvice findings = new StatusAdvice(nodes, shards, group, databases);
     answers.forEach(node -> findings.checkPlacementReplica(node.getName(), node.getPlacement()));
     findings.alarms().addAll(0, MarkAdvice.alarms(answers, shards));
+    findings.warnings().addAll(new VoterAdvice(charter, shards, group).warnings());
     answers.forEach(findings::checkHealth);
     findings.warnings().addAll(FitnessAdvice.warnings(answers));
     answers.forEach(findings::checkSeals);
@@ -108,7 +109,16 @@ final class StatusSummary {
   }
 
   private String stateOf(NodeReport report) {
-    return onlySeemsUp(report) ? "catching_up" : ownStateOf(report);
+    String own = ownStateOf(report);
+    return onlySeemsUp(report) || (own.equals("up") && isSuspended(report)) ? "catching_up" : own;
+  }
+
+  /** It may not know that yet. No other node should be stopped before it votes again. */
+  private boolean isSuspended(NodeReport node) {
+    return reports.values().stream()
+        .flatMap(it -> Stream.concat(it.getReplicasList().stream(), Stream.of(it.getPlacement())))
+        .filter(replica -> replica.getRole() == ReplicaReport.Role.LEADER)
+        .anyMatch(leader -> leader.getSuspendedList().contains(node.getName()));
   }
 
   /** A replica that is cut off, or missing, does not know what it lacks. Its leader does. */

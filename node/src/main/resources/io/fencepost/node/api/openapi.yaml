@@ -455,13 +455,14 @@ components:
         snapshot_bytes: { $ref: "#/components/schemas/Count" }
     Shard:
       type: object
-      required: [id, leader, replicas, voters, learners, range, term, databases_version, locked_entities, waiters, longest_wait_ms, receipts]
+      required: [id, leader, replicas, voters, learners, suspended, range, term, databases_version, locked_entities, waiters, longest_wait_ms, receipts]
       properties:
         id: { type: integer }
         leader: { type: [string, "null"] }
         replicas: { $ref: "#/components/schemas/Names" }
         voters: { $ref: "#/components/schemas/Names" }
         learners: { $ref: "#/components/schemas/Names" }
+        suspended: { $ref: "#/components/schemas/Names" }
         range: { $ref: "#/components/schemas/Range" }
         term: { $ref: "#/components/schemas/Count" }
         databases_version: { $ref: "#/components/schemas/Count" }
@@ -484,11 +485,12 @@ components:
         budget_bytes: { $ref: "#/components/schemas/Count" }
     Placement:
       type: object
-      required: [leader, voters, learners, charter_version, balanced, steps]
+      required: [leader, voters, learners, suspended, charter_version, balanced, steps]
       properties:
         leader: { type: [string, "null"] }
         voters: { $ref: "#/components/schemas/Names" }
         learners: { $ref: "#/components/schemas/Names" }
+        suspended: { $ref: "#/components/schemas/Names" }
         charter_version: { $ref: "#/components/schemas/Count" }
         balanced: { type: boolean }
         steps: { type: array, items: { $ref: "#/components/schemas/Step" } }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.fencepost.core.base.Settings;
 import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.Stalls;
 import io.fencepost.node.health.Health;
@@ -76,7 +77,8 @@ final class LocalEngines implements AutoCloseable {
             health,
             loops,
             root.resolve(node),
-            Optional.of(notesOf(node)).filter(Files::exists));
+            Optional.of(notesOf(node)).filter(Files::exists),
+            Duration.ofMillis(Settings.DEFAULTS.suspendAfterMillis()));
     running.put(node, new Running(health, loops, engine));
     words.remove(node);
     if (charter.getShards(0).getReplicasList().contains(node)) {

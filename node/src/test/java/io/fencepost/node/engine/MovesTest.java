@@ -1,12 +1,11 @@
 package io.fencepost.node.engine;
 
-import io.fencepost.protocol.Split;
-
 import static io.fencepost.node.engine.LocalEngines.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReshapeResponse;
+import io.fencepost.protocol.Split;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +68,11 @@ class MovesTest {
     Words follower = nodes.on(nodes.followers().get(0));
     assertThat(follower.log.votersForSplit()).isEmpty();
     List<Boolean> splitsHold = new CopyOnWriteArrayList<>();
-    follower.onEntry = index -> splitsHold.add(follower.log.hasOnlyVotersAt(index, founders));
+    follower.onEntry =
+        index ->
+            splitsHold.add(
+                follower.log.hasMembersAt(
+                    index, Split.newBuilder().addAllVoters(founders).build()));
     nodes.commit("before");
     nodes.snapshot(leader);
 

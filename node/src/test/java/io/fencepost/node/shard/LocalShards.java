@@ -227,7 +227,7 @@ final class LocalShards implements AutoCloseable {
             ConnectionPolicy.DEFAULT,
             database -> () -> Usage.NEW,
             data,
-            engine.start(charter, data, Optional.empty()),
+            engine.start(charter, data, Optional.empty(), settings),
             health,
             founding,
             settings,

@@ -40,7 +40,7 @@ public record LocalNodes(ClusterSpec.Builder spec, Optional<Cores> cores) implem
   public Subject.Deployment deploy(
       Workload workload, Crew crew, Consumer<String> narrator, Consumer<String> warner) {
     DiskNeed need = DiskNeed.of(workload);
-    int copies = Math.min(3, spec.build().nodes());
+    int copies = Math.min(spec.build().replicas(), spec.build().nodes());
     DiskNeed.warning(
             "This disk",
             copies * need.replicaBytes() + need.storeBytes(),

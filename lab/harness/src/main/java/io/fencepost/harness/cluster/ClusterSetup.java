@@ -189,6 +189,9 @@ final class ClusterSetup {
     for (GivenDatabase given : spec.givenDatabases()) {
       command.addAll(given.savePassword(folder));
     }
+    if (spec.replicas() != ClusterSpec.USUAL_REPLICAS) {
+      command.add("--replicas=" + spec.replicas());
+    }
     if (spec.shards() > 0) {
       command.add("--shards=" + spec.shards());
     }

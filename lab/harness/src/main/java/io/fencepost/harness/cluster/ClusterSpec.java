@@ -32,6 +32,7 @@ import java.util.regex.Pattern;
 public record ClusterSpec(
     int nodes,
     int shards,
+    int replicas,
     List<String> databases,
     Map<String, DatabaseServer.Kind> realServers,
     Map<String, OwnTables> ownTables,
@@ -48,6 +49,7 @@ public record ClusterSpec(
     String storeHost,
     boolean secure) {
 
+  public static final int USUAL_REPLICAS = 3;
   public static final List<String> DEFAULT_DATABASES =
       List.of("records", "pharmacy", "billing", "scheduling", "lab");
 
@@ -121,6 +123,7 @@ public record ClusterSpec(
   public static final class Builder {
     private int nodes = 3;
     private int shards;
+    private int replicas = USUAL_REPLICAS;
     private List<String> databases = DEFAULT_DATABASES;
     private final Map<String, DatabaseServer.Kind> realServers = new LinkedHashMap<>();
     private final Map<String, OwnTables> ownTables = new LinkedHashMap<>();
@@ -149,6 +152,11 @@ public record ClusterSpec(
     public Builder storesAlone(String listenHost) {
       nodes = 0;
       storeHost = listenHost;
+      return this;
+    }
+
+    public Builder replicas(int replicas) {
+      this.replicas = replicas;
       return this;
     }
 
@@ -234,6 +242,7 @@ public record ClusterSpec(
       return new ClusterSpec(
           nodes,
           shards,
+          replicas,
           databases,
           realServers,
           ownTables,

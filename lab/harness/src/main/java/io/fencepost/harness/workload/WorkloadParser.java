@@ -1,6 +1,7 @@
 package io.fencepost.harness.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.PortBlock;
 import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.fault.RoundTrips;
@@ -63,6 +64,7 @@ final class WorkloadParser {
             "preload",
             "clients",
             "nodes",
+            "replicas",
             "round_trip_ms",
             "databases",
             "warmup",
@@ -95,7 +97,12 @@ final class WorkloadParser {
         entities,
         file.flag("preload"),
         file.whole("clients", 1, MAX_CALLERS),
-        file.whole("nodes", 1, PortBlock.MOST_NODES, Workload.USUAL_NODES),
+        file.whole(
+            "nodes",
+            replicas() > ClusterSpec.USUAL_REPLICAS ? replicas() : 1,
+            PortBlock.MOST_NODES,
+            replicas()),
+        replicas(),
         roundTrips(),
         List.copyOf(databases),
         warmupSeconds,
@@ -116,6 +123,15 @@ final class WorkloadParser {
       }
       databases.add(new Database(name, weight, kind, writingOf(entry)));
     }
+  }
+
+  private int replicas() {
+    int replicas =
+        file.whole("replicas", ClusterSpec.USUAL_REPLICAS, 5, ClusterSpec.USUAL_REPLICAS);
+    if (replicas % 2 == 0) {
+      throw new IllegalArgumentException("replicas must be 3 or 5");
+    }
+    return replicas;
   }
 
   private RoundTrips roundTrips() {
