@@ -25,11 +25,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Overlapping faults, at random. Each seed leaves some kinds out, so that the others go deeper. */
 final class Faults {
   static final long LONGEST_MICROS = 1_500 * Timeline.MILLISECOND;
 
+  private static final long MOST_COPIED_BYTES = 1 << 20;
   private static final List<Class<?>> RAFT_MESSAGES =
       List.of(
           Append.class,
@@ -93,6 +95,7 @@ final class Faults {
         this::forceElection,
         this::depose);
     addSome(unlessAnyIsLost(() -> forgetSoon(victim())));
+    addSome(unlessAnyIsLost(this::outrunPromises));
     if (site.mayRot) {
       addSome(ifAllAreWhole(this::rot), ifAllAreWhole(this::rot));
     }
@@ -104,9 +107,11 @@ final class Faults {
           placement::split,
           placement::retire);
       if (timeline.chance(0.2)) {
-        kinds.add(this::override);
+        kinds.add(placement::overrideAny);
       }
     }
+    // A copy from before would put more old disks into the abandoned history than it can bear.
+    site.afterOverride = backups::clear;
     double ambushes = timeline.oneOf(0, 5, 25) / 100.0;
     site.atDelicateMoment = machine -> ambush(machine, ambushes);
     double mishaps = timeline.oneOf(0, 1, 5, 20) / 100.0;
@@ -181,7 +186,11 @@ final class Faults {
         });
   }
 
-  private Volume backUp(Machine machine) {
+  /** Null for a large disk, whose copies would fill the heap. */
+  private @Nullable Volume backUp(Machine machine) {
+    if (machine.volume.disk().bytes() > MOST_COPIED_BYTES) {
+      return null;
+    }
     Volume copy = machine.volume.copy();
     backups.computeIfAbsent(machine, unused -> new ArrayList<>()).add(copy);
     return copy;
@@ -194,7 +203,9 @@ final class Faults {
         timeline.anyMagnitude(5_000, 400_000),
         unlessAnyIsLost(
             () -> {
-              if (mayGoBack(machine) && requireNonNull(backups.get(machine)).contains(copy)) {
+              if (copy != null
+                  && mayGoBack(machine)
+                  && requireNonNull(backups.get(machine)).contains(copy)) {
                 machine.cutPower();
                 goBack(machine, copy);
                 site.startLater(machine, timeline.anyMagnitude(100, 5_000));
@@ -260,6 +271,30 @@ final class Faults {
       forgetSoon(timeline.pick(placement.inService()));
     }
     unlessOverAfter(aWhile() / 2, this::filter);
+  }
+
+  /** Promises trickle in so slowly that the first to give one has restarted before the last. */
+  private void outrunPromises() {
+    for (Machine machine : placement.inService()) {
+      if (timeline.chance(0.6)) {
+        site.wires.filter(
+            machine,
+            Set.of(Voted.class, Accepted.class, Checked.class),
+            true,
+            timeline.between(50_000, 300_000));
+      }
+    }
+    if (timeline.chance(0.6)) {
+      forceElection();
+    }
+    Machine machine = timeline.pick(placement.inService());
+    unlessOverAfter(
+        timeline.between(5_000, 40_000),
+        () -> {
+          machine.cutPower();
+          site.startLater(machine, 100);
+          site.wires.filter(machine, Set.of(Append.class), false, aWhile());
+        });
   }
 
   private void cutOff() {
@@ -349,12 +384,6 @@ final class Faults {
       machine.reverted = true;
       site.startLater(machine, 1);
     }
-  }
-
-  /** A copy from before would put more old disks into the abandoned history than it can bear. */
-  private void override() {
-    backups.clear();
-    placement.overrideAny();
   }
 
   private boolean mayGoBack(Machine machine) {

@@ -87,7 +87,7 @@ final class Healing {
     }
   }
 
-  private void overrideIfStuck(History history) {
+  void overrideIfStuck(History history) {
     List<ReplicaStatus> statuses =
         site.hostsOf(history).stream().map(host -> host.replica.status()).toList();
     boolean waits = statuses.stream().anyMatch(status -> !status.lostDisks().isEmpty());

@@ -28,7 +28,7 @@ public final class History {
    */
   private record Commit(Entry entry, long term, Configuration configuration) {}
 
-  final int shard;
+  public final int shard;
   final long id;
   final Snapshot first;
   final List<Split> splits = new ArrayList<>();
@@ -64,6 +64,25 @@ public final class History {
 
   Configuration configuration() {
     return configurationAt(lastIndex());
+  }
+
+  /** Those whom every committed configuration has named, from that entry on. */
+  Set<NodeId> namedEverSince(long index) {
+    Set<NodeId> named = new TreeSet<>(configuration().members().named());
+    for (long at = index; at < lastIndex(); at++) {
+      named.retainAll(configurationAt(at).members().named());
+    }
+    return named;
+  }
+
+  /** The last committed entry that the leader of that term had, up to that index. */
+  Position committedWithin(long term, long index) {
+    for (long at = Math.min(index, lastIndex()); at > first.index(); at--) {
+      if (commitAt(at).term <= term) {
+        return commitAt(at).entry.position();
+      }
+    }
+    return Position.NONE;
   }
 
   public long latestLeadersTerm() {
@@ -114,9 +133,22 @@ public final class History {
         term > entry.term() ? RaftSighting.COMMITTED_BY_SUCCESSOR : RaftSighting.COMMIT);
     if (members != null) {
       noteChange(before.members(), members);
-    } else if (entry.command().equals(SPLIT) && site.maySplit(this)) {
-      splits.add(new Split(entry.index(), site.beginChild(before.members())));
+    } else if (entry.command().equals(SPLIT)) {
+      splits(configuration().members().voters());
     }
+  }
+
+  /** Has the last committed entry found a child on those voters, unless a move has overtaken it. */
+  public boolean splits(Set<NodeId> voters) {
+    Members members = configuration().members();
+    return site.maySplit(this)
+        && members.voters().equals(voters)
+        && splits.add(new Split(lastIndex(), site.beginChild(members)));
+  }
+
+  /** If so, an override has ended it. */
+  public boolean isAbandoned() {
+    return site.historyOf(shard) != this;
   }
 
   void loaded(Host host, Snapshot snapshot) {

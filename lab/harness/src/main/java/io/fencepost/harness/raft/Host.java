@@ -27,9 +27,11 @@ public final class Host implements RaftHost {
   public final Machine machine;
   public final History history;
   public final RaftReplica replica;
+  final StateMachine stateMachine;
+
   private final Site site;
   private final Timeline timeline;
-  private final StateMachine stateMachine;
+  private final Evidence evidence;
   private Role role = Role.RECOVERING;
   private long ledTerm;
   private long tickDueMicros = NEVER;
@@ -48,6 +50,7 @@ public final class Host implements RaftHost {
     this.history = history;
     site = machine.site;
     timeline = site.timeline;
+    evidence = new Evidence(this);
     state = stored.state();
     last = stored.last();
     timeline.tell(() -> this + " opens, " + start + ", with " + stored);
@@ -57,6 +60,10 @@ public final class Host implements RaftHost {
     }
     role = replica.role();
     stateMachine = site.stateMachines.apply(this);
+    history.pledges.opened(this);
+    if (role == Role.FOLLOWER && !machine.reverted) {
+      history.pledges.takesPart(this, state);
+    }
   }
 
   /** Runs the task on the replica's loop, and ends the turn, at once or after further inputs. */
@@ -111,12 +118,34 @@ public final class Host implements RaftHost {
   void run(Runnable task) {
     if (!closed) {
       task.run();
+      evidence.checkCommits();
       if (timeline.chance(0.1)) {
         tickIn(timeline.between(1, 200));
       } else {
         turn();
       }
     }
+  }
+
+  void receive(Envelope envelope) {
+    if (envelope.history() == history.id && envelope.to().equals(machine.id)) {
+      evidence.heard(envelope);
+      replica.step(envelope);
+      return;
+    }
+    ReplicaStatus before = replica.status();
+    long sent = site.wires.sent();
+    replica.step(envelope);
+    Promise.STRAYS_ARE_IGNORED.require(
+        replica.status().equals(before) && site.wires.sent() == sent,
+        "%s heeds %s",
+        this,
+        envelope);
+  }
+
+  /** The announced ones, as far as this replica knows. */
+  long restartsOf(NodeId node) {
+    return state.restarts().counts().getOrDefault(node, 0L);
   }
 
   void now(Runnable task) {
@@ -201,6 +230,7 @@ public final class Host implements RaftHost {
     machine.note(history, note);
     sound = note.sound() && !machine.reverted;
     if (sound) {
+      history.pledges.isSound(this, note.last(), evidence.askingSinceIndex());
       history.stale.remove(machine.id);
     }
   }
@@ -236,6 +266,7 @@ public final class Host implements RaftHost {
   @Override
   public void removed() {
     timeline.saw(RaftSighting.TOMBSTONE);
+    stateMachine.removed();
     machine.discard(history, Long.MAX_VALUE);
     history.stale.remove(machine.id);
   }
@@ -327,13 +358,19 @@ public final class Host implements RaftHost {
     }
     ReplicaStatus status = replica.status();
     timeline.tell(() -> this + " becomes " + status);
+    if (role == Role.RECOVERING) {
+      evidence.beganAsking();
+    }
     if (role == Role.LEADER) {
       history.elected(this, status);
+      evidence.elected(status);
     } else if (before == Role.CANDIDATE && role == Role.PRE_CANDIDATE) {
       timeline.saw(RaftSighting.FAILED_ELECTION);
     } else if (before == Role.REMOVED) {
       timeline.saw(RaftSighting.TOMBSTONE_WOKEN);
     } else if (before == Role.RECOVERING && role != Role.REMOVED) {
+      evidence.tookFloor(status.settled());
+      history.pledges.takesPart(this, state);
       timeline.saw(
           status.settled().members().voters().stream().allMatch(node -> site.machine(node).isUp())
                   || status.settled().members().voters().size() < 5

@@ -146,6 +146,9 @@ public final class Machine {
   public void pause(long micros) {
     timeline.tell(() -> this + " pauses for " + micros / Timeline.MILLISECOND + " ms");
     pausedUntilMicros = Math.max(pausedUntilMicros, timeline.nowMicros() + micros);
+    hosts
+        .values()
+        .forEach(host -> host.stateMachine.paused(pausedUntilMicros - timeline.nowMicros()));
     later(micros, () -> {});
   }
 
@@ -161,6 +164,7 @@ public final class Machine {
     kill();
     hasLostData = true;
     volume = Volume.empty(timeline);
+    site.shards.forEach(history -> history.pledges.wiped(id));
   }
 
   void failDiskSoon(boolean losingPower) {
@@ -217,7 +221,7 @@ public final class Machine {
     }
     Host host = hosts.get(shard);
     if (host != null) {
-      host.run(() -> host.replica.step(envelope));
+      host.run(() -> host.receive(envelope));
     }
   }
 
@@ -231,11 +235,12 @@ public final class Machine {
 
   /** Takes the place of any earlier replica of that shard. */
   void open(History history, StoredReplica stored, Start start) {
-    Host host = new Host(this, history, stored, start);
-    Host earlier = hosts.put(history.shard, host);
+    Host earlier = hosts.get(history.shard);
     if (earlier != null) {
       earlier.close();
     }
+    Host host = new Host(this, history, stored, start);
+    hosts.put(history.shard, host);
     host.wake();
     site.watchForOverlap();
   }
@@ -254,7 +259,7 @@ public final class Machine {
       return;
     }
     if (replayed) {
-      keep(child, child.first, StateMachine.NONE.image());
+      keep(child, child.first, parent.stateMachine.imageOfChild(child.shard));
     } else {
       timeline.saw(RaftSighting.CHILD_FOUNDED_BY_SNAPSHOT);
     }

@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** What placement and an operator do: moves, suspensions, splits, transfers and overrides. */
-final class Placement {
+class Placement {
   private static final long EVERY_MICROS = 100 * Timeline.MILLISECOND;
 
   private final Site site;
@@ -109,14 +109,20 @@ final class Placement {
     }
     Position last = copyOf(old, founders.get(0)).max(old.first.last());
     Members members = Members.of(founders.stream().map(machine -> machine.id).toList());
-    History next = site.begin(old.shard, Snapshot.founding(last, members));
+    History next = succeed(old, Snapshot.founding(last, members));
     old.splits.stream().filter(split -> split.index() <= last.index()).forEach(next.splits::add);
-    timeline.tell(() -> "an override ends " + old + ", and begins " + next + " with " + next.first);
-    timeline.saw(RaftSighting.OVERRIDE);
-    site.shards.set(old.shard, next);
     for (Machine founder : founders) {
       founder.found(next, founder == founders.get(0) ? StateMachine.NONE.image() : null);
     }
+  }
+
+  History succeed(History old, Snapshot first) {
+    History next = site.begin(old.shard, first);
+    timeline.tell(() -> "an override ends " + old + ", and begins " + next + " with " + next.first);
+    timeline.saw(RaftSighting.OVERRIDE);
+    site.shards.set(old.shard, next);
+    site.afterOverride.run();
+    return next;
   }
 
   List<Machine> inService() {
@@ -166,7 +172,7 @@ final class Placement {
                         && host.replica.status().latest().equals(configuration));
   }
 
-  private static Position copyOf(History history, Machine machine) {
+  static Position copyOf(History history, Machine machine) {
     Host host = machine.host(history.shard);
     return host == null || host.history != history ? Position.NONE : host.replica.status().last();
   }

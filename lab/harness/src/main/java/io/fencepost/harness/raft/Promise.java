@@ -13,6 +13,12 @@ enum Promise {
   CONFIRMED_IS_LATEST,
   /** No node votes twice in a term, or helps a leader after it has helped a later one. */
   PROMISES_ARE_KEPT,
+  /** A replica that takes part again is bound by whatever others may still count on. */
+  NOTHING_IS_FORGOTTEN,
+  /** Elections, commits and floors rest on what the replica has heard from all whom they need. */
+  DECISIONS_HAVE_GROUNDS,
+  /** A message of another history, or for another node, changes nothing. */
+  STRAYS_ARE_IGNORED,
   /** A log gives back what was synced, or says that it is damaged. */
   LOG_KEEPS_RECORDS,
   /** Once the faults end, every shard serves, and needs an operator only for lost disks. */

@@ -40,6 +40,10 @@ public final class SimulatedDisk implements Disk {
     return syncs;
   }
 
+  long bytes() {
+    return names.values().stream().mapToLong(content -> content.size).sum();
+  }
+
   public void mend() {
     changesUntilFailure = Integer.MAX_VALUE;
   }

@@ -40,6 +40,8 @@ public final class Site {
   /** Is told when a machine votes, or appends a change of members. Faults do the most harm then. */
   Consumer<Machine> atDelicateMoment = machine -> {};
 
+  Runnable afterOverride = () -> {};
+
   private final Map<NodeId, Machine> byId = new HashMap<>();
   private final Map<Long, History> histories = new HashMap<>();
 

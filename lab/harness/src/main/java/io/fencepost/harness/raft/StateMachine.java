@@ -12,6 +12,11 @@ public interface StateMachine {
     return "";
   }
 
+  /** The same for the child that the last committed entry founds. */
+  default Object imageOfChild(int shard) {
+    return "";
+  }
+
   default void load(Object image) {}
 
   default void committed(Entry entry) {}
@@ -19,6 +24,11 @@ public interface StateMachine {
   default void beganLeading(long term) {}
 
   default void stoppedLeading() {}
+
+  default void paused(long micros) {}
+
+  /** Its data is deleted. It may be given a snapshot again. */
+  default void removed() {}
 
   /** Its process has ended. */
   default void closed() {}

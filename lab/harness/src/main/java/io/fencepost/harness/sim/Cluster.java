@@ -5,14 +5,15 @@ import io.fencepost.protocol.KeyHash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** All shards, and the databases that they share. It begins with one shard. */
 final class Cluster {
   final World world;
   final Settings settings;
 
-  /** Whether the production Raft runs, and not a model. Shards cannot split then. */
-  final boolean onRaft;
+  /** Null if a model stands in for the production Raft. */
+  final @Nullable RealLogs realLogs;
 
   final List<DatabaseModel> databases = new ArrayList<>();
 
@@ -33,7 +34,7 @@ final class Cluster {
       Settings settings,
       List<String> databaseNames,
       double... clockSpeeds) {
-    this.onRaft = onRaft;
+    realLogs = onRaft ? new RealLogs(world) : null;
     this.world = world;
     this.settings = settings;
     for (String name : databaseNames) {

@@ -47,8 +47,8 @@ final class Group {
     id = cluster.groups.size();
     firstRange = truth.range();
     log =
-        cluster.onRaft
-            ? new RealLog(world, truth::proposed, this::committed)
+        cluster.realLogs != null
+            ? cluster.realLogs.add(this, inherited, this::committed)
             : new LogModel(world, inherited, truth::proposed, this::committed);
     answers = new AnswerCheck(world, settings, truth);
     replicas = new ReplicaCheck(this);

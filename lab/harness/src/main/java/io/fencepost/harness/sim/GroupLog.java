@@ -1,5 +1,6 @@
 package io.fencepost.harness.sim;
 
+import io.fencepost.core.Shard;
 import io.fencepost.core.port.Log;
 import io.fencepost.protocol.LogEntry;
 import java.util.List;
@@ -19,6 +20,16 @@ interface GroupLog {
 
   default LogEntry get(int index) {
     return entries().get(index);
+  }
+
+  /** Hands that shard the entry, as its node would. */
+  default void replay(int index, Shard shard) {
+    shard.replay(get(index));
+  }
+
+  /** The last override that that node knows of, or 0. */
+  default long historyOf(Node node) {
+    return 0;
   }
 
   /** The true one. Others may go on believing that they lead. */

@@ -1,6 +1,7 @@
 package io.fencepost.harness.sim;
 
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.Member;
 import io.fencepost.protocol.Split;
 import java.util.List;
 
@@ -46,16 +47,17 @@ final class Growth {
       group.addNode(1).hearAgain();
     } else if (cluster.groups.size() < MAX_SHARDS) {
       // Deposed leaders are asked too, and often at the same place, as placement would repeat it.
-      group.nodes.stream().filter(Node::isServing).forEach(this::split);
+      group.nodes.stream().filter(Node::isServing).forEach(node -> split(world, node, List.of()));
     }
   }
 
-  private void split(Node node) {
+  static void split(World world, Node node, List<Member> voters) {
     HashRange range = node.shard().range();
     // No backlog here is long enough for the shard to choose shedding by itself.
     Split split =
         Split.newBuilder()
             .setAt((range.getFrom() + range.getUntil()) / 2)
+            .addAllVoters(voters)
             .setShedsLater(node.replayed() % 2 == 0)
             .build();
     world.tell(() -> node + " is asked to split at " + split.getAt());

@@ -272,7 +272,7 @@ final class Node {
     List<Database> databases =
         group.cluster.databases.stream().map(DatabaseModel::listing).toList();
     Shard made = new Shard(ALL_KEYS, databases, group.settings, ports);
-    made.keepMarks(new Marking(marks(), () -> 0, ceiling -> 0));
+    made.keepMarks(new Marking(marks(), () -> group.log.historyOf(this), ceiling -> 0));
     return made;
   }
 
@@ -362,7 +362,7 @@ final class Node {
   void replayUpTo(int size) {
     while (replayed < size) {
       LogEntry entry = group.log.get(replayed++);
-      shard.replay(entry);
+      group.log.replay(replayed - 1, shard);
       if (entry.hasBeginReign()) {
         reign = group.id * REIGNS_PER_GROUP + replayed;
       }

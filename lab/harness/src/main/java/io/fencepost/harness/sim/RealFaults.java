@@ -1,13 +1,11 @@
 package io.fencepost.harness.sim;
 
 import io.fencepost.harness.raft.Host;
-import io.fencepost.harness.raft.Machine;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
- * What may happen to the machines of a {@link RealLog}. No disk is lost beside another restart,
- * since the shard would then wait for an operator.
+ * What strikes one shard's leader on a {@link RealLog}. With the first shard's storm begin all the
+ * faults of a run of consensus alone, which strike the machines, and move and split the shards.
  */
 final class RealFaults implements LogFaults {
   private final Storm storm;
@@ -27,9 +25,6 @@ final class RealFaults implements LogFaults {
     return List.of(
         log::cutOffLeader,
         () -> log.elect(world.pick(group.nodes)),
-        this::restart,
-        this::wipe,
-        this::freeze,
         storm::leapClock,
         this::snapshot,
         () -> log.stallCommits(storm.aWhile()),
@@ -46,36 +41,13 @@ final class RealFaults implements LogFaults {
 
   @Override
   public void begin(double mishaps) {
-    log.site.wires.setMishaps(mishaps);
+    if (group.id == 0) {
+      log.tenancy.beginFaults(storm.gapMicros());
+    }
   }
 
   @Override
   public void end() {
-    log.site.wires.setMishaps(0);
-  }
-
-  private void restart() {
-    if (!log.site.hasLostVoter(RealLog.SHARD)) {
-      stop(world.chance(0.5) ? Machine::kill : Machine::cutPower);
-    }
-  }
-
-  private void wipe() {
-    if (log.site.isWhole(RealLog.SHARD)) {
-      stop(Machine::wipe);
-    }
-  }
-
-  private void stop(Consumer<Machine> how) {
-    Machine machine = log.machineOf(storm.anyNode());
-    how.accept(machine);
-    world.after(storm.aWhile(), machine::start);
-  }
-
-  private void freeze() {
-    Node node = storm.anyNode();
-    long micros = storm.aWhile();
-    node.freeze(micros);
-    log.machineOf(node).pause(micros);
+    log.tenancy.endFaults();
   }
 }

@@ -1,48 +1,86 @@
 package io.fencepost.harness.sim;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Streams;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fencepost.core.Shard;
 import io.fencepost.core.port.Log;
-import io.fencepost.harness.raft.Conditions;
 import io.fencepost.harness.raft.Host;
 import io.fencepost.harness.raft.Machine;
 import io.fencepost.harness.raft.Site;
 import io.fencepost.harness.raft.StateMachine;
+import io.fencepost.harness.raft.Tenancy;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Member;
+import io.fencepost.protocol.Split;
 import io.fencepost.raft.Entry;
+import io.fencepost.raft.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each of a group's nodes a machine, on which the production Raft and its log run. */
+/** One shard on the production Raft and its log. It has a node on each machine that it has met. */
 final class RealLog implements GroupLog {
-  static final int SHARD = 0;
-
   /** The founding snapshot: a shard that has replayed nothing. */
   private static final Object NOTHING = "nothing";
 
-  final Site site;
-  private final World world;
-  private final Consumer<LogEntry> onPropose;
-  private final Consumer<LogEntry> onCommit;
-  private final List<LogEntry> committed = new ArrayList<>();
-  private final List<Node> nodes = new ArrayList<>();
+  final Tenancy tenancy;
 
-  RealLog(World world, Consumer<LogEntry> onPropose, Consumer<LogEntry> onCommit) {
-    this.world = world;
-    this.onPropose = onPropose;
+  private final RealLogs logs;
+  private final Site site;
+  private final Group group;
+  private final World world;
+  private final Consumer<LogEntry> onCommit;
+
+  /** As they were proposed, and as they count: without a split that a move has overtaken. */
+  private final List<LogEntry> proposed;
+
+  private final List<LogEntry> committed;
+  private final BiMap<Machine, Node> nodes = HashBiMap.create();
+  private boolean overridden;
+
+  RealLog(RealLogs logs, Group group, List<LogEntry> inherited, Consumer<LogEntry> onCommit) {
+    this.logs = logs;
+    this.group = group;
     this.onCommit = onCommit;
-    site = new Site(world, Conditions.draw(world), host -> new Replica(nodeOn(host.machine)));
+    tenancy = logs.tenancy;
+    site = tenancy.site;
+    world = group.world;
+    proposed = new ArrayList<>(inherited);
+    committed = new ArrayList<>(inherited);
   }
 
   @Override
-  public void start(Group group) {
-    nodes.addAll(group.nodes);
-    nodes.forEach(node -> site.addMachine(node.toString()));
-    site.found(site.machines, NOTHING);
-    openMissingReplicas();
+  public void start(Group started) {
+    List<Machine> founders = group.id == 0 ? site.machines : tenancy.membersOf(group.id);
+    Streams.forEachPair(founders.stream(), group.nodes.stream(), nodes::put);
+    if (group.id == 0) {
+      tenancy.found(NOTHING);
+    }
+    followMembers();
+  }
+
+  @Override
+  public void replay(int index, Shard shard) {
+    LogEntry entry = proposed.get(index);
+    if (entry.equals(committed.get(index))) {
+      shard.replay(entry);
+    } else {
+      shard.replayWithoutSplit(entry);
+    }
+  }
+
+  @Override
+  public long historyOf(Node node) {
+    Host host = hostOf(node);
+    return host == null || host.history.isAbandoned() ? 0 : logs.overrides();
   }
 
   @Override
@@ -52,13 +90,16 @@ final class RealLog implements GroupLog {
 
   @Override
   public @Nullable Node leader() {
-    return nodes.stream().filter(this::hasMajority).findAny().orElse(null);
+    return nodes.values().stream().filter(this::hasMajority).findAny().orElse(null);
   }
 
   @Override
   public boolean hasMajority(Node node) {
     Host host = hostOf(node);
-    return host != null && host.ledTerm() > 0 && host.ledTerm() == host.history.latestLeadersTerm();
+    return host != null
+        && !host.history.isAbandoned()
+        && host.ledTerm() > 0
+        && host.ledTerm() == host.history.latestLeadersTerm();
   }
 
   @Override
@@ -66,7 +107,7 @@ final class RealLog implements GroupLog {
     return new Log() {
       @Override
       public void propose(long term, LogEntry entry) {
-        onPropose.accept(entry);
+        group.truth.proposed(entry);
         Host host = requireNonNull(hostOf(node));
         host.replica.propose(term, entry.toByteString());
         host.wake();
@@ -88,7 +129,7 @@ final class RealLog implements GroupLog {
 
   @Override
   public void elect(Node next) {
-    for (Node node : nodes) {
+    for (Node node : nodes.values()) {
       Host host = hostOf(node);
       if (host != null) {
         host.later(1, () -> host.replica.transferTo(machineOf(next).id));
@@ -117,34 +158,110 @@ final class RealLog implements GroupLog {
   }
 
   Machine machineOf(Node node) {
-    return site.machines.get(nodes.indexOf(node));
+    return requireNonNull(nodes.inverse().get(node));
   }
 
   @Nullable Host hostOf(Node node) {
-    return machineOf(node).host(SHARD);
+    return nodes.containsValue(node) ? machineOf(node).host(group.id) : null;
+  }
+
+  StateMachine open(Host host) {
+    return new Replica(host, nodeOn(host.machine));
+  }
+
+  void split(Host leader) {
+    Node node = nodeOn(leader.machine);
+    if (node.isServing()) {
+      Growth.split(
+          world,
+          node,
+          leader.replica.status().latest().members().voters().stream()
+              .map(voter -> Member.newBuilder().setName(voter.name()).build())
+              .toList());
+    }
+  }
+
+  /** A split in the tail founds no child here, as it would on a real node. */
+  Node.Snapshot salvage(List<Entry> tail) {
+    for (Entry entry : tail) {
+      if (!entry.command().isEmpty()) {
+        world.saw(Sighting.REAL_TAIL_SALVAGED);
+        commit(parse(entry), voters -> false);
+      }
+    }
+    overridden = true;
+    Node copy = new Node("the override", group, 1);
+    copy.replayUpTo(size());
+    return copy.takeSnapshot();
+  }
+
+  private void commit(LogEntry entry, Predicate<Set<NodeId>> splits) {
+    Split split = entry.getBeginReign().getSplit();
+    boolean overtaken =
+        group.truth.isDividedBy(split)
+            && !splits.test(
+                split.getVotersList().stream()
+                    .map(it -> new NodeId(it.getName()))
+                    .collect(toSet()));
+    if (overtaken) {
+      world.saw(Sighting.REAL_SPLIT_OVERTAKEN);
+    } else if (overridden && entry.getIntentsCount() > 0) {
+      world.saw(Sighting.REAL_UPDATE_AFTER_OVERRIDE);
+    }
+    LogEntry counted =
+        overtaken
+            ? entry.toBuilder()
+                .setBeginReign(entry.getBeginReign().toBuilder().clearSplit())
+                .build()
+            : entry;
+    proposed.add(entry);
+    committed.add(counted);
+    world.tell(() -> "log " + committed.size() + ": " + Values.describe(counted));
+    onCommit.accept(counted);
   }
 
   private Node nodeOn(Machine machine) {
-    return nodes.get(site.machines.indexOf(machine));
+    return nodes.computeIfAbsent(machine, first -> group.addNode(1));
   }
 
-  private void openMissingReplicas() {
-    site.openMissingReplicas();
-    world.after(100 * World.MILLISECOND, this::openMissingReplicas);
+  /** Clients know the members, and any other node that believes that it leads. */
+  private void followMembers() {
+    List<Node> members = tenancy.membersOf(group.id).stream().map(this::nodeOn).toList();
+    group.nodes.clear();
+    nodes.values().stream()
+        .filter(node -> members.contains(node) || node.isServing())
+        .forEach(group.nodes::add);
+    world.after(100 * World.MILLISECOND, this::followMembers);
+  }
+
+  private static LogEntry parse(Entry entry) {
+    try {
+      return LogEntry.parseFrom(entry.command());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(entry + " is not what was proposed", e);
+    }
   }
 
   /** One life of a node's shard. */
   private final class Replica implements StateMachine {
+    private final Host host;
     private final Node node;
 
-    Replica(Node node) {
+    Replica(Host host, Node node) {
+      this.host = host;
       this.node = node;
+      world.tell(() -> node + " runs on " + host);
       node.boot(true);
     }
 
     @Override
     public Object image() {
       return node.takeSnapshot();
+    }
+
+    @Override
+    public Object imageOfChild(int shard) {
+      return requireNonNull(group.cluster.groups.get(shard).founding());
     }
 
     @Override
@@ -159,11 +276,12 @@ final class RealLog implements GroupLog {
       if (entry.command().isEmpty()) {
         return;
       }
-      if (node.replayed() == committed.size()) {
-        LogEntry logged = parse(entry);
-        committed.add(logged);
-        world.tell(() -> "log " + committed.size() + ": " + Values.describe(logged));
-        onCommit.accept(logged);
+      boolean isNews = node.replayed() == size();
+      if (host.history.isAbandoned()
+          && (isNews || !proposed.get(node.replayed()).equals(parse(entry)))) {
+        throw new Tenancy.EntriesGivenUp();
+      } else if (isNews) {
+        commit(parse(entry), host.history::splits);
       }
       if (node.isServing()) {
         node.supportedNow();
@@ -182,16 +300,20 @@ final class RealLog implements GroupLog {
     }
 
     @Override
-    public void closed() {
-      node.crash();
+    public void paused(long micros) {
+      node.freeze(micros);
     }
 
-    private static LogEntry parse(Entry entry) {
-      try {
-        return LogEntry.parseFrom(entry.command());
-      } catch (InvalidProtocolBufferException e) {
-        throw new IllegalStateException(entry + " is not what was proposed", e);
-      }
+    @Override
+    public void removed() {
+      world.saw(Sighting.REPLICA_MOVED);
+      node.crash();
+      node.boot(true);
+    }
+
+    @Override
+    public void closed() {
+      node.crash();
     }
   }
 }

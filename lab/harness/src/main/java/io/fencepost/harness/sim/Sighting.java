@@ -57,6 +57,10 @@ public enum Sighting {
   SPLIT_WITH_PARKED_CHAINS,
   SPLIT_WITH_BACKLOG_TO_SHED,
   REPLICA_MOVED,
+  REAL_SPLIT_OVERTAKEN,
+  REAL_TAIL_SALVAGED,
+  REAL_UPDATE_AFTER_OVERRIDE,
+  REAL_ENTRIES_GIVEN_UP,
   EVENTS_ALONE,
   EVENTS_WITH_A_PART,
   AWAITED_APPLIED,
@@ -72,6 +76,10 @@ public enum Sighting {
 
   public boolean needsPreviews() {
     return name().startsWith("PREVIEW") || this == COMMITS_SHARED_A_TURN;
+  }
+
+  public boolean needsRaft() {
+    return name().startsWith("REAL");
   }
 
   public boolean needsGrowth() {

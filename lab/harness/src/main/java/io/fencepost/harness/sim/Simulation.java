@@ -2,6 +2,7 @@ package io.fencepost.harness.sim;
 
 import io.fencepost.harness.raft.RaftSighting;
 import io.fencepost.harness.raft.RaftSimulation;
+import io.fencepost.harness.raft.Tenancy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -119,12 +120,16 @@ public final class Simulation {
       new Clerk(cluster, scenario);
     }
     more.accept(cluster, scenario);
-    world.runFor(scenario.stormMicros());
-    growth.ifPresent(Growth::end);
-    storms.forEach(Storm::end);
-    cluster.whenFounded = child -> {};
-    clients.forEach(Client::stop);
-    new Recovery(cluster).run(clients);
+    try {
+      world.runFor(scenario.stormMicros());
+      growth.ifPresent(Growth::end);
+      storms.forEach(Storm::end);
+      cluster.whenFounded = child -> {};
+      clients.forEach(Client::stop);
+      new Recovery(cluster).run(clients);
+    } catch (Tenancy.EntriesGivenUp end) {
+      world.saw(Sighting.REAL_ENTRIES_GIVEN_UP);
+    }
     return world.tally;
   }
 

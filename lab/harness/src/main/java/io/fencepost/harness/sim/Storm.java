@@ -116,6 +116,10 @@ final class Storm {
     return leader != null && world.chance(0.6) ? leader : world.pick(group.nodes);
   }
 
+  long gapMicros() {
+    return scenario.faultGapMicros();
+  }
+
   long aWhile() {
     return world.anyMagnitude(5 * World.MILLISECOND, 1_500 * World.MILLISECOND);
   }

@@ -20,6 +20,7 @@ import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Saved;
+import io.fencepost.protocol.Split;
 import io.fencepost.protocol.Step;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.Update;
@@ -75,10 +76,14 @@ final class Truth {
     return range;
   }
 
+  boolean isDividedBy(Split split) {
+    return range.getFrom() < split.getAt() && split.getAt() < range.getUntil();
+  }
+
   /** The child's truth, if the record splits the shard. */
   @Nullable Truth divide(BeginReign begin) {
     long at = begin.getSplit().getAt();
-    if (at <= range.getFrom() || at >= range.getUntil()) {
+    if (!isDividedBy(begin.getSplit())) {
       return null;
     }
     world.saw(Sighting.SPLIT);

@@ -25,6 +25,7 @@ class SimulationTest {
                 sighting.needsGrowth()
                     || sighting.needsPreviews()
                     || sighting.needsEvents()
+                    || sighting.needsRaft()
                     || tally.runs(sighting) > 0);
   }
 
