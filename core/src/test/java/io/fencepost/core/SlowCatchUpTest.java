@@ -49,8 +49,8 @@ class SlowCatchUpTest {
     shard.bringPharmacyBack();
     shard.delayAnswers("pharmacy", ofSeconds(4));
 
-    // The outage began with a burst, so 20,000 entities are in hand, and go first.
-    assertThatFreshUpdatesOvertakeWithin(ofSeconds(40));
+    // The outage began with a burst, so 20,000 entities are in hand.
+    assertThatFreshUpdatesOvertakeWithin(ofSeconds(4));
   }
 
   @ParameterizedTest
@@ -105,6 +105,47 @@ class SlowCatchUpTest {
     assertThat(shard.delivered().stream().filter(single::contains))
         .as("single updates that were taken 20 s after the last")
         .hasSameSizeAs(single);
+  }
+
+  @Test
+  void anEntitysLaterUpdatesAreAsLiveAsItsFirst() {
+    pause(true);
+    write("old/first");
+    pileUp();
+    shard.delayAnswers("pharmacy", ofSeconds(5));
+    shard.reachOnly(100);
+    pause(false);
+    for (int round = 0; round < 4; round++) {
+      for (int n = 0; n < 15; n++) {
+        shard.pass(ofMillis(200));
+        write("the sweep's last/" + n);
+      }
+    }
+
+    shard.pass(ofSeconds(20));
+
+    assertThat(shard.delivered().stream().filter(it -> it.startsWith("the sweep's last/")))
+        .as("live updates that were taken 20 s after the last")
+        .hasSize(60);
+  }
+
+  @Test
+  void theBacklogFillsFourBatchesButLeavesAPlaceWhileLiveUpdatesCome() {
+    pause(true);
+    pileUp();
+    shard.delayAnswers("pharmacy", ofSeconds(2));
+    pause(false);
+    shard.pass(ofSeconds(3));
+    int before = shard.delivered().size();
+
+    shard.pass(ofSeconds(2));
+
+    assertThat(shard.delivered().size() - before).as("writes in flight together").isEqualTo(8_000);
+    write("earlier");
+    shard.pass(ofMillis(2_500));
+    write("live");
+    shard.pass(ofMillis(200));
+    assertThat(shard.delivered()).endsWith("live");
   }
 
   private void assertThatFreshUpdatesOvertakeInPartlyAnsweredBatches(int seed) {

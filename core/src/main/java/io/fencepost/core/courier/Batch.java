@@ -24,6 +24,10 @@ final class Batch {
 
   final List<Item> items = new ArrayList<>();
   final Kind kind;
+
+  /** Whether it has chains without a live update. Only of a usual batch. */
+  boolean hasBacklog;
+
   private long bytes;
 
   Batch(Kind kind) {

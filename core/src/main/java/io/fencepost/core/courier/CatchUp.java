@@ -1,23 +1,29 @@
 package io.fencepost.core.courier;
 
+import io.fencepost.core.courier.Turns.Wait;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Backlog;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Brings a backlog into the courier's hands. An entity with a fresh update has its predecessors
- * read at once; the rest is swept in key order, at the {@link CatchUpRate}. One read is in flight
- * at a time, off the shard's thread.
+ * Brings a backlog into the courier's hands. An entity with a live update has its predecessors read
+ * at once; the rest is swept in key order, at the {@link CatchUpRate}. One read is in flight at a
+ * time, off the shard's thread.
  */
 final class CatchUp {
   private static final int MAX_NAMED_CHAINS = 1_000;
-  private static final int MAX_ENTRIES_IN_HAND = 4 * Batch.MAX_ENTRIES;
+  private static final int MAX_ENTRIES_IN_HAND = 8 * Batch.MAX_ENTRIES;
 
-  /** The sweep leaves room in hand, and in the database's own queue, for fresh updates. */
-  private static final int MAX_ENTRIES_IN_HAND_TO_SWEEP = 3 * Batch.MAX_ENTRIES / 2;
+  /** The sweep leaves room in hand for live updates. */
+  private static final int MAX_ENTRIES_IN_HAND_TO_SWEEP = 5 * Batch.MAX_ENTRIES;
+
+  /** Of what a shard reads ahead, however many share its node. */
+  private static final int LEAST_SHARE_OF_BATCH = 256;
+
+  /** With those that a slow database has left over. */
+  private static final int MAX_READY_TO_SWEEP = 3 * Batch.MAX_ENTRIES / 2;
 
   private static final long REST_NANOS = 100_000_000;
 
@@ -55,6 +61,11 @@ final class CatchUp {
     return sweptTo;
   }
 
+  /** The sweep stays one batch ahead of the database. A node's shards make that up together. */
+  private int shareOfBatch() {
+    return fetchBudget.share().of(Batch.MAX_ENTRIES, LEAST_SHARE_OF_BATCH);
+  }
+
   /** With what the read in flight may bring. */
   long bytesInHand() {
     return chains.fetchedBytes() + bytesBeingRead;
@@ -78,23 +89,20 @@ final class CatchUp {
     if (bytes == 0) {
       return;
     }
-    int allowance = chains.fetchedEntries() < MAX_ENTRIES_IN_HAND_TO_SWEEP ? pace.allowance() : 0;
-    List<Chain> named = new ArrayList<>();
-    name(chains.perhapsBehind, named, MAX_NAMED_CHAINS);
+    boolean wantsBacklog =
+        chains.fetchedEntries() < MAX_ENTRIES_IN_HAND_TO_SWEEP
+            && chains.readyForUsual() < shareOfBatch()
+            && chains.ready() < MAX_READY_TO_SWEEP;
+    int allowance = wantsBacklog ? pace.allowance() : 0;
+    List<Chain> named = new ArrayList<>(chains.nextToRead(Wait.LOOK, MAX_NAMED_CHAINS));
     int onlyAsking = named.size();
-    name(chains.behindFresh, named, withinCap(MAX_NAMED_CHAINS, /* sharers= */ 1));
-    name(chains.behindOld, named, Math.min(allowance, MAX_NAMED_CHAINS));
+    named.addAll(chains.nextToRead(Wait.LIVE_READ, withinCap(MAX_NAMED_CHAINS, /* sharers= */ 1)));
+    named.addAll(chains.nextToRead(Wait.BACKLOG_READ, Math.min(allowance, MAX_NAMED_CHAINS)));
     boolean sweeps =
-        queue.backlogCount() > 0 && nowNanos >= restUntilNanos && chains.behindOld.isEmpty();
+        queue.backlogCount() > 0 && nowNanos >= restUntilNanos && !chains.hasBacklogToRead();
     int sweepEntries = sweeps ? allowance : 0;
     if (!named.isEmpty() || sweepEntries > 0) {
       fetch(named, onlyAsking, sweepEntries, bytes);
-    }
-  }
-
-  private static void name(ArrayDeque<Chain> from, List<Chain> named, int most) {
-    for (int taken = 0; taken < most && !from.isEmpty(); taken++) {
-      named.add(from.removeFirst());
     }
   }
 
@@ -128,7 +136,7 @@ final class CatchUp {
     bytesBeingRead = 0;
     int pulledForward = 0;
     for (int i = 0; i < named.size(); i++) {
-      pulledForward += named.get(i).fresh.isEmpty() ? 0 : fetch.named.get(i).entries.size();
+      pulledForward += chains.isLive(named.get(i)) ? fetch.named.get(i).entries.size() : 0;
       chains.fetched(named.get(i), fetch.named.get(i).entries, fetch.named.get(i).complete);
     }
     int passedOver = 0;

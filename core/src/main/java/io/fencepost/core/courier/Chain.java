@@ -33,8 +33,11 @@ final class Chain {
 
   boolean inFlight;
 
-  /** Whether it stands in one of the lists of {@link Chains}, or is being fetched. */
-  boolean listed;
+  /** In which list of {@link Turns} it stands. */
+  Turns.@Nullable Wait waitsFor;
+
+  /** Whether it is left alone until the read in flight is back. */
+  boolean awaitsRead;
 
   boolean parked;
 
@@ -50,8 +53,11 @@ final class Chain {
   /** If so, whether that is only because the database ran out of time over other updates. */
   boolean unreached;
 
-  /** The last stretch of delivery in which it had a fresh update, though it be shelved by now. */
-  long freshInStretch;
+  /** The token of its last live update, wherever that is kept by now. */
+  long liveThrough;
+
+  /** The stretch of delivery in which that came. */
+  long liveInStretch;
 
   /** The most entries that its next read may bring. */
   int fetchEntries = FIRST_FETCH_ENTRIES;
@@ -82,7 +88,7 @@ final class Chain {
   }
 
   boolean isBusy() {
-    return listed || inFlight;
+    return waitsFor != null || awaitsRead || inFlight;
   }
 
   /** Whether its oldest unconfirmed entry is in hand. */
@@ -117,10 +123,20 @@ final class Chain {
   }
 
   /** Adds those to the batch, as far as there is room. */
-  void offerTo(Batch batch) {
-    for (Iterator<QueueEntry> entries = sendable(); !batch.isFull() && entries.hasNext(); ) {
+  void offerTo(Batch batch, int mostEntries) {
+    Iterator<QueueEntry> entries = sendable();
+    for (int left = mostEntries; left > 0 && !batch.isFull() && entries.hasNext(); left--) {
       batch.add(this, entries.next());
     }
+  }
+
+  /** About how many those are, if it can send. */
+  int entriesToSend() {
+    return fetched.size() + (behind && !fetched.isEmpty() ? 0 : fresh.size());
+  }
+
+  QueueEntry oldestInHand() {
+    return fetched.isEmpty() ? fresh.getFirst() : fetched.getFirst();
   }
 
   private boolean followsConfirmed() {

@@ -1,20 +1,18 @@
 package io.fencepost.core.courier;
 
-import com.google.common.collect.Iterables;
+import io.fencepost.core.courier.Turns.Wait;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.MemoryQueue;
 import io.fencepost.core.state.QueueEntry;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,43 +20,29 @@ import org.jspecify.annotations.Nullable;
  * bounded, however long the queue: what is not taken up here ages into the backlog, and is swept up
  * from there. Those that are parked or set aside do not count, and have nothing of the backlog in
  * hand.
+ *
+ * <p>An update is <i>live</i> if the database has been neither down nor paused since it came,
+ * whether it is still in the line or has been shelved. See {@link Turns}.
  */
 final class Chains {
   private static final int MAX_CHAINS = 20_000;
   private static final int FETCH_GROWTH = 8;
 
-  /** A batch more than the sweep keeps in hand. The database may be hanging, so no more. */
-  private static final int MAX_CHAINS_WITH_MISSED = 5_000;
+  /** Live chains have this much room of their own. The database may be hanging, so no more. */
+  private static final int ROOM_FOR_MISSED = 5_000;
 
-  /** Ready to send, with a fresh update. These go first. */
-  private final ArrayDeque<Chain> readyFresh = new ArrayDeque<>();
-
-  private final ArrayDeque<Chain> readyOld = new ArrayDeque<>();
-
-  private final ArrayDeque<Chain> readyAgain = new ArrayDeque<>();
-
-  /** Needing a read of the backlog, with a fresh update waiting for it or without. */
-  final ArrayDeque<Chain> behindFresh = new ArrayDeque<>();
-
-  final ArrayDeque<Chain> behindOld = new ArrayDeque<>();
-
-  /** Under a cap: with a fresh update, and needing only to learn whether it has a backlog. */
-  final ArrayDeque<Chain> perhapsBehind = new ArrayDeque<>();
-
+  private final Turns turns = new Turns();
   private final ApplyQueue queue;
   private final SentTokens sentTokens;
   private final Map<String, Chain> byEntity = new HashMap<>();
   private final List<Chain> finishedDuringFetch = new ArrayList<>();
   private final Set<String> shelvedDuringFetch = new HashSet<>();
 
-  /** Entities that were shelved unseen, because batches or a probe took long. */
-  private final Set<String> missed = new LinkedHashSet<>();
+  /** Entities that were shelved unseen, because batches or a probe took long, and their tokens. */
+  private final Map<String, Long> missed = new LinkedHashMap<>();
 
   /** A stretch of delivery ends when the database is down or paused. */
   private long stretch = 1;
-
-  /** Places that finished chains have left. Missed ones may take them, however many are in hand. */
-  private int vacated;
 
   /** Set while {@link CommitOrder} chooses what is read and sent. It hears of what is shelved. */
   private @Nullable Consumer<QueueEntry> agenda;
@@ -76,7 +60,19 @@ final class Chains {
   }
 
   int ready() {
-    return readyFresh.size() + readyOld.size() + readyAgain.size();
+    return turns.count(Wait.PASSED_OVER, Wait.LIVE_BATCH, Wait.BACKLOG_BATCH, Wait.REPEAT);
+  }
+
+  int readyForUsual() {
+    return ready() - turns.count(Wait.REPEAT);
+  }
+
+  boolean backlogFillsBatch() {
+    return turns.backlogFillsBatch();
+  }
+
+  boolean hasBacklogToRead() {
+    return turns.count(Wait.BACKLOG_READ) > 0;
   }
 
   boolean isFetching() {
@@ -100,14 +96,17 @@ final class Chains {
     return ofLine.position() < nextPosition;
   }
 
+  boolean isLive(Chain chain) {
+    return !chain.fresh.isEmpty()
+        || chain.liveInStretch == stretch && chain.liveThrough > chain.confirmed;
+  }
+
   /** No read may be under way. From now on a chain is kept only while it has something in hand. */
   void stopListing(Consumer<QueueEntry> onShelved) {
     agenda = onShelved;
     forgetMissed();
-    Stream.of(readyFresh, readyOld, readyAgain, behindFresh, behindOld, perhapsBehind)
-        .forEach(ArrayDeque::clear);
+
     for (Chain chain : List.copyOf(byEntity.values())) {
-      chain.listed = false;
       while (!chain.fetched.isEmpty()) {
         dropLastFetched(chain);
       }
@@ -134,14 +133,13 @@ final class Chains {
 
   /** As far as there is room. They then go before the sweep. */
   void takeUpMissed() {
-    Iterator<String> entities = missed.iterator();
-    while (entities.hasNext() && (vacated > 0 || byEntity.size() - held < MAX_CHAINS_WITH_MISSED)) {
-      String entity = entities.next();
+    Iterator<Map.Entry<String, Long>> entities = missed.entrySet().iterator();
+    while (entities.hasNext() && hasRoomForMissed()) {
+      Map.Entry<String, Long> last = entities.next();
       entities.remove();
-      Chain chain = queue.isParked(entity) ? null : adopt(entity);
-      if (chain != null) {
-        vacated = Math.max(0, vacated - 1);
-        chain.freshInStretch = stretch;
+      if (!queue.isParked(last.getKey())) {
+        Chain chain = byEntity.computeIfAbsent(last.getKey(), key -> new Chain(key, true));
+        noteLive(chain, last.getValue());
         file(chain);
       }
     }
@@ -150,40 +148,35 @@ final class Chains {
   /** The database has not been there for them, so they are backlog like the rest. */
   void forgetMissed() {
     missed.clear();
-    vacated = 0;
     stretch++;
+    turns.demoteAll();
   }
 
   /** Its chains are in no other batch until they are filed again. It may be empty. */
-  Batch nextBatch(Batch.Kind kind) {
-    Batch batch = new Batch(kind);
-    while (!batch.isFull() && !readyFor(kind).isEmpty()) {
-      Chain chain = readyFor(kind).removeFirst();
-      chain.listed = false;
-      if (chain.canSend()) {
-        chain.inFlight = true;
-        chain.offerTo(batch);
-      } else {
-        file(chain);
-      }
-    }
-    return batch;
+  Batch nextBatch(Batch.Kind kind, boolean withBacklog) {
+    return kind == Batch.Kind.REPEAT ? turns.nextRepeat() : turns.nextUsual(withBacklog);
   }
 
-  /** Puts the chain where its state says, unless it is somewhere already. */
+  /** The first that wait for such a read. Each must then be told of it, by {@link #fetched}. */
+  List<Chain> nextToRead(Wait read, int most) {
+    List<Chain> next = turns.take(read, most);
+    next.forEach(chain -> chain.awaitsRead = true);
+    return next;
+  }
+
+  /** Puts the chain where its state says, unless it is being sent or read. */
   void file(Chain chain) {
     releases += chain.countedAsHeld && !chain.isHeld() ? 1 : 0;
     countAsHeld(chain, chain.isHeld());
-    if (chain.isBusy()) {
+    if (chain.inFlight || chain.awaitsRead) {
       return;
     }
-    boolean isToBeListed = agenda == null && !chain.isHeld();
-    if (isToBeListed && chain.canSend()) {
-      list(chain, chain.unanswered ? readyAgain : chain.fresh.isEmpty() ? readyOld : readyFresh);
-    } else if (isToBeListed && chain.behind) {
-      boolean onlyAsks = queue.catchUpCap() > 0 && !chain.lookedUp;
-      list(chain, chain.fresh.isEmpty() ? behindOld : onlyAsks ? perhapsBehind : behindFresh);
-    } else if (chain.fresh.isEmpty()
+    if (agenda == null && !chain.isHeld() && (chain.canSend() || chain.behind)) {
+      turns.list(chain, waitOf(chain));
+      return;
+    }
+    turns.remove(chain);
+    if (chain.fresh.isEmpty()
         && chain.fetched.isEmpty()
         && chain.unreplayed == 0
         && chain.setback == null) {
@@ -198,10 +191,6 @@ final class Chains {
     if (!chain.fresh.isEmpty() && chain.fresh.getFirst().token() == entry.token()) {
       chain.fresh.removeFirst();
       chain.behind = false;
-    }
-    if (chain.fresh.isEmpty()) {
-      // It has had its turn. Otherwise a long chain would keep the front until its very end.
-      chain.freshInStretch = 0;
     }
   }
 
@@ -236,13 +225,10 @@ final class Chains {
     chain.unreached = true;
   }
 
-  /**
-   * Drops the rest of what is ready to send, to be read again. A chain that is left with nothing is
-   * filed anew when its turn comes.
-   */
+  /** Drops the rest of what is ready to send, to be read again. */
   void keepOneBatch() {
     long keptBytes = 0;
-    for (Chain chain : Iterables.concat(readyFresh, readyOld, readyAgain)) {
+    for (Chain chain : turns.ready()) {
       int kept = 0;
       for (QueueEntry entry : chain.fetched) {
         if (keptBytes < Batch.FULL_BYTES) {
@@ -253,6 +239,7 @@ final class Chains {
       while (chain.fetched.size() > kept) {
         dropLastFetched(chain);
       }
+      file(chain);
     }
   }
 
@@ -295,9 +282,11 @@ final class Chains {
         chain.fresh.removeFirst();
       }
       chain.behind = true;
+      noteLive(chain, entry.token());
       file(chain);
-    } else if (chain == null && missed.size() < Batch.MAX_ENTRIES) {
-      missed.add(entry.entity());
+    } else if (chain == null
+        && (missed.size() < Batch.MAX_ENTRIES || missed.containsKey(entry.entity()))) {
+      missed.put(entry.entity(), entry.token());
     }
   }
 
@@ -330,14 +319,14 @@ final class Chains {
     }
     chain.lookedUp = true;
     chain.behind = !complete || shelvedDuringFetch.contains(chain.entity);
-    chain.listed = false;
+    chain.awaitsRead = false;
     file(chain);
   }
 
   void endFetch() {
     fetching = false;
     shelvedDuringFetch.clear();
-    finishedDuringFetch.forEach(chain -> chain.listed = false);
+    finishedDuringFetch.forEach(chain -> chain.awaitsRead = false);
     finishedDuringFetch.forEach(this::file);
     finishedDuringFetch.clear();
   }
@@ -349,15 +338,18 @@ final class Chains {
       chain.parked = queue.isParked(chain.entity);
     }
     chain.fresh.add(entry);
-    chain.freshInStretch = stretch;
+    noteLive(chain, entry.token());
     file(chain);
   }
 
-  private ArrayDeque<Chain> readyFor(Batch.Kind kind) {
-    if (kind == Batch.Kind.REPEAT) {
-      return readyAgain;
-    }
-    return readyFresh.isEmpty() ? readyOld : readyFresh;
+  private boolean hasRoomForMissed() {
+    return turns.count(Wait.PASSED_OVER, Wait.LIVE_BATCH, Wait.LIVE_READ) < ROOM_FOR_MISSED
+        && byEntity.size() - held < MAX_CHAINS + ROOM_FOR_MISSED;
+  }
+
+  private void noteLive(Chain chain, long token) {
+    chain.liveThrough = Math.max(chain.liveThrough, token);
+    chain.liveInStretch = stretch;
   }
 
   private void emptyHands(Chain chain) {
@@ -376,18 +368,18 @@ final class Chains {
   }
 
   /**
-   * A fresh update stays ahead of the backlog though it is shelved, or a slow batch does not reach
-   * it. One that has had trouble goes last, or stuck entities could keep the front for ever.
+   * One that has had trouble is repeated apart, or stuck entities could keep the front for ever.
    */
-  private void list(Chain chain, ArrayDeque<Chain> list) {
-    chain.listed = true;
-    boolean mayOvertake =
-        list == behindOld || list == readyOld || list == readyAgain && chain.unreached;
-    if (mayOvertake && chain.freshInStretch == stretch) {
-      list.addFirst(chain);
-    } else {
-      list.addLast(chain);
+  private Wait waitOf(Chain chain) {
+    boolean isLive = isLive(chain);
+    if (!chain.canSend()) {
+      boolean onlyAsks = queue.catchUpCap() > 0 && !chain.lookedUp && !chain.fresh.isEmpty();
+      return onlyAsks ? Wait.LOOK : isLive ? Wait.LIVE_READ : Wait.BACKLOG_READ;
     }
+    if (chain.unanswered) {
+      return isLive && chain.unreached ? Wait.PASSED_OVER : Wait.REPEAT;
+    }
+    return isLive ? Wait.LIVE_BATCH : Wait.BACKLOG_BATCH;
   }
 
   /**
@@ -396,16 +388,14 @@ final class Chains {
    */
   private void forget(Chain chain) {
     if (fetching) {
-      chain.listed = true;
+      chain.awaitsRead = true;
       finishedDuringFetch.add(chain);
     } else {
       byEntity.remove(chain.entity);
       if (chain.offered > chain.confirmed) {
         sentTokens.allowThrough(chain.offered);
       }
-      if (!chain.countedAsHeld && vacated < Batch.MAX_ENTRIES) {
-        vacated++;
-      }
+
       countAsHeld(chain, false);
     }
   }

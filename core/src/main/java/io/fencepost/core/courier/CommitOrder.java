@@ -250,7 +250,7 @@ final class CommitOrder implements Lender.Source {
     for (String entity : lacking.elementSet()) {
       chains.adopt(entity);
       Chain chain = requireNonNull(chains.inHand(entity));
-      chain.listed = true;
+      chain.awaitsRead = true;
       fetch.named.add(new Fetch.Found(chain.entity, lastRead(chain), lacking.count(entity)));
     }
     return fetch;

@@ -4,6 +4,7 @@ import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.fencepost.core.base.Beat;
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
@@ -31,6 +32,9 @@ import java.util.function.Function;
  */
 public final class Courier {
   private static final int MAX_BATCHES_IN_FLIGHT = 4;
+
+  /** For this long after a live update, the backlog leaves the last place to the next ones. */
+  private static final long KEPT_PLACE_NANOS = 10_000_000_000L;
 
   /** These may last until the database's time-out. With one of retries, they leave a place free. */
   private static final int MAX_REPEATS_IN_FLIGHT = 2;
@@ -75,6 +79,9 @@ public final class Courier {
   private final Rate arrivals;
   private final Rate departures = new Rate(0);
   private final Multiset<Batch.Kind> inFlight = EnumMultiset.create(Batch.Kind.class);
+  private final Share share;
+  private int withBacklog;
+  private long keepsPlaceUntilNanos = Long.MIN_VALUE;
   private long nextDeliveryNanos;
   private long nextProgressNanos;
   private long nextLookNanos;
@@ -106,7 +113,8 @@ public final class Courier {
     fenceSetup = new FenceSetup(queue, ports, log, health);
     retries = new Retries(queue, chains, deliveryProgress, health, ports, log);
     verdicts = new Verdicts(queue, chains, sentTokens, deliveryProgress, retries, restoreDetector);
-    pace = new CatchUpRate(settings, fetchBudget.share());
+    share = fetchBudget.share();
+    pace = new CatchUpRate(settings, share);
     catchUp = new CatchUp(queue, chains, pace, ports, fetchBudget, this::sendFetched);
     fetchBudget.add(catchUp);
     CommitTimes times = new CommitTimes(ports.otherShards(), log);
@@ -262,6 +270,9 @@ public final class Courier {
     chains.takeUpMissed();
     if (queue.line().end() > seenEnd) {
       seenEnd = queue.line().end();
+      if (queue.line().bytes() > 0) {
+        keepsPlaceUntilNanos = nowNanos + KEPT_PLACE_NANOS;
+      }
       if (isQuiet()) {
         nextDeliveryNanos = nowNanos;
       } else if (wasEmpty) {
@@ -330,7 +341,7 @@ public final class Courier {
     while (!order.isNeeded()
         && inFlight.size() < MAX_BATCHES_IN_FLIGHT
         && inFlight.count(kind) < most) {
-      Batch batch = chains.nextBatch(kind);
+      Batch batch = chains.nextBatch(kind, hasPlaceForBacklog());
       if (batch.items.isEmpty()) {
         return;
       }
@@ -338,9 +349,20 @@ public final class Courier {
     }
   }
 
+  /** One batch may always have some. Further ones must be full, and a node's shards share those. */
+  private boolean hasPlaceForBacklog() {
+    boolean keepsOne = ports.nanoClock().getAsLong() < keepsPlaceUntilNanos;
+    int places = MAX_BATCHES_IN_FLIGHT - (keepsOne ? 1 : 0);
+    return withBacklog == 0
+        || inFlight.size() < places
+            && withBacklog < share.of(places, 1)
+            && chains.backlogFillsBatch();
+  }
+
   private void offer(Batch batch) {
     long sentNanos = ports.nanoClock().getAsLong();
     inFlight.add(batch.kind);
+    withBacklog += batch.hasBacklog ? 1 : 0;
     List<Write> writes = new ArrayList<>(batch.writes(queue));
     if (batch.kind != Batch.Kind.RETRY && log.mayLog(Formats.CONFLICTS)) {
       writes.set(0, writes.get(0).toBuilder().setCouldBeOrdered(true).build());
@@ -379,8 +401,8 @@ public final class Courier {
     int newlyConfirmed = verdicts.judge(batch, answers);
     confirmed += newlyConfirmed;
     finish(batch);
-    // A full batch means that more is waiting, and nothing is gained by letting it gather.
-    if (batch.isFull() && newlyConfirmed > 0) {
+    // More may be waiting for this place, and nothing is gained by letting it gather.
+    if ((batch.isFull() || batch.hasBacklog) && newlyConfirmed > 0) {
       sendIfUp();
     }
   }
@@ -398,6 +420,7 @@ public final class Courier {
 
   private void finish(Batch batch) {
     inFlight.remove(batch.kind);
+    withBacklog -= batch.hasBacklog ? 1 : 0;
     if (batch.kind == Batch.Kind.RETRY) {
       retries.rest();
     }
