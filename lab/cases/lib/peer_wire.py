@@ -6,7 +6,6 @@ from lib.blackbox import Cluster, need
 from lib.security_wire import connect, field, fields, grpc, varint
 
 PREFIX_BYTES = 12
-FOUNDING_ID = varint(50 << 3 | 1)
 
 
 def crc32c(data: bytes) -> int:
@@ -24,10 +23,9 @@ def frame(head: bytes) -> bytes:
 
 
 def greeting(cluster: Cluster, sender: str, receiver: str) -> bytes:
-    charter = fields(grpc(cluster.urls[receiver], "Admin/Identify", b""))[2][0]
-    founding = charter[charter.rindex(FOUNDING_ID, 0, -8) + len(FOUNDING_ID):][:8]
+    charter = fields(fields(grpc(cluster.urls[receiver], "Admin/Identify", b""))[2][0])
     versions = field(1, 1000) + field(2, 1)
-    names = field(3, fields(charter)[1][0]) + varint(4 << 3 | 1) + founding + field(5, sender) + field(6, receiver)
+    names = field(3, charter[1][0]) + varint(4 << 3 | 1) + charter[50][0] + field(5, sender) + field(6, receiver)
     return frame(field(1, versions + names + field(8, 1) + field(9, 2)))
 
 
