@@ -17,6 +17,7 @@ final class ParkedSample {
   private static final int SHOWN = 20;
   private static final int PAGE = 1_000;
   private static final long SEARCH_GAP_NANOS = 5_000_000_000L;
+  private static final long GAP_AFTER_ONE_PAGE_NANOS = 200_000_000L;
 
   private final ApplyQueue queue;
   private final Ports ports;
@@ -58,7 +59,9 @@ final class ParkedSample {
                 search(page.get(PAGE - 1).getEntity(), found);
               } else {
                 oneOfEachReason = List.copyOf(found.values());
-                nextSearchNanos = ports.nanoClock().getAsLong() + SEARCH_GAP_NANOS;
+                nextSearchNanos =
+                    ports.nanoClock().getAsLong()
+                        + (after.isEmpty() ? GAP_AFTER_ONE_PAGE_NANOS : SEARCH_GAP_NANOS);
               }
             });
   }
