@@ -135,14 +135,17 @@ final class DatabaseModel {
     Health met = health == Health.FLAPPING ? world.pick(List.of(Health.values())) : health;
     long usualMicros = (met == Health.SLOW ? 150 : 2) * World.MILLISECOND;
     Runnable fail = () -> finish(offer, () -> failed.accept("The database is " + met));
+    int life = node.life();
     switch (met) {
       case UP, SLOW ->
           world.after(
               world.delay(usualMicros),
               () -> {
                 List<Answer> answers = apply(node, writes);
-                node.later(
-                    world.delay(usualMicros), () -> finish(offer, () -> done.accept(answers)));
+                long backMicros = world.delay(usualMicros);
+                if (node.life() == life) {
+                  node.later(backMicros, () -> finish(offer, () -> done.accept(answers)));
+                }
               });
       case DOWN -> node.later(world.delay(usualMicros), fail);
       case HANGING, FLAPPING -> {
