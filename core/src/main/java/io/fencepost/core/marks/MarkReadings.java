@@ -29,11 +29,17 @@ public final class MarkReadings {
    * One replica's question.
    *
    * @param known what its disk says of the shard's history, and of the databases that had marks
+   * @param lastHistory the latest that its node has heard of
    * @param sinceNanos when it began to doubt. A reading from before that may lack the latest mark.
    * @param logTerm with {@code logIndex}, the end of the best log among the shard's replicas
    */
   public record Question(
-      int shard, LineageImage known, long sinceNanos, long logTerm, long logIndex) {}
+      int shard,
+      LineageImage known,
+      long lastHistory,
+      long sinceNanos,
+      long logTerm,
+      long logIndex) {}
 
   /** It is an answer only if {@code marks} is present. */
   private record Reading(long beganNanos, long endedNanos, Optional<List<ShardMark>> marks) {}
@@ -115,7 +121,11 @@ public final class MarkReadings {
         .findAny();
   }
 
+  /** Each history counts its terms anew, so no place in an earlier one reaches a later one. */
   private static boolean isBeyondLog(ShardMark mark, Question question) {
+    if (mark.getHistory() > Math.max(question.lastHistory(), question.known().getHistory())) {
+      return true;
+    }
     return mark.getTerm() != question.logTerm()
         ? mark.getTerm() > question.logTerm()
         : mark.getIndex() > question.logIndex();

@@ -22,6 +22,7 @@ class MarkReadingsTest {
   private List<Database> listed = List.of(RECORDS, LAB);
   private long nowNanos;
   private long sinceNanos;
+  private long lastHistory;
 
   @Test
   void aLogMustReachTheBestMarkOfItsShardByTermAndThenByIndex() {
@@ -32,7 +33,7 @@ class MarkReadingsTest {
     assertThat(objection(3, 99).orElseThrow().getUnreachedIn()).isEqualTo("lab");
     assertThat(objection(4, 20)).isEmpty();
     assertThat(objection(5, 19)).isEmpty();
-    assertThat(readings.furthest(new Question(0, known.build(), 0, 5, 19), listed))
+    assertThat(readings.furthest(new Question(0, known.build(), 0, 0, 5, 19), listed))
         .contains(mark(4, 20));
   }
 
@@ -107,6 +108,16 @@ class MarkReadingsTest {
     assertThat(objection(1, 1)).isPresent();
   }
 
+  @Test
+  void noLogReachesAMarkOfAHistoryThatItsNodeNeverHeardOf() {
+    answer(RECORDS, mark(1, 3).toBuilder().setHistory(5).build());
+    fail(LAB);
+
+    assertThat(objection(7, 90)).as("Before the node has heard of it").isPresent();
+    lastHistory = 5;
+    assertThat(objection(7, 90)).isEmpty();
+  }
+
   private void answer(Database database, ShardMark... marks) {
     read(database, Optional.of(List.of(marks)));
   }
@@ -123,7 +134,7 @@ class MarkReadingsTest {
 
   private Optional<MarksReport> objection(long term, long index) {
     return readings.objection(
-        new Question(0, known.build(), sinceNanos, term, index), listed, nowNanos);
+        new Question(0, known.build(), lastHistory, sinceNanos, term, index), listed, nowNanos);
   }
 
   private static ShardMark mark(long term, long index) {

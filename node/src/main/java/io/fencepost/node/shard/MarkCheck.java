@@ -94,7 +94,7 @@ final class MarkCheck {
   private Question question(long logTerm, long logIndex) {
     LineageImage asked =
         known.toBuilder().setHistory(Math.max(known.getHistory(), historyOfLog)).build();
-    return new Question(shard, asked, sinceNanos, logTerm, logIndex);
+    return new Question(shard, asked, history, sinceNanos, logTerm, logIndex);
   }
 
   /** Present while the guard keeps asking in vain. */
