@@ -124,7 +124,9 @@ class DatabaseRecoveryTest {
   @Test
   void aRowThatIsAheadIsBridgedInOrderOrOutbid() throws Exception {
     long first = deliver("a", "0");
-    writeBehindTheClustersBack("a", http().lock("other"), first);
+    long unused = http().lock("a");
+    http().post("a", "release", "{\"token\": " + unused + "}").ok();
+    writeBehindTheClustersBack("a", unused, first);
     save("a", "1");
     save("a", "2");
     reconcile(save("a", "3"), "--bridge");
