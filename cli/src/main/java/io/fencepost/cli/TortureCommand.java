@@ -3,6 +3,7 @@ package io.fencepost.cli;
 import io.fencepost.harness.fault.Folders;
 import io.fencepost.harness.torture.Outcome;
 import io.fencepost.harness.torture.Torture;
+import io.fencepost.node.charter.Charters;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -34,6 +35,12 @@ final class TortureCommand implements Callable<Integer> {
 
   @Option(names = "--rate", paramLabel = "R", description = "Operations a second. Default: 1000.")
   int rate = Torture.DEFAULT_RATE;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Of each shard: 3, or 5 on five nodes. Default: 3.")
+  int replicas = Charters.USUAL_REPLICAS;
 
   // Each of these switches tries other code, and has no measured gain. They are off so that a seed
   // alone gives the plain faults, and needs no database server. Give each after a change to what it
@@ -76,6 +83,7 @@ final class TortureCommand implements Callable<Integer> {
     if (seconds < 1 || rate < 1) {
       throw new ParameterException(command.commandLine(), "--seconds and --rate must be above 0");
     }
+    Charters.checkReplicaCount(replicas, replicas);
     if (overrides && (growth || secure)) {
       throw new ParameterException(
           command.commandLine(), "--overrides goes with neither --growth nor --secure");
@@ -86,7 +94,7 @@ final class TortureCommand implements Callable<Integer> {
     boolean clean = false;
     try {
       Outcome outcome =
-          new Torture(seed, seconds, rate, port, growth, realDatabases, secure, overrides)
+          new Torture(seed, seconds, rate, port, replicas, growth, realDatabases, secure, overrides)
               .run(folder, out::println);
       out.println(outcome);
       clean = outcome.isClean();
@@ -96,10 +104,11 @@ final class TortureCommand implements Callable<Integer> {
       } else {
         out.println("The data and logs are in " + folder + ". To do the same faults again:");
         out.printf(
-            "  fencepost torture --seed %d --seconds %d --rate %d%s%s%s%s%n",
+            "  fencepost torture --seed %d --seconds %d --rate %d%s%s%s%s%s%n",
             seed,
             seconds,
             rate,
+            replicas == Charters.USUAL_REPLICAS ? "" : " --replicas " + replicas,
             growth ? " --growth" : "",
             realDatabases ? " --real-databases" : "",
             secure ? " --secure" : "",

@@ -26,7 +26,7 @@ final class ChangingCast implements Cast {
   private static final double POLL_SECONDS = 0.2;
 
   private final LocalCluster cluster;
-  private final List<String> members = new CopyOnWriteArrayList<>(Plan.NODES);
+  private final List<String> members = new CopyOnWriteArrayList<>();
   private final Timeline watching = new Timeline(System.nanoTime());
   private volatile PlacementView view;
   private boolean truce;
@@ -35,6 +35,7 @@ final class ChangingCast implements Cast {
 
   ChangingCast(LocalCluster cluster) {
     this.cluster = cluster;
+    cluster.nodes().forEach(node -> members.add(node.name()));
     this.view = cluster.operator().describe();
     watching.run("placement-watch", this::watch);
   }

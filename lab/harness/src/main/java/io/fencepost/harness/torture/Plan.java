@@ -143,6 +143,30 @@ record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent, List<Refor
   }
 
   /**
+   * The same faults, and deaths of a minority that last beyond its suspension and another's reboot.
+   */
+  Plan withLongDeaths(long seed, double seconds, int replicas) {
+    Random random = new Random(new SplittableRandom(Long.reverseBytes(~seed)).nextLong());
+    List<Step> all = new ArrayList<>(steps);
+    Mischief death = replicas > NODES.size() ? Mischief.KILL_PLACEMENT : Mischief.KILL;
+    for (double at = between(0, 40, random); at < seconds; at += between(40, 80, random)) {
+      List<String> nodes = new ArrayList<>(NODES);
+      Collections.shuffle(nodes, random);
+      all.add(
+          new Step(
+              at, between(9, 14, random), death, nodes.get(0), nodes.get(1), random.nextLong()));
+      double rebootAt = at + between(2, 7, random);
+      Step reboot =
+          new Step(rebootAt, 0, Mischief.POWER_LOSS, nodes.get(2), nodes.get(0), random.nextLong());
+      if (rebootAt < seconds) {
+        all.add(reboot);
+      }
+    }
+    all.sort(Comparator.comparingDouble(Step::atSeconds));
+    return new Plan(List.copyOf(all), clockSpeedPercent, reforms);
+  }
+
+  /**
    * The same faults and some overrides, but for those that make a disk forget: beside one of them
    * an override may lose updates, as it says.
    */

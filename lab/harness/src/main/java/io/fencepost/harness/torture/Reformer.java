@@ -2,6 +2,7 @@ package io.fencepost.harness.torture;
 
 import io.fencepost.harness.cluster.ClusterException;
 import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.Operator;
 import io.fencepost.harness.cluster.Operator.Refusal;
 import io.fencepost.harness.cluster.Polling;
@@ -23,8 +24,7 @@ import java.util.function.Supplier;
  * before a fault, and sees the last one through after the faults have ended.
  */
 final class Reformer {
-  private static final int FEWEST_NODES = 3;
-  private static final int MOST_NODES = 6;
+  private static final int MOST_SPARE_NODES = 3;
   private static final int MOST_NEW_SHARDS = 7;
   private static final double LONGEST_LEAD_SECONDS = 1.5;
   private static final double POLL_SECONDS = 0.3;
@@ -58,7 +58,7 @@ final class Reformer {
   /** Returns how many reforms it made. */
   int run() throws InterruptedException {
     int made = 0;
-    mostShards = Math.max(FEWEST_NODES, shards().size()) + MOST_NEW_SHARDS;
+    mostShards = Math.max(cast.nodes().size(), shards().size()) + MOST_NEW_SHARDS;
     try {
       while (made < plan.reforms().size() && timeline.reach(0)) {
         make(plan.reforms().get(made++));
@@ -87,11 +87,12 @@ final class Reformer {
   }
 
   private Reform.Kind feasible(Reform.Kind kind) {
-    int nodes = cast.nodes().size();
+    int replicas = Math.max(ClusterSpec.USUAL_REPLICAS, cast.view().getCharter().getReplicas());
+    int spare = cast.nodes().size() - replicas;
     return switch (kind) {
-      case ADD -> nodes < MOST_NODES ? kind : Reform.Kind.DRAIN_AND_REMOVE;
+      case ADD -> spare < MOST_SPARE_NODES ? kind : Reform.Kind.DRAIN_AND_REMOVE;
       case SPLIT -> shards().size() < mostShards ? kind : Reform.Kind.REPLACE;
-      case DRAIN_AND_UNDRAIN, DRAIN_AND_REMOVE -> nodes > FEWEST_NODES ? kind : Reform.Kind.ADD;
+      case DRAIN_AND_UNDRAIN, DRAIN_AND_REMOVE -> spare > 0 ? kind : Reform.Kind.ADD;
       case REPLACE, REPLACE_DEAD -> kind;
     };
   }

@@ -22,6 +22,10 @@ record Replicas(boolean answered, List<ReplicaReport> reports) {
         && reports.stream().allMatch(Replicas::isLevel);
   }
 
+  boolean suspendNobody() {
+    return answered && reports.stream().allMatch(each -> each.getSuspendedCount() == 0);
+  }
+
   boolean haveMajoritiesWithout(String node) {
     return answered
         && reports.stream()

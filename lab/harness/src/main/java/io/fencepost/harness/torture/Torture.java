@@ -13,6 +13,8 @@ import io.fencepost.raft.log.LogSettings;
 import io.fencepost.targets.rocks.NoteFolder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Real processes under load, with overlapping faults drawn from a seed; then healing, after which
@@ -30,6 +33,7 @@ import java.util.function.Consumer;
  *
  * @param rate operations a second
  * @param basePort 0 picks free ports
+ * @param replicas of each shard. The cluster begins with as many nodes
  * @param growth whether nodes are added, drained and replaced, and shards split, all the while
  * @param realDatabases whether the workload's databases are PostgreSQL and MariaDB
  * @param overrides whether an operator overrides the restart guard now and then
@@ -39,6 +43,7 @@ public record Torture(
     int seconds,
     int rate,
     int basePort,
+    int replicas,
     boolean growth,
     boolean realDatabases,
     boolean secure,
@@ -64,7 +69,8 @@ public record Torture(
         Plan.draw(seed, seconds, databases)
             .withLateGrants(seed, seconds)
             .withStuckUpdates(seed, seconds, real)
-            .withSickDisks(seed, seconds);
+            .withSickDisks(seed, seconds)
+            .withLongDeaths(seed, seconds, replicas);
     Plan operated = overrides ? faults.withOverrides(seed, seconds) : faults;
     Plan grown = growth ? operated.withGrowth(seed, seconds) : operated;
     Plan plan =
@@ -83,8 +89,20 @@ public record Torture(
         AuditTable.install(cluster.addressOf(name));
         new Department(cluster.addressOf(name)).installPoison();
       }
-      return new Trial(workload, plan, rigged, new Findings(out)).run();
+      Outcome outcome = new Trial(workload, plan, rigged, new Findings(out)).run();
+      out.accept("Changes of members that had a voter suspended: " + suspensionsIn(cluster));
+      return outcome;
     }
+  }
+
+  private static long suspensionsIn(LocalCluster cluster) throws IOException {
+    long count = 0;
+    for (ClusterProcess node : cluster.nodes()) {
+      try (Stream<String> lines = Files.lines(node.log(), StandardCharsets.ISO_8859_1)) {
+        count += lines.filter(line -> line.contains(" suspended [")).count();
+      }
+    }
+    return count;
   }
 
   private Workload workload() throws IOException {
@@ -105,7 +123,8 @@ public record Torture(
   private ClusterSpec spec(Workload workload, List<String> databases, RiggedCluster rigged) {
     ClusterSpec.Builder spec = ClusterSpec.builder();
     workload.realDatabases().forEach(spec::realServer);
-    return spec.nodes(Plan.NODES.size())
+    return spec.nodes(replicas)
+        .replicas(replicas)
         .databases(databases)
         .basePort(basePort)
         .secure(secure)
@@ -117,6 +136,8 @@ public record Torture(
         .addNodeOptions(List.of("-Dfencepost.log.segment.bytes=" + LOG_FILE_BYTES))
         .setting("snapshot_bytes", 1_500L * rate / SHARDS_FOR_EACH_NODE)
         .setting("shelve_millis", 500)
+        .setting("suspend_after_millis", 3_000)
+        .setting("replace_after_millis", 8_000)
         .setting("token_block", 2_000 / SHARDS_FOR_EACH_NODE)
         .build();
   }
