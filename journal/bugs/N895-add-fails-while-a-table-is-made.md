@@ -9,3 +9,6 @@
 **Fix.** A query of that table comes first. It waits, and keeps the table as it is until the transaction ends. A first version did the same in the comparison of the two key columns, which caused [N899](N899-altered-key-is-missed.md).
 
 **Test.** `KeyColumnTest.aListingWaitsForWhoeverIsMakingTheDeletedKeys`, the mutant `table-is-described-while-it-is-made`, and the case N895.
+
+**A second way.** On a crowded machine the case later failed with "Table definition has changed": the table had been made after the listing's snapshot began.
+That now counts as a conflict, and any call that meets a conflict begins again once (`OutdatedSnapshotTest`).

@@ -120,7 +120,7 @@ final class DatabaseCalls implements AutoCloseable {
         if (wasConnected) {
           connections.distrust();
         }
-        if (!(wasConnected && mayRetry && isLostConnection(failure))) {
+        if (!(wasConnected && mayRetry && isPassing(failure))) {
           call.completeExceptionally(failure);
         }
         mayRetry = false;
@@ -141,9 +141,10 @@ final class DatabaseCalls implements AutoCloseable {
     }
   }
 
-  private boolean isLostConnection(Throwable failure) {
+  private boolean isPassing(Throwable failure) {
     return failure instanceof SQLException sql
-        && dialect.troubleOf(sql) == FailureKind.LOST_CONNECTION;
+        && (dialect.troubleOf(sql) == FailureKind.LOST_CONNECTION
+            || dialect.troubleOf(sql) == FailureKind.CONFLICT);
   }
 
   /** A socket's time-out bounds only reads. Nothing else frees a thread that is stuck sending. */

@@ -26,6 +26,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   private static final int DUPLICATE_ENTRY = 1062;
   private static final int SYNTAX = 1064;
   static final int NO_SUCH_TABLE = 1146;
+  private static final int TABLE_NEWER_THAN_SNAPSHOT = 1412;
   private static final int LOCK_WAIT_TIMEOUT = 1205;
   private static final int SIGNALLED = 1644;
 
@@ -288,6 +289,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
       case DUPLICATE_ENTRY -> FailureKind.DUPLICATE;
       case LOCK_WAIT_TIMEOUT -> FailureKind.LOCK_TIMEOUT;
       case NO_SUCH_TABLE -> FailureKind.MISSING_TABLE;
+      case TABLE_NEWER_THAN_SNAPSHOT -> FailureKind.CONFLICT;
       case AMBIGUOUS_COLUMN -> FailureKind.OUTAGE;
       default ->
           REJECTING_CLASSES.contains(stateClass) || REJECTING_CODES.contains(code)
