@@ -14,8 +14,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "backup",
-    description = "Takes and checks backups. See docs/backup.md.",
-    subcommands = {BackupCreateCommand.class, BackupCommand.Verify.class})
+    description = "Takes and checks backups, and resumes a restored cluster. See docs/backup.md.",
+    subcommands = {
+      BackupCreateCommand.class,
+      BackupCommand.Verify.class,
+      BackupResumeCommand.class
+    })
 final class BackupCommand {
   private BackupCommand() {}
 

@@ -1,5 +1,7 @@
 package io.fencepost.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.GivenDatabase;
@@ -10,6 +12,7 @@ import io.fencepost.protocol.tls.Role;
 import io.fencepost.protocol.tls.Tls;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,6 +107,13 @@ final class ClusterCommand {
         description = "Makes a CA and certificates, and demands them on every port.")
     boolean secure;
 
+    @Option(
+        names = "--restore",
+        paramLabel = "DIR",
+        description =
+            "A drill on that backup: it serves reads of the backup's records, and touches no database.")
+    List<Path> restore = new ArrayList<>();
+
     @Override
     public void run() {
       LocalCluster cluster = LocalCluster.existsIn(folder.path) ? startAgain() : startNew();
@@ -139,6 +149,12 @@ final class ClusterCommand {
       if (databases != null) {
         spec.databases(databases);
       }
+      if (!restore.isEmpty()) {
+        checkArgument(
+            databases == null && shards == 0,
+            "With --restore, the shards and the databases are the backup's.");
+        spec.drillOn(restore);
+      }
       settings.forEach((name, value) -> spec.setting(name, valueOf(name, value)));
       return spec.secure(secure).detached().build();
     }
@@ -160,6 +176,7 @@ final class ClusterCommand {
     }
 
     private LocalCluster startAgain() {
+      checkArgument(restore.isEmpty(), "--restore is for a new cluster; use another folder");
       LocalCluster cluster = LocalCluster.open(folder.path);
       Set<String> made = new HashSet<>();
       cluster.databases().forEach(store -> made.add(store.name()));

@@ -65,7 +65,10 @@ final class DatabaseList implements AutoCloseable {
 
   /** Returns once every shard has the change. */
   Charter change(PlacementChange.Builder wish) throws InterruptedException {
-    Charter charter = record(wish);
+    return awaitEveryShard(record(wish));
+  }
+
+  Charter awaitEveryShard(Charter charter) throws InterruptedException {
     if (!await(charter, PATIENCE, any -> true)) {
       throw new IllegalStateException(
           "The change is recorded, but not every shard has it yet. Each takes it up as soon as it has a leader. See `fencepost status`.");

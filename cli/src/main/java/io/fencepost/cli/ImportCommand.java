@@ -45,9 +45,15 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      defaultValue = "120",
       description = "How long to wait for a node or the database that is away. Default: 120.")
-  private int waitSeconds;
+  private int waitSeconds = 120;
+
+  static ImportCommand of(Endpoints endpoints, String database) {
+    ImportCommand command = new ImportCommand();
+    command.endpoints = endpoints;
+    command.name = database;
+    return command;
+  }
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
@@ -101,7 +107,8 @@ final class ImportCommand implements Callable<Integer> {
     }
     // Refused if the database was described anew meanwhile, since its rows may then be others.
     list.change(
-        PlacementChange.newBuilder().setReplaceDatabase(database.toBuilder().setImporting(false)));
+        PlacementChange.newBuilder()
+            .setReplaceDatabase(database.toBuilder().setImporting(false).clearRestoreStage()));
     System.err.println("The import of " + name + " has ended: every row is adopted.");
     return ExitCode.OK;
   }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "init",
@@ -55,14 +60,16 @@ final class InitCommand implements Callable<Integer> {
 
   @Option(
       names = "--databases",
-      required = true,
       // A URL may list several hosts.
       split = ",(?=[^,:/?]*(=|,|$))",
       splitSynopsisLabel = ",",
       paramLabel = "NAME=ADDRESS",
       description =
           "The first databases, each at a JDBC URL without a password, or at a stand-in store's host:port.")
-  private List<String> databases;
+  private List<String> databases = new ArrayList<>();
+
+  @Mixin private RestoreOption restore;
+  @Spec private CommandSpec command;
 
   @Option(
       names = "--options",
@@ -117,10 +124,17 @@ final class InitCommand implements Callable<Integer> {
     if (replicas != Charters.USUAL_REPLICAS && !EngineChoice.isOwn()) {
       throw new IllegalArgumentException("Five replicas need the new engine.");
     }
-    List<Database> described = describedDatabases();
+    requireOneSource();
+    List<Database> described = restore.isGiven() ? List.of() : describedDatabases();
     try (NodeLinks links = new NodeLinks()) {
       List<Identity> identities = awaitAll(links, identity -> true, "does not answer. Start it");
-      Charter charter = draft(identities, marked(described, identities, links));
+      Charter charter =
+          restore.isGiven()
+              ? restored(identities, links)
+              : draft(
+                  identities,
+                  shards != null ? shards : usualShards(),
+                  marked(described, identities, links));
       refuseOtherClusters(identities, charter);
       // In a founded cluster, a node without the charter has lost its disk and is no founder.
       boolean alreadyFounded = identities.stream().anyMatch(Identity::getFounded);
@@ -143,7 +157,35 @@ final class InitCommand implements Callable<Integer> {
           Words.count(present.getShardsCount(), "shard"),
           Words.count(present.getDatabasesCount(), "database"));
     }
+    if (restore.isGiven()) {
+      System.out.println(restore.whatComesNext());
+    }
     return ExitCode.OK;
+  }
+
+  private void requireOneSource() {
+    boolean describesMore =
+        shards != null || optionFiles.size() + importing.size() + empty.size() > 0;
+    if (restore.isGiven() && (describesMore || !databases.isEmpty())) {
+      throw new ParameterException(
+          command.commandLine(), "With --restore, the shards and the databases are the backup's.");
+    } else if (!restore.isGiven() && databases.isEmpty()) {
+      throw new ParameterException(
+          command.commandLine(), "Missing required option: '--databases=NAME=ADDRESS'");
+    }
+  }
+
+  private Charter restored(List<Identity> identities, NodeLinks links)
+      throws IOException, InterruptedException, ExecutionException {
+    Map<String, String> addresses = new HashMap<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      addresses.put(identities.get(i).getMember().getName(), nodes.get(i));
+    }
+    return restore.prepare(
+        links,
+        addresses,
+        earliestCharter(identities),
+        (count, listed) -> draft(identities, count, listed));
   }
 
   private List<Database> describedDatabases() throws IOException {
@@ -221,7 +263,7 @@ final class InitCommand implements Callable<Integer> {
   }
 
   /** Takes after a founding that was cut short, so that the charter comes out the same. */
-  private Charter draft(List<Identity> identities, List<Database> described) {
+  private Charter draft(List<Identity> identities, int shardCount, List<Database> described) {
     Optional<Charter> earlier = earliestCharter(identities);
     Optional<String> earlierId = earlier.map(Charter::getClusterId);
     int readByAll = formatOf(identities);
@@ -230,7 +272,7 @@ final class InitCommand implements Callable<Integer> {
     return Charters.draft(
             clusterId != null ? clusterId : earlierId.orElse(UUID.randomUUID().toString()),
             identities.stream().map(Identity::getMember).toList(),
-            shards != null ? shards : usualShards(),
+            shardCount,
             replicas,
             described)
         .toBuilder()

@@ -2,6 +2,7 @@ package io.fencepost.node;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.fencepost.core.state.Formats;
+import io.fencepost.node.backup.Seeds;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.routing.Peers;
@@ -87,6 +88,11 @@ final class Membership {
     if (!isMeantForThisNode(Charters.checked(charter))) {
       throw new IllegalArgumentException(
           "The charter does not match this node's name, addresses, zone and cluster_id. Compare them with its config file.");
+    }
+    if (charter.getRestoredFrom() != 0
+        && !Seeds.in(config.data()).areWhole(charter, config.member().getName())) {
+      throw new IllegalArgumentException(
+          "This node lacks its part of the backup. Start all the nodes on empty data folders, and restore it again.");
     }
     stamp(charter, false);
     return identity;
@@ -253,5 +259,8 @@ final class Membership {
             .build();
     folder.writeStamp(next);
     identity = next;
+    if (founded) {
+      Seeds.in(config.data()).discard();
+    }
   }
 }

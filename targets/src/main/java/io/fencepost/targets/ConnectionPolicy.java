@@ -47,6 +47,11 @@ public record ConnectionPolicy(
    * @param gathering runs a task once the other shards have had time to join a call
    */
   public Target connect(Database database, FenceOwner owner, Executor gathering) {
+    if (database.getRestoreStage() == Database.RestoreStage.DRILL) {
+      return new RefusedTarget("A drill touches no database.");
+    } else if (DatabaseSpec.awaitsResuming(database)) {
+      return new RefusedTarget("It waits for `fencepost backup resume`.");
+    }
     try {
       Optional<String> refusal = refusal(database);
       refusal.ifPresent(why -> LOG.warn("Refused to connect to {}: {}", database.getName(), why));

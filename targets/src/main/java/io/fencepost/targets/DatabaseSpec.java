@@ -137,6 +137,12 @@ public final class DatabaseSpec {
     return database;
   }
 
+  /** Whether the cluster was restored, and has not been let write to this database yet. */
+  public static boolean awaitsResuming(Database database) {
+    return database.getRestoreStage() == Database.RestoreStage.WAITING
+        || database.getRestoreStage() == Database.RestoreStage.LEFT_OUT;
+  }
+
   /**
    * Where its tokens are kept, as far as its description tells. Two databases that shared a place
    * would take each other's tokens for their own.

@@ -47,6 +47,11 @@ public interface FenceOwner {
     return false;
   }
 
+  /** Whether the cluster was restored, and is yet to take over from one that left such a stamp. */
+  default boolean succeeds(FenceStamp other) {
+    return false;
+  }
+
   /** A call was refused, because the fence is another's. */
   default void fenceIsForeign() {}
 }

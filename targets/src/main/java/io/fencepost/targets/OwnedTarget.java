@@ -201,7 +201,11 @@ public final class OwnedTarget implements Target {
 
   @Override
   public List<Finding> checkOwner() {
-    Standing standing = look().standing();
+    Look look = look();
+    Standing standing =
+        look.standing() == Standing.FOREIGN && owner.succeeds(look.state().getStamp())
+            ? Standing.FREE
+            : look.standing();
     return switch (standing) {
       case OWN, FREE -> fence.checkStamping().join();
       case UNDECIDED -> List.of(Findings.warning("owner", standing.refusal));
@@ -215,7 +219,10 @@ public final class OwnedTarget implements Target {
     if (look.standing() != Standing.FOREIGN) {
       return;
     }
-    if (look.state().getHasTokens() && !owner.adoptsTokens() && !isOwn(fence.fenceState().join())) {
+    if (look.state().getHasTokens()
+        && !owner.succeeds(look.state().getStamp())
+        && !owner.adoptsTokens()
+        && !isOwn(fence.fenceState().join())) {
       throw new IllegalStateException(
           "Its fence holds another's tokens, which updates could be mistaken for. It is taken over"
               + " only once it is empty, or while the database is importing and has no backlog.");

@@ -3,6 +3,7 @@ package io.fencepost.core.courier;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.QueueEntry;
+import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.ParkedChain.Reason;
 import java.util.List;
@@ -55,7 +56,7 @@ final class Verdicts {
     long held = answer.getToken();
     switch (answer.getVerdict()) {
       case APPLIED, STALE -> {
-        if (held == entry.token() || held > entry.token() && isOurs(chain, held)) {
+        if (held == entry.token() || held > entry.token() && follows(entry, chain, held)) {
           if (isTakenToken(chain, answer)) {
             // Asking twice would prove nothing, since this very offer explains the second answer.
             deliveryProgress.park(chain, entry, Reason.DATABASE_AHEAD, answer);
@@ -103,6 +104,10 @@ final class Verdicts {
     return answer.getVerdict() == Answer.Verdict.STALE
         && !answer.getTriedBefore()
         && !sentTokens.mayHaveSent(chain, answer.getToken());
+  }
+
+  private boolean follows(QueueEntry entry, Chain chain, long token) {
+    return Restored.isFromBefore(queue.database(), entry.token()) || isOurs(chain, token);
   }
 
   /** A later entry of the chain cannot have been trimmed while this one is unconfirmed. */

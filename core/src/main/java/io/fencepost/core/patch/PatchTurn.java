@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.StepEvents;
 import io.fencepost.core.state.RecordDraft;
+import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Limits;
@@ -87,8 +89,9 @@ public final class PatchTurn {
     return turn;
   }
 
-  public boolean hasPart(int database) {
-    return !record.isFirstFor(database);
+  public boolean hasCurrentPart(Database database) {
+    return !record.isFirstFor(database.getId())
+        && !Restored.mayBeAhead(database, record.token(database.getId()));
   }
 
   public long baseVersion() {

@@ -2,6 +2,7 @@ package io.fencepost.core.reign;
 
 import com.google.common.collect.Lists;
 import io.fencepost.core.state.Records;
+import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Intent;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -24,6 +26,10 @@ import java.util.function.Consumer;
  * <p>No lock is held while the database is asked, and none need be. No value is delivered for an
  * entity until its record has a part, and a part never goes away. So a row is current however long
  * ago it was read, if the record still has no part when the turn comes.
+ *
+ * <p>After a restore, a part from the backup counts only once its row is seen not to be ahead of
+ * it. That is not logged, since it would cost a write for every part. A row that is ahead replaces
+ * the part.
  */
 final class Adopter {
   private static final int MAX_CHECKS_IN_FLIGHT = 2;
@@ -44,9 +50,9 @@ final class Adopter {
   private record Turn(Wanted wanted, EntityLock lock, HeldRow row) {}
 
   /**
-   * @param lastEvent the token of the entity's last event for this database, or 0
+   * @param previous the token that the entity's next update for this database is to follow
    */
-  private record Judged(long baseVersion, long lastEvent, Adoption adoption) {}
+  private record Judged(long baseVersion, long previous, Adoption adoption) {}
 
   /** What a request waits for goes before what the import command does. */
   private static final class Lanes {
@@ -76,6 +82,10 @@ final class Adopter {
   private final Probe probe;
   private final Map<String, Wanted> open = new HashMap<>();
   private final Set<String> owed = new HashSet<>();
+
+  /** The tokens of those among them that have a part from a backup. */
+  private final Map<String, Long> doubted = new HashMap<>();
+
   private final Lanes unchecked = new Lanes();
   private final Lanes unread = new Lanes();
   private int checksInFlight;
@@ -156,21 +166,24 @@ final class Adopter {
         .ports()
         .workers()
         .run(
-            () -> batch.stream().map(this::hasPart).toList(),
-            haveParts -> {
+            () -> batch.stream().map(this::partToken).toList(),
+            tokens -> {
               checksInFlight--;
               for (int i = 0; i < batch.size(); i++) {
-                checked(batch.get(i), haveParts.get(i));
+                checked(batch.get(i), tokens.get(i));
               }
             });
   }
 
-  private boolean hasPart(Wanted wanted) {
-    return Adoption.hasPart(records.read(wanted.entity()), database.getId());
+  private OptionalLong partToken(Wanted wanted) {
+    StoredRecord record = records.read(wanted.entity());
+    return Adoption.hasPart(record, database.getId())
+        ? OptionalLong.of(new PartTokens(record).of(database.getId()))
+        : OptionalLong.empty();
   }
 
-  private void checked(Wanted wanted, boolean hasPart) {
-    if (hasPart) {
+  private void checked(Wanted wanted, OptionalLong partToken) {
+    if (partToken.isPresent() && !Restored.mayBeAhead(database, partToken.getAsLong())) {
       finish(wanted, Adoption.HAD_PART);
     } else if (isPaused()) {
       finish(wanted, PAUSED);
@@ -178,6 +191,7 @@ final class Adopter {
       finish(wanted, Adoption.unavailable("Too many rows wait to be read from it."));
     } else {
       owed.add(wanted.entity());
+      partToken.ifPresent(token -> doubted.put(wanted.entity(), token));
       unread.of(wanted).add(wanted);
     }
   }
@@ -238,6 +252,11 @@ final class Adopter {
     for (int i = 0; i < batch.size(); i++) {
       Wanted wanted = batch.get(i);
       owed.remove(wanted.entity());
+      Long partToken = doubted.remove(wanted.entity());
+      if (partToken != null && !Adoption.isAhead(rows.get(i), partToken, database)) {
+        finish(wanted, Adoption.HAD_PART);
+        continue;
+      }
       if (Adoption.isNoRow(rows.get(i))) {
         finish(wanted, Adoption.NO_ROW);
         continue;
@@ -285,10 +304,13 @@ final class Adopter {
   /** The lock keeps the record still while a worker reads it. */
   private Judged judge(Turn turn) {
     StoredRecord record = records.read(turn.wanted().entity());
+    long own = new PartTokens(record).of(database.getId());
+    // Without a part, that is the token of an event, which may still be queued.
+    boolean followsRow = own == 0 || Adoption.isAhead(turn.row(), own, database);
     return new Judged(
         record.getVersion(),
-        new PartTokens(record).of(database.getId()),
-        Adoption.of(turn.row(), record, database.getId()));
+        followsRow ? turn.row().getToken() : own,
+        Adoption.of(turn.row(), record, database));
   }
 
   private void settle(List<Turn> turns, List<Judged> judged) {
@@ -327,7 +349,7 @@ final class Adopter {
         StepPart.newBuilder()
             .setDatabase(database.getId())
             .setAdopted(true)
-            .setPrevious(judged.lastEvent() > 0 ? judged.lastEvent() : turn.row().getToken())
+            .setPrevious(judged.previous())
             .setValue(turn.row().getValue());
     Intent intent =
         Intent.newBuilder()
@@ -356,6 +378,7 @@ final class Adopter {
 
   private void finish(Wanted wanted, Adoption adoption) {
     open.remove(wanted.entity());
+    doubted.remove(wanted.entity());
     owed.remove(wanted.entity());
     if (!wanted.urgent() && adoption.kind() != Adoption.Kind.UNAVAILABLE) {
       bulkRowsDone++;

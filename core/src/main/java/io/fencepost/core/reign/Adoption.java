@@ -2,6 +2,8 @@ package io.fencepost.core.reign;
 
 import io.fencepost.core.base.Json;
 import io.fencepost.core.state.RecordDraft;
+import io.fencepost.core.state.Restored;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.StoredRecord;
@@ -14,7 +16,7 @@ import io.fencepost.protocol.StoredRecord;
 record Adoption(Kind kind, String why) {
   enum Kind {
     ADOPTED,
-    /** The record has a part for that database, even if a deleted one. It is newer than any row. */
+    /** The record has a part for that database, even if a deleted one. No row is newer. */
     HAD_PART,
     NO_ROW,
     /** The row cannot become a part until someone has repaired it. */
@@ -48,16 +50,25 @@ record Adoption(Kind kind, String why) {
                     && (RecordDraft.valueTokenOf(part) > 0 || !part.getValue().isEmpty()));
   }
 
+  /** Whether the row has had an update that the cluster's backup lacked. */
+  static boolean isAhead(HeldRow row, long partToken, Database database) {
+    return row.getToken() > partToken && Restored.mayBeAhead(database, partToken);
+  }
+
   /** A database that gives no values back has had a part only if its fence has a token. */
   static boolean isNoRow(HeldRow row) {
     return row.getValue().isEmpty() && row.getToken() == 0;
   }
 
   /** What laying that row into the record would come to. It parses the value, so use a worker. */
-  static Adoption of(HeldRow row, StoredRecord record, int database) {
+  static Adoption of(HeldRow row, StoredRecord record, Database described) {
+    int database = described.getId();
     int bytes = row.getValue().size();
-    boolean hasHadEvents = new RecordDraft(record).token(database) > 0;
-    if (hasPart(record, database) || (hasHadEvents && bytes == 0 && row.getUnfit().isEmpty())) {
+    RecordDraft parts = new RecordDraft(record);
+    boolean hasHadEvents = parts.token(database) > 0;
+    boolean addsNothing =
+        hasPart(record, database) || (hasHadEvents && bytes == 0 && row.getUnfit().isEmpty());
+    if (addsNothing && !isAhead(row, parts.token(database), described)) {
       return HAD_PART;
     } else if (!row.hasValue()) {
       return UNREADABLE;
@@ -67,7 +78,7 @@ record Adoption(Kind kind, String why) {
       return unfit("Its fence token is not from 0 to 2^52.");
     } else if (bytes > Limits.MAX_PART_BYTES) {
       return unfit("Its value is over 1 MiB.");
-    } else if (RecordDraft.bytesOf(record.getPartsList()) + bytes > Limits.MAX_RECORD_BYTES) {
+    } else if (parts.bytes() - parts.value(database).size() + bytes > Limits.MAX_RECORD_BYTES) {
       return unfit("With its value, the record would be over 8 MiB.");
     } else if (bytes > 0 && !Json.isValid(row.getValue())) {
       return unfit("Its value is not JSON in UTF-8.");

@@ -3,6 +3,7 @@ package io.fencepost.core.reign;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Receipts;
 import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.DeliveryReport;
@@ -17,6 +18,11 @@ import java.util.Map;
  * read, since a deposed one may not know that the update was given up or lost.
  */
 final class Awaits {
+  private static final Failure PREDATES_RESTORE =
+      Failures.ofThisCopy(
+          Code.TOO_OLD,
+          "The update is from before a restore from a backup, so it is unknown what became of it. Read the entity to find out.");
+
   private final Context reign;
   private final DeliveryWatches watches;
 
@@ -64,6 +70,10 @@ final class Awaits {
       call.fail(refusal);
       return;
     }
+    if (mayHaveBeenLost(version, record.record().getVersion())) {
+      call.fail(PREDATES_RESTORE);
+      return;
+    }
     if (version > record.record().getVersion()) {
       call.fail(
           invalid(
@@ -80,6 +90,14 @@ final class Awaits {
       tokens.put(queue, Math.min(version, record.tokens().of(queue.database().getId())));
     }
     watches.begin(new Watch(call, tokens), Limits.waitMillisOf(call.request()));
+  }
+
+  /** Only a record that is as the backup had it shows which updates were in the backup. */
+  private boolean mayHaveBeenLost(long version, long latest) {
+    Receipts receipts = reign.state().receipts();
+    return version > 0
+        && receipts.predatesRestore(version)
+        && (version > latest || !receipts.predatesRestore(latest));
   }
 
   private static Failure invalid(String detail) {

@@ -2,6 +2,8 @@ package io.fencepost.core.reign;
 
 import com.google.common.primitives.Ints;
 import io.fencepost.core.state.RecordDraft;
+import io.fencepost.core.state.Restored;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.StoredPart;
 import io.fencepost.protocol.StoredRecord;
 import java.util.ArrayList;
@@ -28,6 +30,10 @@ final class PartTokens {
 
   boolean has(int database) {
     return Ints.contains(databases, database);
+  }
+
+  boolean hasCurrent(Database database) {
+    return has(database.getId()) && !Restored.mayBeAhead(database, of(database.getId()));
   }
 
   boolean hasValue(int database) {

@@ -382,7 +382,7 @@ final class Patches implements Turns {
       running.remove(waiter);
       calls.add(waiter.call);
       if (result.refused() == null) {
-        List<String> unknown = waiter.call.unknownParts(outcome::hasPart);
+        List<String> unknown = waiter.call.unknownParts(outcome::hasCurrentPart);
         Saved saved =
             unknown.isEmpty()
                 ? result.saved()

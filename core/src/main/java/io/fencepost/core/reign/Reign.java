@@ -16,10 +16,12 @@ import io.fencepost.core.port.Ports;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Receipts;
+import io.fencepost.core.state.Restored;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.BeginReign;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.LogEntry;
@@ -47,6 +49,8 @@ public final class Reign {
   private static final int HORIZON_STEPS = 10;
 
   private final long term;
+  private final boolean awaitsResuming;
+  private final boolean isDrill;
   private final ReignPorts guard = new ReignPorts();
   private final Context context;
   private final Grants grants;
@@ -80,6 +84,8 @@ public final class Reign {
       Optional<Marking> marking,
       IntSupplier allowedFormat) {
     term = begin.getTerm();
+    awaitsResuming = Restored.isAnyAt(Database.RestoreStage.WAITING, state.queues());
+    isDrill = Restored.isAnyAt(Database.RestoreStage.DRILL, state.queues());
     Ports ports = guard.over(shardPorts);
     RoundGap gap = new RoundGap(settings.roundMicros() * 1_000L, shardPorts.log().hasCheapRounds());
     LongSupplier budgetBytes =
@@ -149,18 +155,23 @@ public final class Reign {
 
   /** Why it must be given no request, if it must not. */
   public Optional<Failure> refusal() {
-    return markers.flatMap(Markers::refusal);
+    return awaitsResuming ? Optional.of(Restored.WAITING) : markers.flatMap(Markers::refusal);
   }
 
-  /** Returns the {@link #refusal}, if there is one. */
+  /** Returns why its state is not fit for a backup, if it is not. */
   public Optional<Failure> confirm(Runnable confirmed) {
-    if (refusal().isEmpty()) {
+    Optional<Failure> unfit = isDrill ? Optional.of(Restored.DRILL) : refusal();
+    if (unfit.isEmpty()) {
       context.ports().log().confirm(term, confirmed);
     }
-    return refusal();
+    return unfit;
   }
 
   public void handle(Call call) {
+    if (isDrill && !call.request().hasRead() && !call.request().hasCancel()) {
+      call.fail(Restored.DRILL);
+      return;
+    }
     switch (call.request().getOperationCase()) {
       case LOCK, PATCH, READ, CANCEL -> {
         if (imports.areUnderWay()) {

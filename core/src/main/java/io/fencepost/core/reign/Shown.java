@@ -6,6 +6,7 @@ import io.fencepost.protocol.EntityRecord;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.StoredPart;
 import io.fencepost.protocol.StoredRecord;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -19,15 +20,16 @@ import java.util.Map;
 record Shown(EntityRecord record, int wireBytes, long valueBytes, PartTokens tokens) {
   /** The names are the reign's. A record with any other part was read too late to be sent. */
   static Shown of(Call call, StoredRecord stored, Map<Integer, String> databaseNames) {
+    PartTokens tokens = new PartTokens(stored);
+    List<String> unknown = call.unknownParts(tokens::hasCurrent);
     EntityRecord.Builder shown = EntityRecord.newBuilder().setVersion(stored.getVersion());
     for (StoredPart part : stored.getPartsList()) {
       String database = databaseNames.get(part.getDatabase());
-      if (database != null && !part.getValue().isEmpty()) {
+      if (database != null && !part.getValue().isEmpty() && !unknown.contains(database)) {
         shown.addParts(Part.newBuilder().setDatabase(database).setValue(part.getValue()));
       }
     }
-    PartTokens tokens = new PartTokens(stored);
-    call.unknownParts(tokens::has).forEach(shown::addUnknownParts);
+    unknown.forEach(shown::addUnknownParts);
     EntityRecord record = shown.build();
     return new Shown(
         record, record.getSerializedSize(), RecordDraft.bytesOf(stored.getPartsList()), tokens);

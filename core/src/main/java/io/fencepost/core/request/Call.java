@@ -8,7 +8,7 @@ import io.fencepost.protocol.Response;
 import io.fencepost.protocol.RowWait;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,13 +45,13 @@ public record Call(
   }
 
   /**
-   * The names of the parts that its answer cannot show. A record that has the part knows it,
-   * whenever it came by it.
+   * The names of the parts that its answer cannot show. A record that has the current part knows
+   * it, whenever it came by it.
    */
-  public List<String> unknownParts(IntPredicate hasPart) {
+  public List<String> unknownParts(Predicate<Database> hasCurrentPart) {
     return unseen.isEmpty()
         ? List.of()
-        : unseen.stream().filter(it -> !hasPart.test(it.getId())).map(Database::getName).toList();
+        : unseen.stream().filter(hasCurrentPart.negate()).map(Database::getName).toList();
   }
 
   /** All that it takes to answer a write from its receipt, or to refuse it. */

@@ -37,6 +37,7 @@ public final class Receipts {
   private BytesByAge withParts;
   private ReceiptHorizon horizon;
   private long highestToken;
+  private long doubtedBelow;
 
   Receipts(Storage storage, ReceiptsImage image) {
     this.storage = storage;
@@ -45,6 +46,7 @@ public final class Receipts {
     bornMillisBySecond = new TreeMap<>(image.getBornMsBySecondMap());
     horizon = image.getHorizon();
     highestToken = image.getHighestToken();
+    doubtedBelow = image.getDoubtedBelow();
     ofKeys = new BytesByAge(image.getBytesByKeyPeriodMap());
     withParts = new BytesByAge(image.getBytesByBornSecondMap());
     if (ofKeys.total() == 0) {
@@ -78,10 +80,19 @@ public final class Receipts {
     return false;
   }
 
-  /** Whether a receipt for this identity may have existed and been let go. */
+  /** Whether a receipt for this identity may have existed, and been let go or lost. */
   public boolean isBeyondHorizon(Receipt identity) {
-    return identity.hasToken() && identity.getToken() < horizon.getToken()
+    return identity.hasToken() && identity.getToken() < Math.max(horizon.getToken(), doubtedBelow)
         || identity.hasWriteId() && identity.getWriteId().getBornMs() < horizon.getBornMs();
+  }
+
+  /** Whether the token may be that of a cluster from whose backup this one was restored. */
+  public boolean predatesRestore(long token) {
+    return token < doubtedBelow;
+  }
+
+  void doubtBelow(long token) {
+    doubtedBelow = token;
   }
 
   /** Of the receipts of idempotency keys. */
@@ -147,6 +158,7 @@ public final class Receipts {
     return ReceiptsImage.newBuilder()
         .setHorizon(horizon)
         .setHighestToken(highestToken)
+        .setDoubtedBelow(doubtedBelow)
         .addAllUnfiled(commits.unfiled())
         .putAllTokenAtMs(tokenAtMillis)
         .putAllBornMsBySecond(bornMillisBySecond)

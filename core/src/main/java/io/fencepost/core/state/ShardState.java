@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BeginReign;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Intent;
 import io.fencepost.protocol.Limits;
@@ -276,6 +277,7 @@ public final class ShardState {
   }
 
   private void begin(BeginReign begin) {
+    boolean wasWaiting = Restored.isAnyAt(Database.RestoreStage.WAITING, queues);
     if (reign == 0) {
       range = begin.getRange();
     }
@@ -295,6 +297,9 @@ public final class ShardState {
         .forEach(it -> reserve(Math.max(0, it.getTokensAbove() - tokenCeiling)));
     reserve(begin.getSkipTokens());
     firstTokenOfReign = tokenCeiling + 1;
+    if (wasWaiting) {
+      receipts.doubtBelow(firstTokenOfReign);
+    }
     lineage.beganReign(queues.all(), firstTokenOfReign);
     reserve(begin.getReserveTokens());
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.patch.PatchTurn;
 import io.fencepost.core.state.RecordDraft;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.StoredPart;
@@ -36,9 +37,10 @@ final class BlankPartTest {
     HeldRow row = HeldRow.newBuilder().setValue(VALUE).build();
     PatchTurn turn = PatchTurn.run(RECORD, List.of(), 9, Map.of());
     for (int database = 1; database <= 3; database++) {
-      assertThat(Adoption.of(row, RECORD, database))
+      Database described = Database.newBuilder().setId(database).build();
+      assertThat(Adoption.of(row, RECORD, described))
           .isEqualTo(database == 1 ? Adoption.ADOPTED : Adoption.HAD_PART);
-      assertThat(turn.hasPart(database)).isEqualTo(database != 1);
+      assertThat(turn.hasCurrentPart(described)).isEqualTo(database != 1);
     }
   }
 

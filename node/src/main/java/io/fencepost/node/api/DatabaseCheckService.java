@@ -66,8 +66,18 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
     AdminService.reply(
         observer,
         CompletableFuture.supplyAsync(
-                () -> answer(request), ServiceRequestContext.current().blockingTaskExecutor())
+                () -> answer(withoutHold(request)),
+                ServiceRequestContext.current().blockingTaskExecutor())
             .whenComplete((response, failure) -> room.release()));
+  }
+
+  /** Only an operator's command reaches a database before its restored cluster is resumed. */
+  private static DatabaseCheckRequest withoutHold(DatabaseCheckRequest request) {
+    return DatabaseSpec.awaitsResuming(request.getDatabase())
+        ? request.toBuilder()
+            .setDatabase(request.getDatabase().toBuilder().clearRestoreStage())
+            .build()
+        : request;
   }
 
   private DatabaseCheckResponse answer(DatabaseCheckRequest request) {

@@ -108,7 +108,7 @@ record BackupFolder(Path root) {
     return manifest.getShardsList().stream().flatMap(shard -> shard.getFilesList().stream());
   }
 
-  private static boolean isWhole(BackupManifest manifest) {
+  static boolean isWhole(BackupManifest manifest) {
     Cover<ShardCopy> cover = new Cover<>();
     manifest.getShardsList().forEach(shard -> cover.put(shard.getRange(), shard));
     return cover.isWhole()

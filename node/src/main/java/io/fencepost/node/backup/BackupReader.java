@@ -4,16 +4,21 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.fencepost.node.backup.RestoreSource.Piece;
+import io.fencepost.protocol.BackupFile;
 import io.fencepost.protocol.BackupManifest;
+import io.fencepost.protocol.Charter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** One backup, whose files stay for as long as it is open, even while later ones are taken. */
-public final class BackupReader implements AutoCloseable {
+public final class BackupReader implements RestoreSource {
   private static final int FLAWS_NAMED = 5;
 
   private final BackupFolder folder;
@@ -55,6 +60,22 @@ public final class BackupReader implements AutoCloseable {
 
   public BackupManifest manifest() {
     return manifest;
+  }
+
+  @Override
+  public Charter charter() {
+    return manifest.getCharter();
+  }
+
+  @Override
+  public List<Piece> pieces() {
+    return Lists.transform(
+        manifest.getShardsList(),
+        shard ->
+            new Piece(
+                shard.getRange(),
+                shard.getFilesList().stream()
+                    .collect(Collectors.toMap(BackupFile::getName, folder::pathOf))));
   }
 
   @Override

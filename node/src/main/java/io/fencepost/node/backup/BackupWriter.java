@@ -154,6 +154,7 @@ public final class BackupWriter implements AutoCloseable {
             .setCharter(charter)
             .addAllShards(shards)
             .build();
+    checkState(BackupFolder.isWhole(manifest), "The copies do not cover every key.");
     Optional<BackupManifest> last = last();
     DurableFiles.sync(folder.files());
     // An override may have given up updates that only the last backup still has.

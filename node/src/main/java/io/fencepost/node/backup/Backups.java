@@ -1,10 +1,16 @@
 package io.fencepost.node.backup;
 
+import io.fencepost.node.base.DurableFiles;
+import java.io.IOException;
 import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's part in backups and restores. Any thread but a loop may call it. */
 public record Backups(Loans loans, Seeds seeds, LastBackup last) implements AutoCloseable {
   public static final String FOLDER = "backup";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
 
   public static Backups in(Path dataFolder, String node) {
     Path folder = dataFolder.resolve(FOLDER);
@@ -12,6 +18,14 @@ public record Backups(Loans loans, Seeds seeds, LastBackup last) implements Auto
         new Loans(folder.resolve("lent"), node),
         Seeds.in(dataFolder),
         new LastBackup(folder.resolve("last")));
+  }
+
+  static void tryToDelete(Path folder) {
+    try {
+      DurableFiles.deleteTree(folder);
+    } catch (IOException e) {
+      LOG.warn("Could not delete {}, which is no longer needed: {}", folder, e.toString());
+    }
   }
 
   @Override

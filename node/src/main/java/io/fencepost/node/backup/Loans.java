@@ -9,7 +9,6 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.fencepost.node.base.DurableFiles;
 import io.fencepost.node.storage.SnapshotImage;
 import io.fencepost.node.transport.Parts;
 import io.fencepost.protocol.LentShard;
@@ -32,15 +31,12 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The snapshots that this node has made for backups. Each is a folder of hard links, apart from the
  * log's own snapshots, so a slow reader holds no log back. Any thread but a loop may call it.
  */
 public final class Loans implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Loans.class);
   private static final int MOST = 32;
 
   /** A loan keeps files that its shard has since dropped, and its reader may have died. */
@@ -60,7 +56,7 @@ public final class Loans implements AutoCloseable {
   Loans(Path root, String node) {
     this.root = root;
     this.node = node;
-    delete(root);
+    Backups.tryToDelete(root);
   }
 
   /**
@@ -128,7 +124,7 @@ public final class Loans implements AutoCloseable {
   }
 
   private void end(long loan) {
-    delete(folderOf(loan));
+    Backups.tryToDelete(folderOf(loan));
     places.release();
   }
 
@@ -152,13 +148,5 @@ public final class Loans implements AutoCloseable {
 
   private Path folderOf(long loan) {
     return root.resolve(Long.toHexString(loan));
-  }
-
-  private static void delete(Path folder) {
-    try {
-      DurableFiles.deleteTree(folder);
-    } catch (IOException e) {
-      LOG.warn("Could not delete {}: {}. The next start tries again.", folder, e.toString());
-    }
   }
 }

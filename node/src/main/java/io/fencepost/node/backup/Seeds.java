@@ -67,8 +67,8 @@ public final class Seeds {
     }
   }
 
-  public synchronized void discard() throws IOException {
-    DurableFiles.deleteTree(root);
+  public synchronized void discard() {
+    Backups.tryToDelete(root);
   }
 
   private synchronized void begin(long founding, Path draft) throws IOException {

@@ -3,6 +3,7 @@ package io.fencepost.node.engine;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.backup.Seeds;
 import io.fencepost.node.convert.Conversion;
 import io.fencepost.node.disk.NodeDisk;
 import io.fencepost.node.health.Health;
@@ -72,6 +73,7 @@ public final class Engine implements Logs {
       Health health,
       Seals seals,
       SetAside setAside,
+      Seeds seeds,
       Tolerance tolerance) {
     this.charter = charter;
     node =
@@ -87,7 +89,7 @@ public final class Engine implements Logs {
             () -> this.charter,
             seals);
     hosts = new Hosts(node);
-    starts = new Starts(node, hosts);
+    starts = new Starts(node, hosts, seeds);
     wanted = new Wanted(owners);
     successions = new Successions(node, hosts, starts, setAside, wanted);
     sealer = new Sealer(node, hosts, successions, setAside);
@@ -130,6 +132,7 @@ public final class Engine implements Logs {
             health,
             seals,
             new SetAside(data),
+            Seeds.in(data.resolveSibling("")),
             Tolerance.suspendingAfter(suspendAfter));
     disk.whenSynced(ticket -> engine.hosts.diskHasSynced());
     disk.whenSnapshotWanted(engine::freeLog);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import io.fencepost.node.disk.Snapshots;
 import io.fencepost.node.salvage.StoppedLog;
 import io.fencepost.protocol.CopySource;
 import io.fencepost.raft.Entry;
@@ -15,18 +16,28 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What the disk holds of a replica that has stopped. No loop may read it. */
-record Remains(Services node, int group, StoredReplica stored) {
-  private static final int BYTES_AT_ONCE = 4 << 20;
+public record Remains(
+    Snapshots snapshots, LongFunction<List<Entry>> entriesFrom, int group, StoredReplica stored) {
+  public static final int BYTES_AT_ONCE = 4 << 20;
+
+  Remains(Services node, int group, StoredReplica stored) {
+    this(
+        node.snapshots(),
+        from -> Services.outcomeOf(node.disk().read(group, from, BYTES_AT_ONCE)),
+        group,
+        stored);
+  }
 
   /**
    * Empty if it has no data.
    *
    * @throws io.fencepost.node.base.DamagedDataException if its snapshot is not what was written
    */
-  Optional<StoppedLog> read() throws IOException {
+  public Optional<StoppedLog> read() throws IOException {
     Snapshot snapshot = stored.state().snapshot();
     if (stored.last().term() == 0) {
       return Optional.empty();
@@ -46,12 +57,12 @@ record Remains(Services node, int group, StoredReplica stored) {
       return Optional.of(
           new StoppedLog(source, Optional.empty(), founders, Iterables.concat(batches)));
     }
-    Path folder = node.snapshots().folderOf(group, history, snapshot.index());
-    node.snapshots().verify(folder);
+    Path folder = snapshots.folderOf(group, history, snapshot.index());
+    snapshots.verify(folder);
     return Optional.of(
         new StoppedLog(
             source,
-            node.snapshots().isBlank(folder) ? Optional.empty() : Optional.of(folder),
+            snapshots.isBlank(folder) ? Optional.empty() : Optional.of(folder),
             snapshot.configuration().members(),
             Iterables.concat(batches)));
   }
@@ -65,7 +76,7 @@ record Remains(Services node, int group, StoredReplica stored) {
         if (index >= stored.last().index()) {
           return endOfData();
         }
-        List<Entry> batch = Services.outcomeOf(node.disk().read(group, index + 1, BYTES_AT_ONCE));
+        List<Entry> batch = entriesFrom.apply(index + 1);
         checkState(!batch.isEmpty(), "The log of shard %s ends at entry %s.", group, index);
         index += batch.size();
         return batch;

@@ -1,10 +1,13 @@
 package io.fencepost.node.engine;
 
+import io.fencepost.node.backup.Seeds;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.disk.Found;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.SoleReplica;
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.raft.Members;
 import io.fencepost.raft.Position;
@@ -13,6 +16,7 @@ import io.fencepost.raft.Snapshot;
 import io.fencepost.raft.Start;
 import io.fencepost.raft.StoredReplica;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides what a replica begins with when its owner opens it: a new cluster's blank state, what the
- * disk holds, or nothing. Any thread but a loop may call it.
+ * Decides what a replica begins with when its owner opens it: a new cluster's blank state or seed,
+ * what the disk holds, or nothing. Any thread but a loop may call it.
  */
 final class Starts {
   /** Where the first snapshot of every group ends. */
@@ -31,11 +35,13 @@ final class Starts {
 
   private final Services node;
   private final Hosts hosts;
+  private final Seeds seeds;
 
   /** What the disk holds of the groups that have had no host yet. */
   private final Map<Integer, Found> found;
 
-  Starts(Services node, Hosts hosts) {
+  Starts(Services node, Hosts hosts, Seeds seeds) {
+    this.seeds = seeds;
     this.node = node;
     this.hosts = hosts;
     found = node.disk().found();
@@ -98,9 +104,18 @@ final class Starts {
   private ReplicaHost found(ShardLayout layout, LogListener listener) throws IOException {
     int group = layout.getId();
     long history = historyOf(group);
-    Snapshot blank = Snapshot.founding(ORIGIN, Members.of(Services.ids(layout.getReplicasList())));
-    node.snapshots().keep(group, history, blank.index(), node.snapshots().draft(group));
-    StoredReplica founder = StoredReplica.of(ReplicaState.founder(history, blank, true));
+    Snapshot first = Snapshot.founding(ORIGIN, Members.of(Services.ids(layout.getReplicasList())));
+    Path draft = node.snapshots().draft(group);
+    Charter charter = node.charter().get();
+    boolean isRestored = charter.getRestoredFrom() != 0 && group != Charters.PLACEMENT_GROUP;
+    if (isRestored) {
+      seeds.plant(charter, group, draft);
+    }
+    node.snapshots().keep(group, history, first.index(), draft);
+    if (isRestored) {
+      Services.outcomeOf(ReplicaFiles.load(node.snapshots(), group, history, first, listener));
+    }
+    StoredReplica founder = StoredReplica.of(ReplicaState.founder(history, first, true));
     ReplicaHost host = hosts.open(group, founder, Start.GUARDED, listener);
     host.run(raft -> raft.marked(Position.NONE));
     host.awaitSync();

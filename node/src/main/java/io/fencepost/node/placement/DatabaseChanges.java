@@ -1,5 +1,6 @@
 package io.fencepost.node.placement;
 
+import io.fencepost.core.state.Restored;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
@@ -16,6 +17,10 @@ public final class DatabaseChanges {
 
   /** It only works the next charter out, so a command may use it to hear of a refusal early. */
   public static Charter grant(Charter charter, PlacementChange change) {
+    if (charter.getDatabasesList().stream()
+        .anyMatch(it -> it.getRestoreStage() == Database.RestoreStage.DRILL)) {
+      throw new Refusal("%s", Restored.DRILL.getDetail());
+    }
     Charter next =
         switch (change.getWishCase()) {
           case ADD_DATABASE -> add(charter, change.getAddDatabase());

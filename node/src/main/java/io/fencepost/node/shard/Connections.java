@@ -3,6 +3,7 @@ package io.fencepost.node.shard;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.ConnectionPolicy;
+import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.Target;
 import java.util.List;
@@ -17,13 +18,15 @@ import java.util.stream.Stream;
 /** This node's way to each database, which all its shards share. Any thread may call it. */
 final class Connections implements AutoCloseable {
   /** A change of anything else keeps the connections. */
-  private record Way(int database, String address, JdbcOptions options, List<String> adopting) {
+  private record Way(
+      int database, String address, JdbcOptions options, List<String> adopting, boolean held) {
     static Way to(Database database) {
       return new Way(
           database.getId(),
           database.getAddress(),
           database.getJdbc(),
-          database.getAdoptingColumnsList());
+          database.getAdoptingColumnsList(),
+          DatabaseSpec.awaitsResuming(database));
     }
   }
 

@@ -10,6 +10,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.QueueReport;
+import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.Usage;
 import java.time.Duration;
@@ -142,12 +143,23 @@ public final class FenceOwners {
       if (database.getId() == 0) {
         return database.getImporting();
       }
-      if (!listed(charter.get(), database.getId()).orElse(database).getImporting()) {
+      // A restored part has a token already, and would take an unrelated row for a later one.
+      if (!asListed().getImporting()
+          || asListed().getRestoreStage() != Database.RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
         return false;
       }
       return allQueuesOf(database)
           .filter(queues -> queues.stream().allMatch(queue -> queue.getPending() == 0))
           .isPresent();
+    }
+
+    @Override
+    public boolean succeeds(FenceStamp other) {
+      return other.getDatabase() == database.getId() && DatabaseSpec.awaitsResuming(asListed());
+    }
+
+    private Database asListed() {
+      return listed(charter.get(), database.getId()).orElse(database);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
 import io.fencepost.core.state.Formats;
+import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ParkedChain;
@@ -140,8 +141,23 @@ final class StatusAdvice {
             .formatted(database));
   }
 
+  private static void addOnce(List<String> findings, String finding) {
+    if (!findings.contains(finding)) {
+      findings.add(0, finding);
+    }
+  }
+
   void checkListing(Database database) {
-    if (database.getImporting()) {
+    Database.RestoreStage stage = database.getRestoreStage();
+    if (stage == Database.RestoreStage.DRILL) {
+      addOnce(warnings, Restored.DRILL.getDetail());
+    } else if (stage == Database.RestoreStage.WAITING) {
+      addOnce(alarms, Restored.WAITING.getDetail());
+    } else if (stage != Database.RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
+      warnings.add(
+          "%s may be ahead of the backup that the cluster was restored from, so its parts are unknown whenever it cannot be read. Unless it is running now, run `fencepost backup resume`."
+              .formatted(database.getName()));
+    } else if (database.getImporting()) {
       warnings.add(
           "%1$s is importing, so whenever it is away, entities that have no part for it are served only to callers that allow unknown parts. Unless it is running now, run `fencepost import %1$s`."
               .formatted(database.getName()));

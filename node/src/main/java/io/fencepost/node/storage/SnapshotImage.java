@@ -25,6 +25,12 @@ public final class SnapshotImage {
         ShardImage.parser(), CodedInputStream.newInstance(Files.readAllBytes(file)));
   }
 
+  public static ShardImage narrowed(ShardImage image, HashRange range) {
+    return image.getRange().equals(range)
+        ? image
+        : image.toBuilder().setRange(range).setInherited(true).build();
+  }
+
   public static byte[] bytesIn(Path snapshot) throws IOException {
     return Files.readAllBytes(snapshot.resolve(FILE));
   }
@@ -38,10 +44,7 @@ public final class SnapshotImage {
         Files.createLink(folder.resolve(file.getFileName()), file);
       }
     }
-    ShardImage image = in(snapshot);
-    if (!image.getRange().equals(range)) {
-      image = image.toBuilder().setRange(range).setInherited(true).build();
-    }
+    ShardImage image = narrowed(in(snapshot), range);
     Files.write(
         folder.resolve(FILE),
         image.toByteArray(),

@@ -177,6 +177,12 @@ final class ClusterSetup {
         nodes.stream()
             .map(ClusterProcess::address)
             .collect(Collectors.joining(",", "--nodes=", "")));
+    if (!spec.drillOn().isEmpty()) {
+      command.add("--drill");
+      spec.drillOn().forEach(source -> command.add("--restore=" + source.toAbsolutePath()));
+      writeArguments(INIT, List.of("-XX:+UseSerialGC"), command);
+      return;
+    }
     command.add(
         Stream.concat(
                 stores.stream().map(store -> store.name() + "=" + addressOf(store)),

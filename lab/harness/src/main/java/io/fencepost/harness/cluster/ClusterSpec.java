@@ -2,6 +2,7 @@ package io.fencepost.harness.cluster;
 
 import io.fencepost.testbed.DatabaseServer;
 import java.net.URL;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import java.util.regex.Pattern;
  * @param detached whether the processes outlive the JVM that started them
  * @param storeHost the interface that the stores listen on
  * @param secure whether the nodes and stores demand certificates, of a CA that is made for them
+ * @param drillOn a backup or nodes' folders, if the cluster is to be a drill
  */
 public record ClusterSpec(
     int nodes,
@@ -47,7 +49,8 @@ public record ClusterSpec(
     Function<String, Map<String, String>> environment,
     boolean detached,
     String storeHost,
-    boolean secure) {
+    boolean secure,
+    List<Path> drillOn) {
 
   public static final int USUAL_REPLICAS = 3;
   public static final List<String> DEFAULT_DATABASES =
@@ -79,7 +82,7 @@ public record ClusterSpec(
     List<String> names = new ArrayList<>(databases);
     givenDatabases.forEach(given -> names.add(given.name()));
     require(
-        !names.isEmpty() && names.size() <= PortBlock.MOST_DATABASES,
+        (!names.isEmpty() || !drillOn.isEmpty()) && names.size() <= PortBlock.MOST_DATABASES,
         "a local cluster has 1 to " + PortBlock.MOST_DATABASES + " databases");
     require(
         basePort >= 0 && basePort <= PortBlock.HIGHEST_BASE,
@@ -138,6 +141,7 @@ public record ClusterSpec(
     private List<String> reservedCores = List.of();
     private boolean detached;
     private boolean secure;
+    private List<Path> drillOn = List.of();
     private String storeHost = "127.0.0.1";
 
     private Builder() {}
@@ -238,6 +242,11 @@ public record ClusterSpec(
       return this;
     }
 
+    public Builder drillOn(List<Path> sources) {
+      drillOn = List.copyOf(sources);
+      return databases(List.of());
+    }
+
     public ClusterSpec build() {
       return new ClusterSpec(
           nodes,
@@ -257,7 +266,8 @@ public record ClusterSpec(
           environment,
           detached,
           storeHost,
-          secure);
+          secure,
+          drillOn);
     }
 
     /** Whatever might be a URL, since only a name may be quoted in an error. */

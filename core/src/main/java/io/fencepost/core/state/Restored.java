@@ -1,0 +1,40 @@
+package io.fencepost.core.state;
+
+import io.fencepost.core.base.Failures;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Database.RestoreStage;
+import io.fencepost.protocol.Failure;
+
+/**
+ * What follows for a shard from having been restored. The databases may have had updates since the
+ * backup, and callers may hold tokens that it never knew.
+ */
+public final class Restored {
+  public static final Failure WAITING =
+      Failures.ofThisCopy(
+          Code.NO_QUORUM,
+          "The cluster was restored from a backup, and serves nothing until an operator runs `fencepost backup resume`.");
+
+  public static final Failure DRILL =
+      Failures.ofThisCopy(
+          Code.INVALID, "This cluster is a drill on a backup, and only serves reads.");
+
+  private Restored() {}
+
+  public static boolean isAnyAt(RestoreStage stage, ApplyQueues queues) {
+    return queues.all().stream().anyMatch(queue -> queue.database().getRestoreStage() == stage);
+  }
+
+  /** Whether the database may have a later update than a part with that token. */
+  public static boolean mayBeAhead(Database database, long partToken) {
+    return database.getImporting()
+        && database.getRestoreStage() != RestoreStage.RESTORE_STAGE_UNSPECIFIED
+        && isFromBefore(database, partToken);
+  }
+
+  /** Whether the old cluster may have delivered the update with that token, and gone on from it. */
+  public static boolean isFromBefore(Database database, long token) {
+    return token <= database.getRestoredThrough();
+  }
+}

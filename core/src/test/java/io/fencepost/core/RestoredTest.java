@@ -1,0 +1,216 @@
+package io.fencepost.core;
+
+import static io.fencepost.core.Requests.PATIENT;
+import static io.fencepost.core.Requests.commit;
+import static io.fencepost.core.Requests.increment;
+import static io.fencepost.core.Requests.lock;
+import static io.fencepost.core.Requests.part;
+import static io.fencepost.core.Requests.patch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.core.state.Restored;
+import io.fencepost.protocol.Await;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Database.RestoreStage;
+import io.fencepost.protocol.EntityRecord;
+import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.Read;
+import io.fencepost.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The backup has one update of the patient. The old cluster went on for a while after it. */
+final class RestoredTest {
+  private static final Database RECORDS = Database.newBuilder().setId(1).setName("records").build();
+  private static final Database PHARMACY =
+      Database.newBuilder().setId(2).setName("pharmacy").build();
+
+  private final SeededShards world = new SeededShards(1);
+  private final SeededTables tables = new SeededTables(world);
+  private long backedUp;
+  private long ceiling;
+
+  @BeforeEach
+  void found() {
+    world.found(List.of(RECORDS, PHARMACY), tables);
+    world.pass(20);
+    backedUp = world.ask(patch("first", increment("records"))).getSaved().getVersion();
+    world.pass(500);
+    ceiling = world.leaderOf(PATIENT).tokenCeiling();
+  }
+
+  @Test
+  void nothingIsServedUntilItIsResumedAndADrillServesOnlyReads() {
+    reach(1, RestoreStage.WAITING);
+    assertThat(world.ask(read().setAllowUnknownParts(true)).getFailure())
+        .isEqualTo(Restored.WAITING);
+
+    reach(2, RestoreStage.DRILL);
+    assertThat(world.ask(read()).getRecord().getVersion()).isEqualTo(backedUp);
+    assertThat(world.ask(lock(PATIENT)).getFailure()).isEqualTo(Restored.DRILL);
+    assertThat(world.ask(patch("next", increment("records"))).getFailure())
+        .isEqualTo(Restored.DRILL);
+    assertThat(world.leaderOf(PATIENT).confirm(() -> {})).contains(Restored.DRILL);
+  }
+
+  @Test
+  void aRowThatIsAheadReplacesThePartAndTheNextUpdateFollowsIt() {
+    tables.put("records", PATIENT, backedUp + 5, "{\"n\":7}");
+    restore();
+
+    EntityRecord shown = world.ask(read()).getRecord();
+    assertThat(shown.getPartsList())
+        .as("the part of a row that is ahead")
+        .containsExactly(part("records", "{\"n\":7}"));
+    assertThat(shown.getVersion()).isGreaterThan(ceiling);
+    assertThat(rowAfterAnIncrement()).isEqualTo("{\"n\":8}");
+  }
+
+  @Test
+  void aRowThatWasDeletedSinceDeletesThePart() {
+    tables.put("records", PATIENT, backedUp + 5, "");
+    restore();
+
+    assertThat(world.ask(read()).getRecord().getPartsList()).isEmpty();
+    assertThat(rowAfterAnIncrement()).isEqualTo("{\"n\":1}");
+  }
+
+  @Test
+  void aPartWhoseRowIsInStepKeepsItsVersionAndIsReadWithoutTheLock() {
+    restore();
+    int intents = world.intents();
+    long token = world.ask(lock(PATIENT)).getGranted().getToken();
+
+    assertThat(world.ask(read()).getRecord().getVersion()).isEqualTo(backedUp);
+    assertThat(world.intents()).isEqualTo(intents);
+    assertThat(world.ask(commit(token, part("records", "2"))).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aPartFromTheBackupIsNeitherShownNorWrittenWhileItsDatabaseIsAway() {
+    tables.down.add("records");
+    restore();
+
+    Granted granted = world.ask(lock(PATIENT).setAllowUnknownParts(true)).getGranted();
+    assertThat(granted.getRecord().getPartsList())
+        .as("the parts that may be out of date")
+        .isEmpty();
+    assertThat(granted.getRecord().getUnknownPartsList()).containsExactly("records");
+    assertThat(codeOf(commit(granted.getToken(), part("records", "2"))))
+        .isEqualTo(Code.UNKNOWN_PART);
+    assertThat(world.ask(commit(granted.getToken(), part("pharmacy", "{}"))).hasSaved()).isTrue();
+    assertThat(codeOf(read())).isEqualTo(Code.BUSY);
+    assertThat(
+            world
+                .ask(patch("other", increment("pharmacy")).setAllowUnknownParts(true))
+                .getSaved()
+                .getUnknownPartsList())
+        .containsExactly("records");
+  }
+
+  @Test
+  void aPartThatWasWrittenSinceNeedsNoDatabase() {
+    restore();
+    rowAfterAnIncrement();
+    tables.down.add("records");
+
+    assertThat(world.ask(read()).getRecord().getPartsList())
+        .containsExactly(part("records", "{\"n\":2}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void queuedUpdatesArriveOnceHoweverFarTheOldClusterCame(int delivered) {
+    tables.down.add("records");
+    for (String key : List.of("second", "third")) {
+      world.ask(patch(key, increment("records")));
+    }
+    tables.put("records", PATIENT, backedUp + delivered, "{\"n\":" + (1 + delivered) + "}");
+    tables.applied.clear();
+    restore();
+    tables.down.clear();
+
+    assertThat(rowAfterAnIncrement())
+        .as("the row behind the backup's queue")
+        .isEqualTo(delivered < 3 ? "{\"n\":4}" : "{\"n\":5}");
+    assertThat(tables.applied).hasSize(Math.max(1, 3 - delivered));
+  }
+
+  @Test
+  void aCommitThatTheBackupMayHaveMissedIsUnknownAndOneThatItHasIsSaved() {
+    long kept = world.ask(lock(PATIENT)).getGranted().getToken();
+    world.ask(commit(kept, part("pharmacy", "1")));
+    restore();
+    long lapsed = world.ask(lock(PATIENT)).getGranted().getToken();
+    world.splitSomewhere();
+    world.pass(50);
+
+    assertThat(world.ask(commit(kept, part("pharmacy", "1"))).hasSaved()).isTrue();
+    assertThat(codeOf(commit(kept + 1, part("pharmacy", "2"))))
+        .as("a commit whose receipt may be lost")
+        .isEqualTo(Code.TOO_OLD);
+    assertThat(codeOf(commit(lapsed, part("pharmacy", "2")))).isEqualTo(Code.FENCED);
+  }
+
+  @Test
+  void anUpdateThatTheBackupMayHaveMissedIsNeverCalledDelivered() {
+    restore();
+    assertThat(world.ask(await(backedUp)).hasDeliveries()).isTrue();
+    assertThat(codeOf(await(backedUp + 1))).isEqualTo(Code.TOO_OLD);
+
+    long since = world.ask(patch("next", increment("records"))).getSaved().getVersion();
+    assertThat(world.ask(await(since)).hasDeliveries()).isTrue();
+    assertThat(codeOf(await(backedUp + 1))).isEqualTo(Code.TOO_OLD);
+  }
+
+  @Test
+  void aDeposedLeaderGivesNoBackup() {
+    Shard deposed = world.leaderOf(PATIENT);
+    List<String> copies = new ArrayList<>();
+    deposed.confirm(() -> copies.add("while it led"));
+    world.pass(20);
+    world.electSomewhere();
+    deposed.confirm(() -> copies.add("afterwards"));
+    world.pass(200);
+
+    assertThat(copies).as("the copies for backups").containsExactly("while it led");
+  }
+
+  private void restore() {
+    reach(1, RestoreStage.WAITING);
+    reach(2, RestoreStage.COMPARING);
+  }
+
+  private void reach(int version, RestoreStage stage) {
+    Database.Builder records =
+        RECORDS.toBuilder().setRestoreStage(stage).setRestoredThrough(ceiling);
+    world.relist(
+        version, List.of(records.setImporting(stage != RestoreStage.DRILL).build(), PHARMACY));
+    world.pass(20);
+  }
+
+  private String rowAfterAnIncrement() {
+    assertThat(world.ask(patch("next", increment("records"))).hasSaved()).isTrue();
+    world.pass(2_000);
+    return tables.row("records", PATIENT).getValue().toStringUtf8();
+  }
+
+  private Code codeOf(Request.Builder request) {
+    return world.ask(request).getFailure().getCode();
+  }
+
+  private static Request.Builder read() {
+    return Request.newBuilder().setEntity(PATIENT).setRead(Read.getDefaultInstance());
+  }
+
+  private static Request.Builder await(long version) {
+    return Request.newBuilder()
+        .setEntity(PATIENT)
+        .setAwait(Await.newBuilder().setVersion(version).addWaitFor("records"));
+  }
+}
