@@ -15,10 +15,10 @@ Our own engine passes only if, for each line, a test fails when that defect is p
 | `any-floor-ends-doubt` | A replica that has a floor counts as sound, although the log that it heard of is gone. | `raft-told-floor-must-exist` | `ForgottenPastTest` | yes |
 | `any-node-answers-the-guard` | Whichever node an address leads to answers, and the guard takes that for the word of the node that it asked. | `whoever-answers-is-the-peer`, `raft-only-the-recipient-answers` | `StrangersTest`, `ElectionTest` | yes |
 | `any-role-replicates` | Any certificate gets a wire on the replication port. | `any-role-is-a-peer` | `StrangersTest` | yes |
-| `child-founded-unguarded` | A disk from before a split founds the child again and trusts it, though it has forgotten what it promised there. | | | **open** |
-| `child-passes-for-forgotten-one` | A child that is made after an override begins its log where the child of a forgotten split did, so a node that returns with that one keeps its state. | | | **open** |
+| `child-founded-unguarded` | A disk from before a split founds the child again and trusts it, though it has forgotten what it promised there. | `own-child-founded-unguarded` | `ReshapeTest` | yes |
+| `child-passes-for-forgotten-one` | A child that is made after an override begins its log where the child of a forgotten split did, so a node that returns with that one keeps its state. | `forgotten-child-is-admitted` | `SplitHistoryTest` | yes |
 | `confirmed-by-old-voters` | In mid-move, a leader counts only the old voters when it asks whether it still leads. | `raft-confirm-with-new-voters-too` | `MembersTest` | yes |
-| `conflicting-overrides-replicate` | Replicas of two overrides that have missed each other go by their terms, so the earlier may win. | | | **open** |
+| `conflicting-overrides-replicate` | Replicas of two overrides that have missed each other go by their terms, so the earlier may win. | `conflicting-charter-follows`, `raft-histories-never-mix` | `RefoundingTest`, `ElectionTest` | yes |
 | `copy-asks-dropped-reader` | A copy goes on asking the reader that the leader has dropped. | `copy-never-asks-again`, `copy-begins-each-file-anew` | `CopyTest` | yes |
 | `copy-mixes-two-leaders-files` | A copy goes on with the files of a later leader, which differ under the same names. | `copy-trusts-name-and-size`, `lender-mixes-two-files` | `CopyTest` | yes |
 | `copy-takes-the-reserve` | A replica is copied to a node whatever room is left there. | `engine-copy-takes-the-reserve` | `DiskRoomTest` | yes |
@@ -34,45 +34,45 @@ Our own engine passes only if, for each line, a test fails when that defect is p
 | `log-end-not-synced` | The note of the log's end is not synced, so a power cut that damages the last batch can take the proof of that with it. | `raft-second-copy-is-synced` | `NodeLogTest` | yes |
 | `log-written-after-failure` | The log goes on writing and syncing after the disk has failed. | `raft-failed-log-writes-no-more`, `log-outlives-failed-disk` | `NodeLogTest`, `LogRacesTest` | yes |
 | `lost-beside-old-goes-on` | A shard goes on by itself although a lost disk stands beside one that may be old. | `raft-lost-beside-doubted-waits` | `GuardTest` | yes |
-| `lowered-floor-guards-new-children` | After an override has lowered a floor, a split's child waits for the silent node. | | | **open** |
+| `lowered-floor-guards-new-children` | After an override has lowered a floor, a split's child waits for the silent node. | None. An override lowers no floor, but founds new replicas. | | |
 | `no-restart-guard` | A replica trusts its disk, as in plain Raft, so one with an old disk helps to elect a leader that lacks an acknowledged write. | `raft-distrust-every-start`, `engine-restart-trusted` | `GuardTest`, `StartsTest` | yes |
 | `no-tombstone` | A removed replica deletes itself and leaves nothing. An old disk and a replica that slept through the move then go on as a second shard. | `raft-tombstone` | `MembersTest` | yes |
 | `note-forgets-the-floor` | A replica whose note vouches for its disk forgets the floor that it had yet to reach. | `note-vouches-below-the-floor`, `raft-note-waits-for-the-sync` | `LogNotesTest`, `GuardTest` | yes |
 | `old-disk-passes-its-note` | A disk that is behind its note passes for one that is merely in doubt. | `old-log-passes-for-whole` | `LogNotesTest` | yes |
-| `older-node-is-sent-entries` | A silent node that returns in a version which knows of no overrides takes part. | | | **open** |
-| `override-guards-every-child` | After an override, every later split's child waits for all its replicas. | | | **open** |
-| `override-skips-answering-node` | An override goes on without a node that answers the operator, and loses what that holds. | | | **open** |
-| `pardon-replaces-a-log` | A replica that was set aside comes back in place of one that has stored entries since. | | | **open** |
+| `older-node-is-sent-entries` | A silent node that returns in a version which knows of no overrides takes part. | `raft-histories-never-mix` | `ElectionTest` | yes |
+| `override-guards-every-child` | After an override, every later split's child waits for all its replicas. | `new-history-begins-guarded` | `SplitHistoryTest` | yes |
+| `override-skips-answering-node` | An override goes on without a node that answers the operator, and loses what that holds. | `origin-is-any-copy`, `unheard-holder-goes-unnamed` | `RefoundingTest`, `ReturningNodeTest` | yes |
+| `pardon-replaces-a-log` | A replica that was set aside comes back in place of one that has stored entries since. | `conversion-pardons-over-a-log` | `ConversionTest` | yes |
 | `reopened-unguarded` | Replicas that open anew after a failed sync trust their files, and skip the restart guard. | `failed-log-is-vouched-for` | `NodeDiskTest` | yes |
-| `silent-node-gets-votes` | A silent node that calls in the middle of an override is heard. | | | **open** |
-| `silent-node-heard-in-mid-override` | A silent node that returns in the middle of an override takes part at once. | | | **open** |
-| `silent-split-passes-for-new` | After an override, a split that only the silent node held passes for a new one, and its child is founded without the guard. | | | **open** |
+| `silent-node-gets-votes` | A silent node that calls in the middle of an override is heard. | `abandoned-replica-goes-on` | `ReturningNodeTest` | yes |
+| `silent-node-heard-in-mid-override` | A silent node that returns in the middle of an override takes part at once. | `sealed-replica-takes-part`, `seal-forgotten-at-restart` | `ReturningNodeTest`, `NewHistoryTest` | yes |
+| `silent-split-passes-for-new` | After an override, a split that only the silent node held passes for a new one, and its child is founded without the guard. | None. A new history begins with a snapshot, so no entry of a silent node is replayed in it. | | |
 | `snapshot-hides-another-history` | A replica takes a leader's entries for covered by its snapshot, though they are of a later term. | `raft-snapshot-covers-no-later-term` | `ReplicationTest` | yes |
 | `snapshot-part-unsynced` | A part of a received snapshot is left to JRaft to sync, which ignores a failure. | `copied-file-unsynced`, `copy-keeps-file-after-failed-sync` | `CopySyncsTest` | yes |
 | `snapshot-replaced-under-paused-copy` | A leader replaces a small snapshot after two seconds of silence from the follower that is copying it. | `engine-paused-copy-given-up` | `HeldCopyTest` | yes |
 | `stuck-leader-goes-on` | A leader that stands aside still sends its heartbeats, so nobody replaces it. | `sick-leader-goes-on`, `sick-replica-takes-part` | `StuckThreadTest`, `MessagesTest` | yes |
-| `unlisted-override-wins` | The first listed override does not pass one that leapt to the clock. | | | **open** |
+| `unlisted-override-wins` | The first listed override does not pass one that leapt to the clock. | None. No term leaps, and every override is listed. | | |
 | `unsynced-batch-kept` | A batch whose sync failed stays in the file, so the next opening takes it for durable. | `raft-last-batch-is-written-again` | `NodeLogTest` | yes |
 
 ## A node's shards
 
 | old mutant | the defect | mutants now | tests | seen |
 | --- | --- | --- | --- | --- |
-| `border-believed-unproven` | A border note without a good checksum is heeded, so one flipped bit makes a shard drop records. | the same | `BordersTest` | **open** |
+| `border-believed-unproven` | A border note without a good checksum is heeded, so one flipped bit makes a shard drop records. | `copy-believed-unproven` | `SetAsideTest` | yes |
 | `budget-fixed-at-start` | The budget of backlogs stays what it was when the node started. | the same | `DiskRoomTest` | yes |
-| `constant-leap` | Two overrides from one ceiling give the same tokens. | the same | `TokenSkipTest` | **open** |
-| `emptied-node-notes-newborns` | An emptied node takes a shard that is news to it for one that it never held. | the same | `NewbornsTest` | **open** |
-| `gap-ends-while-founding` | Requests for a split's child are turned away after a second, though it is still being founded. | the same | `SlowSplitTest` | **open** |
+| `constant-leap` | Two overrides from one ceiling give the same tokens. | `histories-leap-alike` | `TokenSkipTest` | yes |
+| `emptied-node-notes-newborns` | An emptied node takes a shard that is news to it for one that it never held. | the same | `NewbornsTest` | yes |
+| `gap-ends-while-founding` | Requests for a split's child are turned away after a second, though it is still being founded. | the same | `SlowSplitTest` | yes |
 | `kept-requests-unbounded` | A node's shards may keep any number of abandoned requests together. | the same | `KeptRequestsTest` | yes |
 | `marks-not-read` | A shard whose disks are all old elects a leader without asking the databases. | the same | `LostDisksTest` | yes |
-| `moved-child-never-founded` | A lost child that had moved away from its parent's nodes is not founded again, so its keys stay out of service. | the same | `OverriddenSplitTest` | **open** |
-| `never-held-noted-after-stamp` | A crash after the stamp leaves a node that missed a split looking like a lost disk. | the same | `UnstampedSplitTest` | **open** |
-| `override-drops-newer-parent` | A second override hands keys back to an old child, and drops what its parent has saved since the first. | the same | `OverrideSurveyTest` | **open** |
-| `override-ignores-database-tokens` | An override skips tokens from the log's ceiling alone, so they go back if it lost an adoption that had raised them. | the same | `UnadoptedRowTest` | **open** |
-| `parent-serves-childs-keys` | A shard whose log lost a split in an override goes on serving keys that the charter gives to its child. | the same | `OverriddenSplitTest` | **open** |
+| `moved-child-never-founded` | A lost child that had moved away from its parent's nodes is not founded again, so its keys stay out of service. | `holder-of-a-moved-child-has-no-vote`, `restarted-holder-founds-no-child` | `SplitHistoryTest` | yes |
+| `never-held-noted-after-stamp` | A crash after the stamp leaves a node that missed a split looking like a lost disk. | the same | `UnstampedSplitTest` | yes |
+| `override-drops-newer-parent` | A second override hands keys back to an old child, and drops what its parent has saved since the first. | `abandoned-copy-outranks-later-history` | `RefoundingTest` | yes |
+| `override-ignores-database-tokens` | An override skips tokens from the log's ceiling alone, so they go back if it lost an adoption that had raised them. | `history-ignores-database-tokens` | `RefoundingTest` | yes |
+| `parent-serves-childs-keys` | A shard whose log lost a split in an override goes on serving keys that the charter gives to its child. | `shard-serves-beyond-the-charter`, `origin-keeps-its-childs-keys` | `SplitHistoryTest` | yes |
 | `replica-ignores-first-call` | A replica asks for its shard back, though no node can call its own yet. | the same | `FirstCallTest` | yes |
 | `shards-keep-requests-uncounted` | A node hands requests to its shards without counting them. | the same | `KeptRequestsTest` | yes |
-| `sole-voter-keeps-its-tokens` | An override does not make the tokens of a restored one-node cluster leap. | the same | `RestoredSoleNodeTest` | **open** |
+| `sole-voter-keeps-its-tokens` | An override does not make the tokens of a restored one-node cluster leap. | `serving-shard-keeps-its-tokens` | `NewHistoryTest` | yes |
 | `unpaused-leader-at-rest` | A leader that has not heard of a pause confirms it. | the same | `AtRestTest` | yes |
 | `woken-leader-delivers` | A leader that wakes from a freeze delivers before it knows whether it still leads. | the same | `WaryDatabasesTest` | yes |
 
@@ -83,7 +83,7 @@ Our own engine passes only if, for each line, a test fails when that defect is p
 | `given-up-memory-used` | The cache goes on using memory that it has given to the index. | the same | `RecordMemoryTest` | yes |
 | `half-cleaned-file-retired` | The cleaner retires a file whose live rows did not all fit into the copy. | the same | `ReplacedPartsTest` | yes |
 | `merge-escapes-pruning` | Changes that merge take a removed database's value into a file that is not pruned. | the same | `ReplacedPartsTest` | yes |
-| `narrowed-copy-keeps-its-queues` | A parent and a child that are made from one copy both deliver all its updates. | the same | `NewHistoryTest` | **open** |
+| `narrowed-copy-keeps-its-queues` | A parent and a child that are made from one copy both deliver all its updates. | the same | `NewHistoryTest` | yes |
 | `overtaken-snapshot-kept` | Writes that follow a snapshot's beginning leave no mark, so a snapshot whose files hold them is kept. | the same | `StateStoreTest` | yes |
 | `replaced-values-count-as-live` | Values that were replaced inside a chain count as live, so the files outgrow their slack. | the same | `ReplacedPartsTest` | yes |
 | `shared-bit-drops-value` | The cleaner drops a value because another database, which shares its bit in the index, was written later. | the same | `ReplacedPartsTest` | yes |
@@ -108,6 +108,8 @@ These come from [the guard](restart-guard.md), [the override](override.md), `lab
 | Each connection names its cluster and founding (G2, G7) | `any-cluster-is-a-peer`, `any-founding-is-a-peer` | `StrangersTest` | yes |
 | A disk from the time of one node does not serve alone (R5) | `raft-sole-voter-hears-the-charter` | `ForgottenPastTest` | yes |
 | A damaged stamp is no lost disk (N161) | `stamp-copy-ignored` | `StampCopyTest` | yes |
+| An override passes every earlier one | `override-stays-below-a-marked-one` | `RefoundingTest` | yes |
+| An override leaves alone what its silent nodes could serve | `silent-majority-is-abandoned`, `override-misses-a-finished-move` | `RefoundingTest` | yes |
 | One full disk stops nothing (S2) | `one-full-disk-refuses-writes` | `VotersTest` | yes |
 | A node that cannot be reached does not lead (PR1) | `unreachable-leader-goes-on` | `UnreachableNodeTest` | yes |
 | No hand-back before a node is reached and warm (N370) | `unready-replica-asks-to-lead`, `node-leads-before-it-is-reached` | `LeadershipTest`, `HealthTest` | yes |
@@ -119,6 +121,8 @@ These come from [the guard](restart-guard.md), [the override](override.md), `lab
 | A leader that leaves serves nothing, and a stranger gets a pre-vote | `raft-leader-never-removes-itself`, `raft-pre-vote-for-strangers` | `MembersTest` | yes |
 | A move needs room (G8) | `move-begun-without-room` | `RoomForMoveTest` | yes |
 | A child is trusted, guarded or lost, as its parent's past demands | `raft-first-founding-needs-no-guard`, `raft-guard-when-founding-again`, `raft-child-of-a-lost-disk-is-lost` | `GuardTest` | yes |
+| A split that a move overtakes splits nothing | `overtaken-split-counts`, `overtaken-split-counts-in-a-copy` | `SplitHistoryTest` | yes |
+| A child is durable before its parent's snapshot passes it | `snapshot-passes-an-unfounded-child` | `SplitHistoryTest` | yes |
 | Damage in the state condemns no log (R10) | `damaged-state-condemns-log` | `RottenStateTest` | yes |
 | Frames on the replication port are bounded, alone and together (X6, N160) | `frame-of-any-length`, `unfinished-frames-unbounded` | `FramesTest` | yes |
 | A node sends only a snapshot's files, and only to allowed hosts (H1) | `lender-sends-any-file`, `any-host-is-dialled` | `CopyTest`, `StrangersTest` | yes |
