@@ -50,7 +50,7 @@ class Machine:
             json.dump({"name": self.name, "data": self.home, "address": f"{self.ip}:7400", "replication_address": f"{self.ip}:7401", "insecure": True,
                        "peers": [f"10.88.0.{other}:7400" for other in (1, 2, 3) if other != number]}, file)
         self.start()
-        atexit.register(lambda: print(self.name, sh("sh", "-c", f"grep -v ' INFO ' {self.home}.log | tail -n 12 | cut -c-200"), sep="\n", file=sys.stderr))
+        atexit.register(lambda: print(sh("sed", f"s/^/{self.name}: /", f"{self.home}.log"), file=sys.stderr))
 
     def inside(self, *command: str, **options: Any) -> None:
         sh("nsenter", f"--net=/run/netns/{self.name}", *command, **options)
@@ -112,6 +112,7 @@ class Site:
         threading.Thread(target=self.watch, daemon=True).start()
         time.sleep(5), self.tell("rate", os.environ.get("RATE", rate)), time.sleep(5)
         eventually("every shard is led by its first replica", self.is_home, 120)
+        eventually("the machine keeps up with the load", lambda: (self.status()["traffic"].get("save_wait") or {}).get("p99_ms", 1e9) < 250, 120)
 
     @staticmethod
     def start_databases() -> None:

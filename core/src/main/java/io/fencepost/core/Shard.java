@@ -194,8 +194,12 @@ public final class Shard {
 
   /** False once it knows that the database is paused, or that it does not lead. */
   public boolean mayDeliverTo(Database database) {
+    return (reign != null || claim != null) && !isPaused(database);
+  }
+
+  public boolean isPaused(Database database) {
     ApplyQueue queue = state.queues().named(database.getName());
-    return (reign != null || claim != null) && (queue == null || !queue.isPaused());
+    return queue != null && queue.isPaused();
   }
 
   /**

@@ -87,7 +87,7 @@ public final class Checkup {
         condition.trials().take(asks || heard.stream().anyMatch(Figures::getAsksForShares));
     Figures own = condition.withDatabases(gauges.take(share).setAsksForShares(asks));
     tempo.add(own);
-    measured = judge.look(own, heard, nowNanos);
+    measured = judge.look(own, tempo, heard, nowNanos);
     return own;
   }
 

@@ -13,9 +13,15 @@ record DatabaseCuts(long leastMillis) {
   /** A peer's figures may be this old, so that its answer seems later than it was. */
   private static final long NEWS_MILLIS = 500;
 
-  Finding of(Figures own, List<Figures> peers) {
+  /** A call passes through several threads, each of which may be held up. */
+  private static final int HICCUPS_ALLOWED = 8;
+
+  /**
+   * @param hiccupMillis the longest that this node has lately stood still
+   */
+  Finding of(Figures own, long hiccupMillis, List<Figures> peers) {
     return own.getMissedMsMap().entrySet().stream()
-        .filter(missed -> missed.getValue() >= leastMillis)
+        .filter(missed -> missed.getValue() >= leastMillis + HICCUPS_ALLOWED * hiccupMillis)
         .filter(missed -> peers.stream().anyMatch(peer -> hadAnswer(peer, missed)))
         .map(Map.Entry::getKey)
         .min(String::compareTo)

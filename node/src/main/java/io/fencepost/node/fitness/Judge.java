@@ -57,14 +57,14 @@ final class Judge {
   /**
    * @param peers the latest figures of those that were heard lately
    */
-  Finding look(Figures own, List<Figures> peers, long nowNanos) {
+  Finding look(Figures own, Tempo tempo, List<Figures> peers, long nowNanos) {
     Finding slow = peers.size() < LEAST_PEERS ? Finding.NONE : slowness.of(own, peers);
     Finding doubt = slowness.halved().of(own, peers);
     boolean lacksProcessor = Slowness.peersHaveMoreProcessor(own, peers);
     slowLooks = remember(slowLooks, !slow.equals(Finding.NONE));
     doubtfulLooks = remember(doubtfulLooks, !doubt.equals(Finding.NONE) || lacksProcessor);
     starvedLooks = remember(starvedLooks, doubt.handicap() == Handicap.PROCESSOR);
-    Finding cut = cuts.of(own, peers);
+    Finding cut = cuts.of(own, tempo.hiccupMicros() / 1_000, peers);
 
     if (!slow.equals(Finding.NONE)
         && Integer.bitCount(slowLooks) >= SLOW_LOOKS

@@ -1,6 +1,8 @@
 package io.fencepost.node.shard;
 
+import com.google.common.primitives.Ints;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Figures;
 import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.ReplicaReport;
 import java.util.Collection;
@@ -23,14 +25,33 @@ final class DatabaseProbes {
   /** A single failure may be that of a connection which the server had closed. */
   static final long FAILING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** After an outage, one node's calls may hang for this much longer than another's. */
+  static final long STRAGGLING_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final class Contact {
+    private final String name;
     private long answeredNanos = nanoClock.getAsLong();
     private boolean probing;
     private @Nullable Long failingSinceNanos;
     private String outage = "";
 
+    /** When the first probe since the last answer was sent. */
+    private @Nullable Long askedNanos;
+
+    private long missedNanos = answeredNanos - STRAGGLING_NANOS;
+    private boolean hasAnswered;
+
+    Contact(String name) {
+      this.name = name;
+    }
+
     synchronized void answered() {
       answeredNanos = nanoClock.getAsLong();
+      if (isMissed()) {
+        missedNanos = answeredNanos;
+      }
+      askedNanos = null;
+      hasAnswered = true;
       failingSinceNanos = null;
       outage = "";
     }
@@ -38,6 +59,9 @@ final class DatabaseProbes {
     synchronized boolean beginProbe() {
       boolean due = !probing && nanoClock.getAsLong() - answeredNanos >= QUIET_NANOS;
       probing |= due;
+      if (due && askedNanos == null) {
+        askedNanos = nanoClock.getAsLong();
+      }
       return due;
     }
 
@@ -56,6 +80,28 @@ final class DatabaseProbes {
 
     synchronized String outage() {
       return outage;
+    }
+
+    synchronized boolean isMissed() {
+      return unansweredNanos() >= FAILING_NANOS;
+    }
+
+    private long unansweredNanos() {
+      return askedNanos == null ? 0 : nanoClock.getAsLong() - askedNanos;
+    }
+
+    synchronized void addTo(Figures.Builder figures) {
+      long nowNanos = nanoClock.getAsLong();
+      // A process's first call may take seconds to load its code.
+      if (isMissed() && (hasAnswered || failingSinceNanos != null)) {
+        figures.putMissedMs(name, millis(unansweredNanos()));
+      } else if (hasAnswered && nowNanos - missedNanos >= STRAGGLING_NANOS) {
+        figures.putAnsweredMs(name, millis(nowNanos - answeredNanos));
+      }
+    }
+
+    private static int millis(long nanos) {
+      return Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(nanos));
     }
   }
 
@@ -82,12 +128,23 @@ final class DatabaseProbes {
   void probeQuiet(Collection<Database> led, Function<Database, CompletableFuture<?>> probe) {
     contacts.keySet().retainAll(led.stream().map(Database::getId).collect(Collectors.toSet()));
     for (Database database : led) {
-      Contact contact = contacts.computeIfAbsent(database.getId(), id -> new Contact());
+      Contact contact =
+          contacts.computeIfAbsent(database.getId(), id -> new Contact(database.getName()));
       if (contact.beginProbe()) {
         long sentNanos = nanoClock.getAsLong();
         probe.apply(database).whenComplete((none, failure) -> contact.endProbe(sentNanos, failure));
       }
     }
+  }
+
+  boolean misses(Database database) {
+    Contact contact = contacts.get(database.getId());
+    return contact != null && contact.isMissed();
+  }
+
+  /** So that a node which alone is cut from a database can tell that from an outage. */
+  void addTo(Figures.Builder figures) {
+    contacts.values().forEach(contact -> contact.addTo(figures));
   }
 
   /** Shows as down each queue that seems up, although its database fails the probes. */

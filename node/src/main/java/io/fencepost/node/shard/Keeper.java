@@ -114,7 +114,8 @@ final class Keeper implements Replica.Owner, AutoCloseable {
     reviewing.scheduleWithFixedDelay(
         this::stopIfAShardIsForgotten, 0, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
     reviewing.scheduleWithFixedDelay(node::reviewHealth, 0, 1, TimeUnit.SECONDS);
-    reviewing.scheduleWithFixedDelay(node::probeQuietDatabases, 1, 1, TimeUnit.SECONDS);
+    reviewing.scheduleWithFixedDelay(
+        () -> node.probeQuietDatabases(charter.getDatabasesList()), 1, 1, TimeUnit.SECONDS);
   }
 
   Charter charter() {

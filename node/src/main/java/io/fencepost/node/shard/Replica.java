@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -239,6 +240,14 @@ final class Replica implements LogListener {
   CompletableFuture<Boolean> askIfItMayDeliverTo(Database database) {
     return claims.mayReign()
         ? CompletableFuture.supplyAsync(() -> !shard.isAtRest(database), lane)
+        : CompletableFuture.completedFuture(false);
+  }
+
+  /** Only a replica that has a leader would know of a pause. Its lane may end meanwhile. */
+  CompletableFuture<Boolean> askIfUnpaused(Database database) {
+    return leader().isPresent()
+        ? CompletableFuture.supplyAsync(() -> !shard.isPaused(database), lane)
+            .completeOnTimeout(false, 10, TimeUnit.SECONDS)
         : CompletableFuture.completedFuture(false);
   }
 

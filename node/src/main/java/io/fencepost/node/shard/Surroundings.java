@@ -7,6 +7,7 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Commons;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.base.Fatal;
+import io.fencepost.node.fitness.Finding;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Watchdog;
@@ -117,6 +118,7 @@ final class Surroundings implements AutoCloseable {
         new ThreadPoolExecutor(
             1, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("fetcher"));
     fetchers.allowCoreThreadTimeOut(true);
+    health.condition().hearOfDatabasesFrom(probes::addTo);
     workersWatch = health.watchdog().watchThread("the reading of records", workers::step);
   }
 
@@ -193,14 +195,19 @@ final class Surroundings implements AutoCloseable {
         });
   }
 
-  /** One thread calls it, every second or so. */
-  void probeQuietDatabases() {
-    probes.probeQuiet(databasesOfLeaders().toList(), this::probe);
+  /**
+   * One thread calls it, every second or so. A node that misses a database goes on asking after it
+   * has handed its shards over, to learn when it may have them back.
+   */
+  void probeQuietDatabases(List<Database> listed) {
+    Stream<Database> missed = listed.stream().filter(probes::misses);
+    probes.probeQuiet(Stream.concat(databasesOfLeaders(), missed).toList(), this::probe);
   }
 
   /** A paused database may be in the middle of a restore, and is left in peace. */
   private CompletableFuture<?> probe(Database database) {
-    return isAnyReplicaDeliveringTo(database)
+    boolean isCut = health.condition().finding().handicap() == Finding.Handicap.DATABASE;
+    return (isCut ? any(it -> it.askIfUnpaused(database)) : isAnyReplicaDeliveringTo(database))
         .thenCompose(
             delivering ->
                 delivering
@@ -209,8 +216,11 @@ final class Surroundings implements AutoCloseable {
   }
 
   CompletableFuture<Boolean> isAnyReplicaDeliveringTo(Database database) {
-    List<CompletableFuture<Boolean>> answers =
-        holdings.all().stream().map(replica -> replica.askIfItMayDeliverTo(database)).toList();
+    return any(replica -> replica.askIfItMayDeliverTo(database));
+  }
+
+  private CompletableFuture<Boolean> any(Function<Replica, CompletableFuture<Boolean>> question) {
+    List<CompletableFuture<Boolean>> answers = holdings.all().stream().map(question).toList();
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
         .thenApply(all -> answers.stream().anyMatch(CompletableFuture::join));
   }

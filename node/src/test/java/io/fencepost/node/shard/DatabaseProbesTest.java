@@ -3,6 +3,7 @@ package io.fencepost.node.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Figures;
 import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.QueueReport.State;
 import io.fencepost.protocol.ReplicaReport;
@@ -73,6 +74,29 @@ class DatabaseProbesTest {
     failLastProbe();
 
     assertThat(shown(State.UP).getState()).isEqualTo(State.UP);
+  }
+
+  @Test
+  void aNodeThatHasLatelyMissedADatabaseItselfIsNoWitnessAgainstAnother() {
+    probes.answered(LAB);
+    assertThat(figures().getAnsweredMsMap()).containsOnlyKeys("lab");
+
+    pass(2);
+    pass(3);
+    assertThat(figures().getMissedMsMap()).containsEntry("lab", 3_000);
+    assertThat(probes.misses(LAB)).isTrue();
+
+    sent.get(0).complete(null);
+    assertThat(figures()).isEqualTo(Figures.getDefaultInstance());
+    nowNanos += DatabaseProbes.STRAGGLING_NANOS;
+    probes.answered(LAB);
+    assertThat(figures().getAnsweredMsMap()).containsEntry("lab", 0);
+  }
+
+  private Figures figures() {
+    Figures.Builder figures = Figures.newBuilder();
+    probes.addTo(figures);
+    return figures.build();
   }
 
   private void pass(int seconds) {
