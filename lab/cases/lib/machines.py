@@ -58,7 +58,7 @@ class Machine:
     def start(self) -> None:
         command = [*java("768m", "-XX:+UseShenandoahGC"), "io.fencepost.cli.Main", "node", "--config", f"{self.home}.json"]
         with open(f"{self.home}.log", "a") as log:
-            self.process = subprocess.Popen(["nsenter", f"--net=/run/netns/{self.name}", *command], stdout=log, stderr=log,
+            self.process = subprocess.Popen(["nsenter", f"--net=/run/netns/{self.name}", *command], stdout=log, stderr=log, start_new_session=True,
                                             env={**os.environ, "LD_PRELOAD": f"{WORK}/slow_sync.so", "SYNC_DELAY": f"{self.home}.sync", "FENCEPOST_NOTES": "off"})
 
     def power_off(self) -> None:
@@ -107,7 +107,7 @@ class Site:
         sh("javac", "-J-XX:TieredStopAtLevel=1", "-proc:none", "-cp", JARS, "-d", WORK, f"{LIB}/CheckedLoad.java")
         eventually("the nodes start", lambda: all(machine.get("/healthz")[0] == 200 for machine in self.machines), 120)
         self.command("init", "--nodes", self.endpoints, "--databases", f"billing=jdbc:postgresql://{BILLING}/postgres,records={RECORDS}:7500", f"--options=billing={WORK}/billing.json")
-        self.load = subprocess.Popen([*java("1g", "-XX:+UseSerialGC", "-Dfencepost.client.threads=2"), "CheckedLoad", self.endpoints], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.load = subprocess.Popen([*java("1g", "-XX:+UseSerialGC", "-Dfencepost.client.threads=2"), "CheckedLoad", self.endpoints], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, start_new_session=True)
         self.load.stdout.readline()
         threading.Thread(target=self.watch, daemon=True).start()
         time.sleep(5), self.tell("rate", os.environ.get("RATE", rate)), time.sleep(5)
@@ -116,7 +116,7 @@ class Site:
 
     @staticmethod
     def start_databases() -> None:
-        quiet: dict[str, Any] = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        quiet: dict[str, Any] = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL, "start_new_session": True}
         subprocess.Popen([*java("256m"), "io.fencepost.cli.Main", "store", "serve", "--data", f"{WORK}/store", "--address", f"{RECORDS}:7500", "--history=off", "--insecure"], **quiet)
         sh(f"{POSTGRES}/initdb", "-N", "-D", f"{WORK}/pg", "-A", "trust", "-E", "UTF8", "--locale=C", user="postgres", cwd="/")
         with open(f"{WORK}/pg/pg_hba.conf", "a") as file:
@@ -166,7 +166,7 @@ class Site:
         promise(not leaders & {culprit.name, None}, f"{name}: after 5 s the leaders are {leaders}")
         self.phase(f"{name}, later", seconds)
         promise(self.terms() == terms, f"{name}: leaders went on changing, from terms {terms} to {self.terms()}")
-        warnings = eventually("the culprit's report", lambda: not (status := self.status())["unanswered"] and [status["warnings"]])[0]
+        warnings = self.status()["warnings"]
         promise(any(line.startswith(culprit.name) and why in line for line in warnings), f"{name}: status does not name the culprit: {warnings}")
 
     def expect_return(self, seconds: float = 60) -> None:

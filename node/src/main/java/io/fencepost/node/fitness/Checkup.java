@@ -1,6 +1,8 @@
 package io.fencepost.node.fitness;
 
+import com.google.common.collect.Maps;
 import io.fencepost.protocol.Figures;
+import io.fencepost.protocol.Fitness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,7 +90,10 @@ public final class Checkup {
     Figures own = condition.withDatabases(gauges.take(share).setAsksForShares(asks));
     tempo.add(own);
     measured = judge.look(own, tempo, heard, nowNanos);
-    return own;
+    condition.publish(Map.copyOf(Maps.transformValues(peers, it -> it.figures.getSlowness())));
+    return own.toBuilder()
+        .setSlowness(measured.fitness() == Fitness.SLOW ? measured.why() : "")
+        .build();
   }
 
   /** One slow link is no more this end's fault than the other's, and a majority can avoid it. */

@@ -1,6 +1,7 @@
 package io.fencepost.node.fitness;
 
 import io.fencepost.protocol.Figures;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Where the rest of a node meets its {@link Checkup}. Any thread may call it. */
@@ -9,6 +10,7 @@ public final class Condition {
   private final ShareTrials trials = new ShareTrials();
   private volatile Consumer<Figures.Builder> databases = figures -> {};
   private volatile Finding finding = Finding.NONE;
+  private volatile Map<String, String> slownessByPeer = Map.of();
   private volatile long roundNanos;
 
   public WriteTimes writes() {
@@ -28,6 +30,11 @@ public final class Condition {
     return finding;
   }
 
+  /** Why that peer has lately called itself slow. It is empty if it has not. */
+  public String slownessOf(String peer) {
+    return slownessByPeer.getOrDefault(peer, "");
+  }
+
   /** How long a majority now takes to be sent something, sync it and answer. */
   public long roundNanos() {
     return roundNanos;
@@ -36,6 +43,10 @@ public final class Condition {
   Figures withDatabases(Figures.Builder figures) {
     databases.accept(figures);
     return figures.build();
+  }
+
+  void publish(Map<String, String> latestSlownessByPeer) {
+    slownessByPeer = latestSlownessByPeer;
   }
 
   void publish(Finding latest, long latestRoundNanos) {

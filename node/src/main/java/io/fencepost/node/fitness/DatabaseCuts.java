@@ -14,7 +14,7 @@ record DatabaseCuts(long leastMillis) {
   private static final long NEWS_MILLIS = 500;
 
   /** A call passes through several threads, each of which may be held up. */
-  private static final int HICCUPS_ALLOWED = 8;
+  private static final int HICCUPS_ALLOWED = 20;
 
   /**
    * @param hiccupMillis the longest that this node has lately stood still

@@ -38,9 +38,9 @@ record Slowness(long leastMicros, int timesWorse) {
    * would do the same to the next node. Its pauses are not held against its disk or links.
    */
   Finding of(Figures own, List<Figures> peers) {
-    long usual = Tempo.median(peers, delayWith(Figures::getLongestTurnMicros));
+    long usual = Tempo.median(peers, delayWith(Slowness::pauseMicros));
     long usualLoaded = Tempo.median(peers, delayWith(Figures::getBehindMicros));
-    long pauseMicros = own.getLongestTurnMicros() / 2;
+    long pauseMicros = pauseMicros(own);
     if (exceeds(own.getStarvedMicros(), usualLoaded)) {
       return finding(
           Handicap.PROCESSOR, "its processor keeps work waiting", own.getStarvedMicros());
@@ -50,6 +50,11 @@ record Slowness(long leastMicros, int timesWorse) {
       return finding(Handicap.LINKS, "its links lose packets or take", own.getLinksMicros());
     }
     return Finding.NONE;
+  }
+
+  /** The most that turns and pauses can have added to a mean. */
+  static long pauseMicros(Figures figures) {
+    return figures.getLongestTurnMicros() / 2;
   }
 
   private boolean exceeds(long micros, long usualMicros) {

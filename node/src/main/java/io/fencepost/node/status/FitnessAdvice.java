@@ -1,5 +1,6 @@
 package io.fencepost.node.status;
 
+import io.fencepost.node.fitness.Condition;
 import io.fencepost.protocol.Fitness;
 import io.fencepost.protocol.NodeReport;
 import java.util.ArrayList;
@@ -17,9 +18,7 @@ final class FitnessAdvice {
     for (NodeReport node : nodes) {
       node.getDetoursMap().forEach((to, clients) -> detours.merge(to, clients, Integer::sum));
       if (node.getFitness() == Fitness.SLOW) {
-        warnings.add(
-            "%s is slow, and leaves the lead to the others: %s. It leads again once it has been well for a while."
-                .formatted(node.getName(), node.getHandicap()));
+        warnings.add(isSlow(node.getName(), node.getHandicap()));
       } else if (node.getFitness() == Fitness.CUT_FROM_DATABASE) {
         warnings.add(
             "%s %s, though another node can, and leaves the lead to the others. Check its network and its password file."
@@ -32,5 +31,22 @@ final class FitnessAdvice {
                 "%d of the clients cannot reach %s, and go through other nodes. Check the network between the applications and that node."
                     .formatted(clients, node)));
     return warnings;
+  }
+
+  /** Over bad links a node's report may not arrive, while its beats do. */
+  static List<String> ofUnanswered(List<String> nodes, Condition heard) {
+    List<String> warnings = new ArrayList<>();
+    for (String node : nodes) {
+      String why = heard.slownessOf(node);
+      if (!why.isEmpty()) {
+        warnings.add(isSlow(node, why));
+      }
+    }
+    return warnings;
+  }
+
+  private static String isSlow(String node, String why) {
+    return "%s is slow, and leaves the lead to the others: %s. It leads again once it has been well for a while."
+        .formatted(node, why);
   }
 }

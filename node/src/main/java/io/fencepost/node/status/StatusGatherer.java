@@ -45,7 +45,7 @@ public final class StatusGatherer {
   }
 
   /** A node that has joined since the others were asked would seem silent, so it is left out. */
-  private static ClusterStatus summarize(
+  private ClusterStatus summarize(
       Charter asked, PlacementView placement, List<NodeReport> reports) {
     PlacementView.Builder view = placement.toBuilder();
     view.getCharterBuilder()
@@ -54,7 +54,12 @@ public final class StatusGatherer {
             placement.getCharter().getMembersList().stream()
                 .filter(asked.getMembersList()::contains)
                 .toList());
-    return StatusSummary.of(view.build(), reports);
+    ClusterStatus status = StatusSummary.of(view.build(), reports);
+    status
+        .warnings()
+        .addAll(
+            FitnessAdvice.ofUnanswered(status.unanswered(), router.shards().health().condition()));
+    return status;
   }
 
   private CompletableFuture<PlacementView> placement(Charter charter) {

@@ -135,8 +135,8 @@ class FitnessTest {
   void aDatabaseCountsOnlyIfAPeerHasHadAnAnswerSinceThisNodeAskedInVain() {
     SimulatedNodes nodes = new SimulatedNodes(1, 3);
     Condition peer = nodes.all.get(1).condition;
-    nodes.first.condition.hearOfDatabasesFrom(figures -> figures.putMissedMs("lab", 2_000));
-    peer.hearOfDatabasesFrom(figures -> figures.putAnsweredMs("lab", 2_500).putAnsweredMs("x", 0));
+    nodes.first.condition.hearOfDatabasesFrom(figures -> figures.putMissedMs("lab", 5_000));
+    peer.hearOfDatabasesFrom(figures -> figures.putAnsweredMs("lab", 5_500).putAnsweredMs("x", 0));
     nodes.pass(5);
     assertThat(nodes.first.changes).isEmpty();
 
