@@ -1,6 +1,7 @@
 package io.fencepost.cli;
 
 import io.fencepost.client.UnknownOutcomeException;
+import io.fencepost.node.base.Build;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -25,12 +26,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "fencepost",
     description = "Fenced locks and ordered, exactly-once updates across many databases.",
-    version = "fencepost 0.1.0",
+    versionProvider = Main.Version.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,
     subcommands = {
-      DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       InitCommand.class,
@@ -44,10 +44,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodesCommand.class,
       ShardsCommand.class,
       StoreCommand.class,
-      BenchCommand.class,
-      PeerCommand.class,
-      TortureCommand.class,
-      SimulateCommand.class,
       HelpCommand.class,
     })
 public final class Main {
@@ -56,6 +52,13 @@ public final class Main {
 
   /** The command did its work, but what it printed was lost. The number is that of sysexits.h. */
   private static final int OUTPUT_LOST = 74;
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"fencepost " + Build.NAME};
+    }
+  }
 
   private Main() {}
 
@@ -74,8 +77,11 @@ public final class Main {
   }
 
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+    CommandLine line = new CommandLine(new Main());
+    if (Main.class.getResource("LabCommands.class") != null) {
+      LabCommands.all().forEach(line::addSubcommand);
+    }
+    return line.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionStrategy(Main::runUnlessGarbled)
         .setParameterExceptionHandler(Main::reportMisuse)

@@ -139,6 +139,7 @@ final class NodeCommand implements Runnable {
 
   @Override
   public void run() {
+    TempFolder.requireFitForLibraries();
     NodeConfig config = source.config();
     Optional<Pinning> pinning =
         Optional.of(config.reservedCores())

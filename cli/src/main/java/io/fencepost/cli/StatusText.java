@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import com.google.common.base.Strings;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.KeyHash;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ final class StatusText {
 
   static String of(ClusterStatus status) {
     List<String> sections = new ArrayList<>();
-    sections.add("Cluster " + status.clusterId() + "\n");
+    sections.add("Cluster " + status.clusterId() + "\n" + builds(status));
     sections.add(nodes(status));
     sections.add(shards(status));
     sections.add(placement(status.placement()));
@@ -28,6 +29,14 @@ final class StatusText {
     sections.add(findings(status));
     sections.removeIf(String::isEmpty);
     return String.join("\n", sections);
+  }
+
+  private static String builds(ClusterStatus status) {
+    return status.nodes().stream()
+        .map(ClusterStatus.Node::build)
+        .filter(build -> !Strings.isNullOrEmpty(build))
+        .distinct()
+        .collect(Collectors.joining(" and ", "Build ", "\n"));
   }
 
   static String databases(ClusterStatus status) {

@@ -38,6 +38,7 @@ class ScriptsTest {
   @Test
   void theLauncherGivesTheJvmALocaleIfThereIsNone() throws Exception {
     Files.copy(Path.of("../fencepost"), root.resolve("fencepost"));
+    write("release/jvm.sh", Files.readString(Path.of("../release/jvm.sh")));
     write("pom.xml", "");
     write("cli/pom.xml", "");
     write("cli/src/main/nothing", "");

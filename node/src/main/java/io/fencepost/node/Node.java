@@ -6,6 +6,7 @@ import io.fencepost.core.state.Formats;
 import io.fencepost.node.api.ApiServer;
 import io.fencepost.node.api.Host;
 import io.fencepost.node.backup.Backups;
+import io.fencepost.node.base.Build;
 import io.fencepost.node.fitness.Finding;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
@@ -403,6 +404,7 @@ public final class Node implements Host, AutoCloseable {
         NodeReport.newBuilder()
             .setName(config.member().getName())
             .setFormat(Formats.NEWEST)
+            .setBuild(Build.NAME)
             .addAllMissingFences(usages.missingFences())
             .addAllForeignFences(usages.foreignFences())
             .setHeapUsedBytes(runtime.totalMemory() - runtime.freeMemory())

@@ -52,6 +52,7 @@ final class Metrics {
       new ProcessorMetrics().bindTo(registry);
       new UptimeMetrics().bindTo(registry);
       Series node = new Series(registry, Tags.empty());
+      node.with("build", report.getBuild()).gauge("build", 1);
       node.gauge("streams", exchanges.streamCount());
       node.counter("stream.requests", exchanges.requestCount());
       node.gauge("stream.buffered.bytes", exchanges.heldBytes());

@@ -45,6 +45,7 @@ public record ClusterStatus(
    * @param fitness to lead: fit, demoted, cut_from_database, slow or unknown
    * @param handicap why it is not fit, or else empty
    * @param zone empty if it names none
+   * @param build empty if it is unreachable
    * @param format the newest that it reads, or 0 if it is unreachable or too old to say
    */
   public record Node(
@@ -55,6 +56,7 @@ public record ClusterStatus(
       String handicap,
       String zone,
       String address,
+      String build,
       int format,
       long heapUsedBytes,
       long diskFreeBytes,

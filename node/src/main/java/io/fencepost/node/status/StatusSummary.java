@@ -101,6 +101,7 @@ final class StatusSummary {
         report.getHandicap(),
         member.getZone(),
         member.getAddress(),
+        report.getBuild(),
         report.getFormat(),
         report.getHeapUsedBytes(),
         report.getDiskFreeBytes(),

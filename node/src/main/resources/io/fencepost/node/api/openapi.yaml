@@ -425,7 +425,7 @@ components:
         backup_age_ms: { type: [integer, "null"], description: Since the last whole backup began. Null if no node knows of one. }
     Node:
       type: object
-      required: [name, state, standing, fitness, handicap, zone, address, format, heap_used_bytes, disk_free_bytes, updates_per_second, replicas]
+      required: [name, state, standing, fitness, handicap, zone, address, build, format, heap_used_bytes, disk_free_bytes, updates_per_second, replicas]
       properties:
         name: { type: string }
         state: { enum: [up, waiting, catching_up, sick, unreachable] }
@@ -435,6 +435,7 @@ components:
         zone: { type: string }
         address: { type: string }
         format: { type: integer }
+        build: { type: string, description: "As `fencepost --version` names it. Empty if the node is unreachable." }
         heap_used_bytes: { $ref: "#/components/schemas/Count" }
         disk_free_bytes: { $ref: "#/components/schemas/Count" }
         updates_per_second: { type: number }
