@@ -57,6 +57,12 @@ public final class NodeDisk implements AutoCloseable {
   private static final Pattern SHARD_FOLDER = Pattern.compile("shard-([0-9]{1,9})");
   private static final long UPKEEP_MILLIS = 250;
 
+  /** The property is for torture, whose runs would otherwise never fill or reuse a file. */
+  private static final LogSettings SETTINGS =
+      new LogSettings(
+          Integer.getInteger("fencepost.log.segment.bytes", LogSettings.DEFAULTS.segmentBytes()),
+          LogSettings.DEFAULTS.slotBytes());
+
   private final Path data;
   private final SegmentedLog log;
   private final FailureLatch latch;
@@ -124,8 +130,7 @@ public final class NodeDisk implements AutoCloseable {
     String node = charter.getClusterId() + " " + charter.getFoundingId() + " " + self;
     Notes notes = Notes.open(noteFolder, Hashing.sha256().hashString(node, UTF_8).asLong());
     Disk files = new FileDisk(logIn(data));
-    return open(
-        data, files, LogSettings.DEFAULTS, notes, SoleReplica.groupsOf(self, charter), health);
+    return open(data, files, SETTINGS, notes, SoleReplica.groupsOf(self, charter), health);
   }
 
   static NodeDisk open(

@@ -126,6 +126,28 @@ class ReshapeTest {
   }
 
   @Test
+  @ExtendWith(OwnEngine.class)
+  void anOverrideLosesNothingThoughOneNodeMissedTheSplitAndAnotherLostItsDisk() throws IOException {
+    begin(MANY_SNAPSHOTS);
+    cluster.stop("c");
+    cluster.split(0, 1, HALF);
+    for (int snapshots = 0; snapshots < 4; snapshots++) {
+      awaitAnotherSnapshot("b");
+    }
+    cluster.stop("a");
+    MoreFiles.deleteRecursively(cluster.folder("a"));
+    cluster.start("a");
+    cluster.start("c");
+    await().atMost(LocalShards.PATIENCE).until(() -> lostDisksAt("c", 0), lost -> !lost.isEmpty());
+    assertThat(lostDisksAt("c", 0)).containsExactly("a");
+
+    new LocalOverride(cluster).run(LocalShards.FOUNDERS);
+
+    cluster.awaitWhole("a", 1);
+    checkThatTheShardsCanCountOn("c");
+  }
+
+  @Test
   void aNodeThatLostItsDiskGetsBothHalvesBack() throws IOException {
     begin(NO_SNAPSHOTS);
     cluster.split(0, 1, HALF);
