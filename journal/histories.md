@@ -38,6 +38,26 @@ Nothing reads the size of those steps.
 - If most of the placement group's voters are silent, it waits for them. Should they return together, they may commit a change in the second before they hear of the override, and that change is lost.
 - A restore needs only to put copies into `shards/set-aside` and to run the same steps. That is not built.
 
+## What an independent reading found
+
+Someone who wrote none of this read it for ways to lose an update, and ported the earlier engine's tests. Torture found none of the six.
+
+| gap | what followed | now | mutant |
+| --- | --- | --- | --- |
+| A note of another history was ignored | A copy of the disk from before an override passed for a mere reboot, though the notes showed that the log had gone back | It counts as lost | `copy-from-before-an-override-passes` |
+| Only a copy could tell of a finished move, and the replica that had left has none | With the two new voters silent, the shard was renewed although they were a majority of its old history | Such a shard is left to them. That may be needless, if the move had not happened and a disk is lost | `override-misses-a-finished-move` |
+| Each override dropped the origins of the one before | A node that missed both counted as a lost disk, so one reboot elsewhere called for a third override | An origin lasts as long as its history | `second-override-drops-origins` |
+| Only a process that had been told of the override founded a group of which it had no replica | A lost child stayed out of service if the holder of its copy restarted | A holder always founds it, as a lost disk if need be | `restarted-holder-founds-no-child` |
+| A new history's replicas are sound, and so reported no wait | The command succeeded though nobody could hear the only holder | It names that node, and fails | `unheard-holder-goes-unnamed` |
+| The refusals looked at replicas of abandoned histories that had yet to close | A second override was refused at first, with advice to move a folder | The census leaves them out | none: it is a race, which `SplitHistoryTest` met once |
+
+The check of the promises found a seventh. A start on a copy, or on an empty disk, overwrote the notes, so putting the true disk back did not end the wait.
+The end of a broken streak is now kept, and a replica leaves its note alone until it stores something or is sealed (`waiting-copy-overwrites-the-note`, `displaced-disk-is-always-trusted`).
+One verdict for the whole log would have been simpler, but on more than three nodes some replicas go on while others wait.
+
+Still open, as under SOFAJRaft: if the new charter reaches one node only, and the command is run again without that node, the two overrides conflict, and it rebuilds for nothing.
+Read but not tried: a copy in `set-aside` whose tables rot still ranks as the best, since only its list and image are checked then. Deleting it is the remedy.
+
 ## Children
 
 A child begins at entry 1 of its parent's history, so the child of a forgotten split cannot pass for a later one.

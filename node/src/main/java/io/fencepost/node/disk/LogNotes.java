@@ -16,6 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>The starts between which the log never went back form a <em>streak</em>, with a random number.
  * A replica's note vouches only within its streak, since the replica may not open at every start.
+ *
+ * <p>An operator may put the true disk back after a start on a copy, or on an empty one. So the end
+ * of a broken streak is kept, and a replica's note stays in that streak until it takes part again.
  */
 final class LogNotes {
   private static final int END_NUMBERS = 4;
@@ -49,6 +52,7 @@ final class LogNotes {
   // Set while the log opens, before any other thread has this object.
   private long streak = new SecureRandom().nextLong();
   private long run;
+  private LogEnd foundEnd = new LogEnd(0, 0);
   private boolean wentBack;
 
   LogNotes(Notes notes) {
@@ -62,35 +66,38 @@ final class LogNotes {
    */
   void compareWith(LogEnd found, long newRun) {
     run = newRun;
+    foundEnd = found;
     long[] noted = end.read().filter(it -> it.length == END_NUMBERS).orElse(null);
     if (noted == null) {
       return;
     }
-    long ticket = noted[1];
-    wentBack =
-        !found.reaches(new LogEnd(noted[2], ticket))
-            && !found.reaches(new LogEnd(noted[3], ticket));
-    if (!wentBack) {
+    wentBack = !reaches(noted);
+    if (wentBack) {
+      endOfBroken(noted[0]).write(noted);
+    } else {
       streak = noted[0];
-      end.write(streak, ticket, found.run(), run);
+      end.write(streak, noted[1], found.run(), run);
     }
   }
 
   /** The same replica, with a loss if its note shows one. That must be synced before it opens. */
   StoredReplica judge(int group, StoredReplica stored) {
-    Kept kept = keptOf(group).filter(it -> wentBack).orElse(null);
+    Kept kept = keptOf(group).filter(it -> wentBack && !isOfThisLog(it)).orElse(null);
     if (kept == null) {
       return stored;
     } else if (kept.history != stored.state().history()) {
       return stored.behind(BOUNDS_NOTHING);
+    } else if (isAhead(stored, kept.note)) {
+      vouchForNoOtherLog(group);
+      return stored;
     }
-    return isAhead(stored, kept.note) ? stored : stored.behind(kept.note);
+    return stored.behind(kept.note);
   }
 
   Start startOf(int group, StoredReplica stored) {
     return keptOf(group)
             .filter(it -> it.history == stored.state().history())
-            .filter(it -> it.epoch == notes.epoch() && it.streak == streak && it.note.sound())
+            .filter(it -> it.epoch == notes.epoch() && isOfThisLog(it) && it.note.sound())
             .isPresent()
         ? Start.TRUSTED
         : Start.GUARDED;
@@ -107,6 +114,41 @@ final class LogNotes {
     synchronized (file) {
       file.write(new Kept(notes.epoch(), streak, history, note).numbers());
     }
+  }
+
+  /** For a replica that has promised nothing since this start. */
+  void keepWhileWaiting(int group, long history, Note note) {
+    if (keptOf(group).filter(it -> it.streak != streak).isEmpty()) {
+      keep(group, history, note);
+    }
+  }
+
+  /** For a promise that is not in the log. The note then only bounds what a copy may lack. */
+  void vouchForNoOtherLog(int group) {
+    synchronized (fileOf(group)) {
+      keptOf(group)
+          .filter(it -> it.streak != streak)
+          .ifPresent(
+              it -> keep(group, it.history, new Note(it.note.term(), it.note.last(), false)));
+    }
+  }
+
+  boolean mention(int group) {
+    return keptOf(group).isPresent();
+  }
+
+  private boolean isOfThisLog(Kept kept) {
+    return kept.streak == streak
+        || endOfBroken(kept.streak).read().filter(this::reaches).isPresent();
+  }
+
+  private boolean reaches(long[] noted) {
+    return foundEnd.reaches(new LogEnd(noted[2], noted[1]))
+        || foundEnd.reaches(new LogEnd(noted[3], noted[1]));
+  }
+
+  private NoteFile endOfBroken(long brokenStreak) {
+    return notes.file("log-" + Long.toHexString(brokenStreak), END_NUMBERS);
   }
 
   /** It may then have run without notes, and this one bounds nothing. */

@@ -174,6 +174,23 @@ public final class NodeDisk implements AutoCloseable {
     }
   }
 
+  /** The same for a replica that has promised nothing since it opened. */
+  public void noteWaiting(int group, long history, Note note) {
+    if (!closed) {
+      logNotes.keepWhileWaiting(group, history, note);
+    }
+  }
+
+  /** A disk that is put back in place of this one would not know of the seal. */
+  public void noteSeal(int group) {
+    logNotes.vouchForNoOtherLog(group);
+  }
+
+  /** Whether the group has had a replica here since the last boot, on whatever disk. */
+  public boolean hasNoted(int group) {
+    return logNotes.mention(group);
+  }
+
   /** Returns the record's ticket. It is written after the next {@link #wake}. */
   public long append(int group, LogRecord record) {
     return log.append(group, record);

@@ -32,6 +32,10 @@ record Children(Services node, Hosts hosts) {
     ReplicaState founder = ReplicaState.founder(parent.history(), first, true);
     Founding founding = parent.inspect(raft -> raft.foundChild(founder, recordIndex));
 
+    if (node.disk().hasNoted(group)) {
+      // Another disk has had the child, and may have made promises for it.
+      founding = new Founding(founding.stored(), Start.GUARDED);
+    }
     Path draft = node.snapshots().draft(group);
     Services.outcomeOf(child.saveSnapshot(draft));
     node.snapshots().keep(group, parent.history(), first.index(), draft);

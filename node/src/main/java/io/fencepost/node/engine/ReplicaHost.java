@@ -61,6 +61,10 @@ final class ReplicaHost implements RaftHost {
   private final MarkWait marks;
   private final Duty ticking;
   private long storedTicket;
+
+  /** Until it stores more than that, a replica that began guarded has promised nothing. */
+  private long waitsUpToTicket;
+
   private long cachedBytes;
   private volatile ReplicaState state;
   private volatile ReplicaStatus status;
@@ -81,7 +85,9 @@ final class ReplicaHost implements RaftHost {
     fetcher = new SnapshotFetcher(this);
     marks = new MarkWait(this);
     silences = new Silences(this::isAlive);
+    waitsUpToTicket = start == Start.GUARDED ? Long.MAX_VALUE : -1;
     replica = new RaftReplica(node.self(), stored, start, node.settings(), this);
+    waitsUpToTicket = Math.min(waitsUpToTicket, storedTicket);
     status = replica.status();
     leadership = new Leadership(this);
   }
@@ -358,7 +364,11 @@ final class ReplicaHost implements RaftHost {
 
   @Override
   public void note(Note note) {
-    node.disk().note(group, history(), note);
+    if (storedTicket <= waitsUpToTicket) {
+      node.disk().noteWaiting(group, history(), note);
+    } else {
+      node.disk().note(group, history(), note);
+    }
   }
 
   @Override

@@ -109,6 +109,7 @@ final class Sealer implements AutoCloseable {
 
   private SealResponse sealAndCopy(Charter charter, SealRequest request) throws IOException {
     seals.add(charter, request.getGroupsList());
+    request.getGroupsList().forEach(node.disk()::noteSeal);
     successions.expect(request.getNext());
     successions.review();
     List<SalvagedCopy> copies = new ArrayList<>();

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogNotesTest {
   private static final ReplicaState.Loss RECALLED = new ReplicaState.Loss(new Position(1, 5));
@@ -72,6 +74,22 @@ class LogNotesTest {
         .isEqualTo(ReplicaState.Loss.UNBOUNDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDiskThatIsPutBackIsVouchedForUnlessItsStandInWasSealed(boolean sealed) throws IOException {
+    Map<Path, ByteString> own = local.image();
+    local.restore(oldCopy);
+    NodeDisk standIn = local.start();
+    standIn.noteWaiting(0, LocalDisk.HISTORY, new Note(1, new Position(1, 3), false));
+    if (sealed) {
+      standIn.noteSeal(0);
+    }
+
+    local.restore(own);
+
+    assertThat(start().start()).isEqualTo(sealed ? Start.GUARDED : Start.TRUSTED);
+  }
+
   @Test
   void startsThatAreCutShortDoNotMakeASoundLogLookOld() {
     assertThat(startAfterFailingAtEachStep().stored().state().loss()).isNull();
@@ -91,6 +109,15 @@ class LogNotesTest {
     local.storeEntries(0, 6, 6);
     local.close();
     Files.move(away, local.notes);
+
+    assertThatItIsGuardedAndNotLost(start());
+    assertThatItIsGuardedAndNotLost(start());
+  }
+
+  @Test
+  void norDoesOneWithoutTheNoteOfItsLog() throws IOException {
+    local.restore(oldCopy);
+    Files.delete(local.notes.resolve("log"));
 
     assertThatItIsGuardedAndNotLost(start());
     assertThatItIsGuardedAndNotLost(start());

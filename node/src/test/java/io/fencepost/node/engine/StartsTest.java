@@ -1,6 +1,7 @@
 package io.fencepost.node.engine;
 
 import static io.fencepost.node.engine.LocalEngines.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
@@ -89,6 +90,54 @@ class StartsTest {
     }
     ALL.forEach(nodes::start);
     withNoLeader().until(() -> nodes.report("b").getLostDisksList().equals(List.of("a", "b")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDiskThatIsPutBackIsTrustedAfterStartsOnACopyOrOnNothing(boolean onACopy)
+      throws IOException {
+    commitThreeOnAAndBAndStop();
+    Path own = Files.move(root.resolve("a"), root.resolve("a.own"));
+    if (onACopy) {
+      Files.move(root.resolve("a.old"), root.resolve("a"));
+    }
+    nodes.wipe("b");
+    List.of("b", "c").forEach(nodes::start);
+    for (int starts = 0; starts < 2; starts++) {
+      nodes.start("a");
+      withNoLeader().until(() -> nodes.report("a").getLostDisksList().equals(List.of("a", "b")));
+      nodes.stop("a");
+    }
+
+    nodes.wipe("a");
+    Files.move(own, root.resolve("a"));
+    nodes.start("a");
+
+    assertThat(nodes.hostOn("a").status().role())
+        .as("the disk that was put back")
+        .isNotEqualTo(Role.RECOVERING);
+    ALL.forEach(node -> nodes.awaitWords(node, "one", "two", "three"));
+  }
+
+  @Test
+  void butNotOnceTheCopyHasTakenPart() throws IOException {
+    nodes.stop("a");
+    Path own = Files.move(root.resolve("a"), root.resolve("a.own"));
+    Files.move(root.resolve("a.old"), root.resolve("a"));
+    nodes.start("a");
+    nodes.awaitWords("a", "one", "two");
+    eventually().until(() -> nodes.hostOn("a").status().sound());
+    ALL.forEach(nodes::stop);
+
+    nodes.wipe("a");
+    Files.move(own, root.resolve("a"));
+    List.of("a", "c").forEach(nodes::start);
+
+    assertThat(nodes.hostOn("a").status().role())
+        .as("the disk that was put back")
+        .isEqualTo(Role.RECOVERING);
+    nodes.start("b");
+    ALL.forEach(node -> nodes.awaitWords(node, "one", "two"));
   }
 
   @Test

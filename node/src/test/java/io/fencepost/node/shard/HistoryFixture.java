@@ -62,7 +62,7 @@ abstract class HistoryFixture {
   }
 
   void stop(String... nodes) {
-    List.of(nodes).forEach(cluster::stop);
+    List.of(nodes).forEach(cluster::crash);
   }
 
   void restart(String node) throws IOException {

@@ -103,7 +103,7 @@ class ReshapeTest {
     for (int snapshots = 0; snapshots < 4; snapshots++) {
       awaitAnotherSnapshot("b");
     }
-    cluster.stop("a");
+    cluster.crash("a");
     // Our own engine recalls how far such a replica had come, so the child goes on unless c is
     // lost.
     boolean overrides = !EngineChoice.isOwn();
@@ -134,7 +134,7 @@ class ReshapeTest {
     for (int snapshots = 0; snapshots < 4; snapshots++) {
       awaitAnotherSnapshot("b");
     }
-    cluster.stop("a");
+    cluster.crash("a");
     MoreFiles.deleteRecursively(cluster.folder("a"));
     cluster.start("a");
     cluster.start("c");
@@ -222,7 +222,7 @@ class ReshapeTest {
     cluster.start("d");
     cluster.split(0, 1, HALF);
     cluster.move(1, "a", "c", "d");
-    List.of("c", "d").forEach(cluster::stop);
+    List.of("c", "d").forEach(cluster::crash);
     cluster.restoreOldDisk("c");
 
     cluster.start("c");
@@ -310,7 +310,7 @@ class ReshapeTest {
     cluster.move(0, "a", "c", "d");
     cluster.move(1, "a", "b");
     cluster.stop("c");
-    cluster.stop("d");
+    cluster.crash("d");
     cluster.start("d");
     SplitStep.Builder step = SplitStep.newBuilder().setChild(1).setAt(HALF);
     Charter.Builder unfinished = cluster.charter.toBuilder().setVersion(1);

@@ -215,7 +215,7 @@ class SplitHistoryTest extends HistoryFixture {
 
   /** Afterwards c returns. */
   private void loseOn(List<String> nodes, int... shards) throws IOException {
-    nodes.forEach(cluster::stop);
+    nodes.forEach(cluster::crash);
     for (String node : nodes) {
       for (int shard : shards) {
         MoreFiles.deleteRecursively(ShardFolder.of(cluster.folder(node), shard).root());
