@@ -67,14 +67,20 @@ final class Absences {
     return nanosLeft;
   }
 
-  /** Whether this replica's next start would wait for a peer, unless the leader acts first. */
+  /**
+   * Whether this replica's restart would stop the shard for longer than after the leader's next
+   * steps.
+   */
   boolean holdUpRestart() {
     Members members = store.members();
     Set<NodeId> silent = silent();
     if (!members.isVoter(store.self) || !members.isQuorum(this::isAlive)) {
       return false;
+    } else if (store.settled().members().suspended().stream().anyMatch(this::isAlive)) {
+      return true;
     } else if (store.settled().index() < store.latest().index()) {
-      return !store.settled().members().named().stream().allMatch(this::isHeard);
+      return members.isJoint()
+          || !store.settled().members().named().stream().allMatch(this::isHeard);
     }
     Set<NodeId> voters = members.voters();
     return voters.size() > Survey.FEW_VOTERS && !members.isJoint()

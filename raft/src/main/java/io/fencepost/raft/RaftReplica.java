@@ -276,8 +276,9 @@ public final class RaftReplica {
   }
 
   /**
-   * Has the leader suspend a silent voter at once, for whom this replica's next start would wait.
-   * Call it again and again before an orderly stop, until it says that no more can be done.
+   * Has the leader suspend a silent voter at once, for whom this replica's next start would wait,
+   * and waits for one that is on its way back. Call it again and again before an orderly stop,
+   * until it says that no more can be done.
    */
   public boolean prepareToStop() {
     if (!takesPart() || !absences.holdUpRestart()) {

@@ -81,6 +81,17 @@ class SuspensionTest extends Scene {
   }
 
   @Test
+  void aStopWaitsForOneThatIsOnItsWayBack() {
+    suspend(c);
+    stage.join(c, a, b);
+    assertThat(b.replica.prepareToStop()).isFalse();
+
+    stage.pass(200);
+
+    assertThat(b.replica.prepareToStop()).isTrue();
+  }
+
+  @Test
   void aStopWaitsForNothingWithoutAMajority() {
     stage.isolate(b);
 

@@ -33,7 +33,7 @@ final class Farewell {
     }
     if (!unready.isEmpty()) {
       LOG.warn(
-          "Shards {} could not suspend a silent voter. If this machine reboots, they wait for that one",
+          "Shards {} have a voter that is silent or still catching up, so they may stop with this node",
           unready.keySet().stream().map(host -> host.group).sorted().toList());
     }
   }
