@@ -105,8 +105,10 @@ class NewHistoryTest extends PlacementFixture {
   void aShardThatOnlySilentNodesCanServeIsKeptForThem() {
     nodes.found(5);
     countAll();
-    List.of(0, 1, 2).forEach(nodes::stop);
+    // With n3 running, shard 1 would suspend n1 and need no override.
+    List.of(0, 1, 2, 3).forEach(nodes::stop);
     nodes.start(2, 3);
+    nodes.start(3, 4);
 
     nodes.beginHistory();
     start(0, 1);
