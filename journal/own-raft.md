@@ -71,7 +71,32 @@ The 56 mutants `raft-*.patch` take out one rule each, and a scene in `raft`'s te
 | `first-founding-needs-no-guard`, `leader-never-removes-itself` | Without them a shard mostly waits for a node that is down, and runs check progress only with all up |
 | `histories-never-mix` | Not looked into |
 
-So for these rules, clean seeds are weak evidence, and the scenes are the evidence.
+### Obligations in place of harm
+
+Most of those guesses were wrong. The seeds did reach the dangerous states, but nobody then put the one question that would have done harm. So the simulator now judges the state itself:
+
+| check | what it demands |
+| --- | --- |
+| `Pledges.takesPart` | A replica that takes part again has a term and a vote that keep every promise which its receiver could still count |
+| `Pledges.isSound`, `opened` | One that calls itself sound holds the committed entries that it acknowledged. One whose disk was emptied knows it |
+| `Evidence` | An election and a commit rest on promises that no known restart has voided, a floor on answers from all members, and a removal on a committed configuration |
+| `Host.receive` | A message of another history, or for another node, changes nothing |
+
+One fault was added, in which promises arrive so slowly that a restart overtakes them. Its gain by itself was not measured.
+
+**With 1,500 seeds each, 12 of the 17 are now caught,** all by seed 243 and most by seed 17. Still missed are `idle-before-the-round`, `left-out-log-ends-no-doubt`, `suspended-must-be-heard`,
+`first-founding-needs-no-guard` and `leader-never-removes-itself`. So are the later `all-but-one-kept-their-disks` and `four-of-five-read-the-marks`, and four of the log, which `NodeLogTest`'s own seeds catch.
+For those rules, clean seeds are weak evidence, and the scenes are the evidence. Not all of the other mutants were tried again.
+
+The new checks found no bug, and were twice too strict themselves. The history learns of a commit only at its replay, so a suspended voter seemed to be unheard. And an announced restart does void the acknowledgement of an entry that is committed later.
+With both corrected, seeds 1 to 12,000 are clean.
+
+### The core under the same faults
+
+`--subject both` had faults of its own, and one shard that never moved. It now runs on the machines of `--subject raft`, with all their faults (`Tenancy`), so a new fault strikes both.
+Shards move and split, each machine founds its own replica of a child, and a move may overtake a split. An override replays the best log to its end, and the new history's terms begin anew.
+
+The core's checks forgive no lost update. So a run ends, unjudged from there on, if an override would lose a committed entry, as 13 of the first 500 did. Seeds 1 to 4,000 are clean.
 
 ## Bugs that it found
 
@@ -106,4 +131,4 @@ message, and restoring a disk from just before a promise, was not enough either.
 - `cacheBytes` bounds one replica, and not the node. Replies that wait for a hung disk pile up until the node closes the replica.
 - A founder that has yet to fetch the first snapshot counts as sound. If the only copy is lost before then, the shard needs a restore.
 - A follower that gets small messages but not large ones is sent the same entries again in each round trip.
-- `--subject both` has one shard of three voters, and no old disks, rot, moves, splits or overrides.
+- `--subject both` has three voters, and no override that loses an update or finds a split in a log's uncommitted end.

@@ -30,6 +30,7 @@ final class Evidence {
   private final Set<Witness> voted = new HashSet<>();
   private final Set<NodeId> answered = new HashSet<>();
   private long commitIndex;
+  private long inheritedIndex;
   private long askingSinceIndex;
 
   Evidence(Host host) {
@@ -76,8 +77,19 @@ final class Evidence {
         unheard);
   }
 
+  void removed(Configuration proof) {
+    Promise.DECISIONS_HAVE_GROUNDS.require(
+        proof.index() > 0
+            && proof.index() <= host.history.decidedIndex
+            && !proof.members().lists(host.machine.id),
+        "%s gives up its data, and keeps no proof of its removal, but %s",
+        host,
+        proof);
+  }
+
   void elected(ReplicaStatus status) {
     commitIndex = status.commitIndex();
+    inheritedIndex = host.lastBeforeLeading().index();
     requireQuorum("is elected", status, voted::contains);
   }
 
@@ -89,6 +101,9 @@ final class Evidence {
     ReplicaStatus status = host.replica.status();
     if (status.commitIndex() > commitIndex) {
       commitIndex = status.commitIndex();
+      host.history.decidedIndex = Math.max(host.history.decidedIndex, commitIndex);
+      Promise.DECISIONS_HAVE_GROUNDS.require(
+          commitIndex > inheritedIndex, "%s commits an earlier term's entry by counting", host);
       requireQuorum("commits", status, it -> acknowledged.getOrDefault(it, 0L) >= commitIndex);
     }
   }

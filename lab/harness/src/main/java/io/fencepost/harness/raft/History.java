@@ -42,6 +42,9 @@ public final class History {
   /** Whether a voter's disk was lost while a majority had yet to catch up after a start. */
   boolean mayNeedOperator;
 
+  /** The highest that any leader has committed, though nobody may have replayed it yet. */
+  long decidedIndex;
+
   /** What the databases know to be committed. */
   Position mark = Position.NONE;
 
@@ -53,6 +56,7 @@ public final class History {
     this.site = site;
     this.shard = shard;
     this.first = first;
+    decidedIndex = first.index();
     pledges = new Pledges(site);
     id = site.timeline.anyLong();
     goal = Goal.of(first.configuration().members().seats());

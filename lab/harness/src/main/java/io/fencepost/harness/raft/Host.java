@@ -360,6 +360,8 @@ public final class Host implements RaftHost {
     timeline.tell(() -> this + " becomes " + status);
     if (role == Role.RECOVERING) {
       evidence.beganAsking();
+    } else if (role == Role.REMOVED) {
+      evidence.removed(status.settled());
     }
     if (role == Role.LEADER) {
       history.elected(this, status);
