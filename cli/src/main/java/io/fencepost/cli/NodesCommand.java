@@ -14,7 +14,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "nodes",
-    description = "Lists, adds, drains, removes and replaces nodes while the cluster serves.",
+    description =
+        "Lists, adds, demotes, drains, removes and replaces nodes while the cluster serves.",
     subcommands = OverrideGuardCommand.class,
     footerHeading = NodesCommand.EXAMPLES,
     footer = {
@@ -77,6 +78,39 @@ final class NodesCommand {
         undo
             ? new Wish(change().setUndrain(name), name + " may hold replicas again.")
             : new Wish(change().setDrain(name), name + " is being drained."));
+  }
+
+  @Command(
+      name = "demote",
+      description = "Makes a node lead nothing while others can. It keeps its replicas.",
+      footerHeading = EXAMPLES,
+      footer = "  fencepost nodes demote node-2")
+  void demote(
+      @Mixin Endpoints endpoints,
+      @Parameters(paramLabel = "NAME", description = MEMBER) String name)
+      throws InterruptedException {
+    record(endpoints, change().setDemote(name));
+    System.out.println(name + " is demoted, and hands its shards over within seconds.");
+  }
+
+  @Command(
+      name = "promote",
+      description = "Lets a demoted node lead again.",
+      footerHeading = EXAMPLES,
+      footer = "  fencepost nodes promote node-2")
+  void promote(
+      @Mixin Endpoints endpoints,
+      @Parameters(paramLabel = "NAME", description = MEMBER) String name)
+      throws InterruptedException {
+    record(endpoints, change().setPromote(name));
+    System.out.println(name + " may lead again, and takes its shards back if it is well.");
+  }
+
+  private static void record(Endpoints endpoints, PlacementChange.Builder wish)
+      throws InterruptedException {
+    try (PlacementCalls calls = new PlacementCalls(endpoints)) {
+      calls.change(wish.build());
+    }
   }
 
   @Command(

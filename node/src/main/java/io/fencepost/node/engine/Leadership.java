@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /**
  * Steers the lead of one group to the replica that should have it: the first in its {@link Lineup},
@@ -128,14 +127,14 @@ final class Leadership {
   /** Stops seeking to lead. Says whether it began to hand the lead over. */
   boolean leave() {
     leaving = true;
-    Optional<NodeId> heir = heirAmong(any -> true);
+    Optional<NodeId> heir = nearestVoter();
     heir.ifPresent(host.replica::transferTo);
     return heir.isPresent();
   }
 
   /** A slow node gives up all its shards at once, and any other a few at a time. */
   private void giveWay(long nowNanos) {
-    Optional<NodeId> heir = heirAmong(it -> lineup.fitter().contains(it) && keepsUp(it));
+    Optional<NodeId> heir = lineup.fitter().stream().filter(this::keepsUp).findFirst();
     if (heir.isEmpty()) {
       return;
     }
@@ -152,19 +151,20 @@ final class Leadership {
 
   /** By its own word. Its acknowledgements may be late through this node's fault. */
   private boolean keepsUp(NodeId voter) {
-    return host.node
-        .health()
-        .of(voter.name())
-        .filter(health -> health.getBehindList().contains(host.group))
-        .isEmpty();
+    return host.status().latest().members().voters().contains(voter)
+        && host.node
+            .health()
+            .of(voter.name())
+            .filter(health -> health.getBehindList().contains(host.group))
+            .isEmpty();
   }
 
-  private Optional<NodeId> heirAmong(Predicate<NodeId> eligible) {
+  private Optional<NodeId> nearestVoter() {
     ReplicaStatus status = host.replica.status();
     long nearIndex = Math.max(1, status.commitIndex() - MOST_ENTRIES_BEHIND);
     return host.replica.followers().entrySet().stream()
         .filter(it -> status.latest().members().voters().contains(it.getKey()))
-        .filter(it -> host.isAlive(it.getKey()) && eligible.test(it.getKey()))
+        .filter(it -> host.isAlive(it.getKey()))
         .min(
             Comparator.comparingLong(
                     (Map.Entry<NodeId, Acknowledged> it) ->

@@ -55,6 +55,8 @@ final class NodeChanges {
       case ADD -> add(charter, change.getAdd());
       case DRAIN -> drain(charter, change.getDrain());
       case UNDRAIN -> undrain(charter, change.getUndrain());
+      case DEMOTE -> setDemoted(charter, change.getDemote(), true);
+      case PROMOTE -> setDemoted(charter, change.getPromote(), false);
       case REMOVE -> remove(charter, change.getRemove());
       case DECLARE_GONE -> declareGone(charter, change.getDeclareGone());
       case REPLACE -> replace(charter, change.getReplace());
@@ -151,6 +153,24 @@ final class NodeChanges {
           name);
     }
     return Layouts.withStanding(charter, name, State.ACTIVE);
+  }
+
+  /** It is no wish about replicas, so it must not make the planner begin. */
+  private static Charter setDemoted(Charter charter, String name, boolean demoted) {
+    checkIsMember(charter, name);
+    if (charter.getDemotedList().contains(name) == demoted) {
+      return charter;
+    }
+    List<String> names =
+        charter.getMembersList().stream()
+            .map(Member::getName)
+            .filter(it -> it.equals(name) ? demoted : charter.getDemotedList().contains(it))
+            .toList();
+    return charter.toBuilder()
+        .clearDemoted()
+        .addAllDemoted(names)
+        .setUpgrades(charter.getUpgrades() + 1)
+        .build();
   }
 
   private static Charter remove(Charter charter, String name) {
@@ -288,10 +308,14 @@ final class NodeChanges {
   }
 
   private static State standingOf(Charter charter, String name) {
+    checkIsMember(charter, name);
+    return Layouts.standing(charter, name);
+  }
+
+  private static void checkIsMember(Charter charter, String name) {
     if (Layouts.member(charter, name).isEmpty()) {
       throw new Refusal("No member is called %s. `fencepost status` lists them.", name);
     }
-    return Layouts.standing(charter, name);
   }
 
   private static Optional<Member> memberAt(Charter charter, String address) {

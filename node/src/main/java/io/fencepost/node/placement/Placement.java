@@ -206,6 +206,9 @@ public final class Placement implements AutoCloseable {
   }
 
   public CompletableFuture<PlacementView> change(PlacementChange change) {
+    if (change.hasDemote() && !replication.beginsHistories()) {
+      return CompletableFuture.failedFuture(new Refusal("This engine cannot demote a node."));
+    }
     // Every node on the way checks, since the group's leader may be too old to.
     if (Formats.neededBy(change) > Formats.reachedBy(router.charter())) {
       return bounded(() -> refuseUntilUpgraded(Formats.neededBy(change)));

@@ -47,9 +47,11 @@ final class Pulse {
         + toleranceMillis();
   }
 
-  /** After so long a turn, a loop counts as dead. */
-  static long stallMillis(long hiccupMillis) {
-    return silenceMillis(hiccupMillis) + LOOP_GRACE_MILLIS;
+  /**
+   * After so long a turn, a loop counts as dead. That of a slow node may be too slow to hand over.
+   */
+  static long stallMillis(long hiccupMillis, boolean slow) {
+    return silenceMillis(hiccupMillis) + (slow ? 0 : LOOP_GRACE_MILLIS);
   }
 
   /** A peer's loop reads nothing during a long turn. */

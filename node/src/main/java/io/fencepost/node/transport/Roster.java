@@ -35,6 +35,7 @@ final class Roster {
     }
     version = charter.getVersion();
     overrides = charter.getOverridesList();
+    demoted = charter.getDemotedList().contains(self.name());
     for (Member member : charter.getMembersList()) {
       if (!member.getName().equals(self.name())) {
         addresses.put(new NodeId(member.getName()), member.getReplicationAddress());

@@ -253,7 +253,7 @@ public final class Switchboard implements Transport {
     }
     Beat.Builder own =
         Beat.newBuilder()
-            .setStalledLoops(stalledLoops())
+            .setStalledLoops(stalledLoops(finding.fitness() == Fitness.SLOW))
             .addAllAside(groups)
             .addAllOverrides(roster.overrides())
             .setFitness(finding.fitness());
@@ -278,8 +278,8 @@ public final class Switchboard implements Transport {
         trips, name -> peer(new NodeId(name)).isHeard(), roster.isDemoted(), nowNanos);
   }
 
-  private long stalledLoops() {
-    long limitNanos = MILLISECONDS.toNanos(Pulse.stallMillis(checkup.hiccupMillis()));
+  private long stalledLoops(boolean slow) {
+    long limitNanos = MILLISECONDS.toNanos(Pulse.stallMillis(checkup.hiccupMillis(), slow));
     long stalled = 0;
     for (int loop = 0; loop < loops.count(); loop++) {
       stalled |= loops.at(loop).lateNanos() > limitNanos ? 1L << loop : 0;
