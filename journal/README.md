@@ -101,6 +101,7 @@ that it is arithmetic or somebody else's.
 | [The tests that changed](changed-tests.md) | Every test and check that lost a line since commit cffc0f2, read by someone who wrote none of them |
 | [The console](console.md) | 400 samples a second give rates, waits and the busiest entities at any load. Keys stay out of the advice, and other sites out of the API |
 | [Bugs](bugs.md) | Each one that a fault test found: how, its fix, and what keeps it found |
+| [Silent voters, and five replicas](voters.md) | Leaders suspend one voter at most, placement replaces it, and four of five go on after a power cut |
 | [The bugs, one by one](bugs/README.md) | A file for each bug that the reviews and the independent checks found |
 
 The experiments behind the first decisions are kept in the history, with their raw output:

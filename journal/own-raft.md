@@ -31,7 +31,7 @@ They were made by argument, and then tried in the simulator. No rejected option 
 | **A floor's term becomes the replica's own, with its vote spent** | Three rules of the model are then plain Raft. The floor is dropped once it is reached, so a sound replica has no guard at all |
 | **A survey is a function of each node's latest answer** | Adding up all answers, as the model does, keeps names and logs that no longer exist. The latest ones are a round that the model allows too |
 | **One rule for any number of voters:** wait if a majority is in doubt and one of them is lost | With three it is the rule that there was. It assumes that fewer than a majority are on old disks at once |
-| **With more than three voters, three sound answers are enough, and four in all are not** | Four would assume one old disk at most, where five voters should bear two. They would also need lists of restarts that outlive a restart of their keeper |
+| **With more than three voters, three sound answers are enough, and four in all are not** | Four would assume one old disk at most, where five voters should bear two. They would also need lists of restarts that outlive a restart of their keeper. [A later entry](voters.md) reverses this |
 | **A restart is announced in a second round** | A disk cannot count its own restarts, so the first round learns the count. Random names for restarts failed on paper: a late question from an older one hides the newer. With three voters the list stays empty |
 | **A leader never appends its own removal,** nor sends a removal to those it removes | With two voters, which suspension brings, the one that leaves could hold the best log, be unable to stand, and refuse the other its vote. Letting it stand is unsafe, since restarts no longer ask it |
 | **Placement states a goal,** and the leader plans the steps | A move, a suspension and a return are then one mechanism. A silent voter that leaves is suspended first, and keeps its data until its successor votes |
@@ -125,7 +125,7 @@ message, and restoring a disk from just before a promise, was not enough either.
 ## Not built
 
 - **The Spin models describe the old engine.** Settling by a record, the two rounds of an announcement, and the wait for a suspended replica rest on argument, scenes and seeds. Five voters with moves are in no model.
-- When to suspend, and to whom to hand the lead, are placement's to decide. Elections after a death are staggered at random, and not in an order of successors. Time-outs do not follow measured syncs.
+- To whom to hand the lead is placement's to decide. [Leaders now suspend by themselves](voters.md). Elections after a death are staggered at random, and not in an order of successors. Time-outs do not follow measured syncs.
 - Marks are asked for only after a majority has restarted, and not when a voter has merely been out of touch. That a mark is of this history's reigns is for `core` to check.
 - Entries that are not committed cannot be copied forward, so a shard with no leader can hold the oldest file back.
 - `cacheBytes` bounds one replica, and not the node. Replies that wait for a hung disk pile up until the node closes the replica.

@@ -21,3 +21,8 @@ A fourth rule could leave no mark during a move. It was not pursued: splits, ove
 The bug costs only time, and each of these plausible rules would have broken a promise of safety.
 
 **Test.** `NotedRestartTest`, and the cases R8 and Z3. The case Z8 is expected to fail.
+
+## After a reboot
+
+On our own engine the dead voter is [suspended](../voters.md), after a minute or before an orderly stop, and the case Z8 says `gone`.
+With three replicas a shard still waits if a machine crashes within that minute, or if both survivors reboot together. No rule can serve there and still bear an old disk. Five replicas serve in both cases.
