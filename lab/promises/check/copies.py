@@ -10,21 +10,12 @@ from typing import Iterator
 
 from drill import Drill
 from plans import SERVE, between, names
-from rig import Node, Process, need, shell, wait_for
+from rig import Node, Process, shell, wait_for
 
 TOLD = 40  # seconds from the nodes' start until status must say why they wait
 
 
 class Copies(Drill):
-    def listening(self, *nodes: Node) -> None:
-        need("the nodes listen", lambda: all(self.rig.ask(node.name, "/healthz")[0] == 200 for node in nodes))
-
-    def interrogate(self, nodes: list[Node], others: list[Node]) -> None:
-        """Gives nodes that must not answer the time for an election, and asks them all the while."""
-        for node in nodes:
-            self.aim(node, others, self.rig.keys["race"], 5, after=1)
-        time.sleep(7.5)
-
     def restarts_beside_a_dead_node(self) -> None:
         dead, *others = self.random.sample(self.everyone(), 3)
         with self.fault("two processes restart while the third node is down", self.everyone(), "P14", "P94"):

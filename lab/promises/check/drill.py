@@ -6,7 +6,7 @@ import time
 from urllib.parse import quote
 
 from plans import REPLACE, SERVE, Plan
-from rig import Store, clock, need, wait_for
+from rig import Node, Store, clock, need, wait_for
 
 ALARM = 15  # seconds until status must raise an alarm, or take it back
 
@@ -120,9 +120,18 @@ class Drill(Plan):
         self.verdict(self.losses(database, "--accept", "--yes") == lines and not self.losses(database), "accepting did not print the list, or did not clear it", "P87", detail=database)
         self.verify(database)
 
+    def listening(self, *nodes: Node) -> None:
+        need("the nodes listen", lambda: all(self.rig.ask(node.name, "/healthz")[0] == 200 for node in nodes))
+
+    def interrogate(self, nodes: list[Node], others: list[Node]) -> None:
+        """Gives nodes that must not answer the time for an election, and asks them all the while."""
+        for node in nodes:
+            self.aim(node, others, self.rig.keys["race"], 5, after=1)
+        time.sleep(7.5)
+
     def restart(self, node, number, reboot=False):
         node.stop(number)
         node.forget() if reboot else self.may_reboot(node)
         node.start()
-        need(f"{node.name} listens", lambda: self.rig.ask(node.name, "/healthz")[0] == 200)
+        self.listening(node)
         time.sleep(1)

@@ -242,7 +242,7 @@ class Callers:
         await self.every(120, work)
 
     async def load(self):
-        for rate, work in (150, lambda _: self.anything()), (36, self.probe), (10, self.report):
+        for rate, work in (150, lambda _: self.anything()), (len(self.nodes) * len(self.keys["probe"]), self.probe), (10, self.report):
             self.spawn(self.every(rate, work))
         while line := await asyncio.get_running_loop().run_in_executor(None, sys.stdin.readline):
             order = json.loads(line)

@@ -497,6 +497,6 @@ class Judge:
             if not any(fault.get("may_exit") and stop["node"] in fault["targets"] and fault["t0"] < stop["t"] and (stop["t"] < fault["t1"] + 5 or "P39" in fault["promises"])
                        for fault in self.events["fault"]):
                 self.breach("a node stopped by itself", ["P38"], stop["t"], node=stop["node"], code=stop["code"])
-        for promise in "P14", "P15", "P28", "P39", "P40", "P56", "P59", "P61", "P81", "P94", "P95", "P96", "P97", "P98":
+        for promise in "P14", "P15", "P28", "P39", "P40", "P56", "P59", "P61", "P81", "P94", "P95", "P96", "P97", "P98", "P117":
             windows = [fault for fault in self.events["fault"] if promise in fault["promises"]]
             self.count([promise], len({id(call) for window in windows for call in self.during(window)}))

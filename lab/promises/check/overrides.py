@@ -1,16 +1,17 @@
 """Overrides of the restart guard. The ledger's callers are held to every rule, so an override may lose only what the plan has doomed."""
 import contextlib
+import glob
 import signal
 import time
 
 import model
 from drill import Drill, increment
 from plans import RECOVER, SERVE, Stuck, between, halving, names
-from rig import need, wait_for
+from rig import Node, clock, need, together, wait_for
 from ward import Ward
 
 LEAP = 1 << 40
-KEYS = model.spread("doomed", 6)
+KEYS = model.spread("doomed", model.SHARDS)
 
 
 class Overrides(Drill):
@@ -31,14 +32,14 @@ class Overrides(Drill):
         else:
             done = self.order("nodes", "override-guard", "--yes")
         self.rig.say(" ".join(done.stdout.split("\n")[-4:]))
-        if not self.verdict(wait_for(lambda: all(self.rig.ask(node.name, "/readyz")[0] == 200 for node in nodes), RECOVER), "did not go on after an override", "P40", detail=self.trouble()):
+        if not self.verdict(wait_for(lambda: self.rig.ready(names(nodes)), RECOVER), "did not go on after an override", "P40", detail=self.trouble()):
             raise Stuck
         for key, token in self.tokens(database, nodes).items():
             self.verdict(token >= floor[key] + LEAP, "tokens did not leap at an override", "P40", "P77", detail=[key, token, floor[key]])
 
     def comes_back(self, silent, others):
         self.serve(others, "P40", at_least=3, limit=SERVE + 5)
-        with self.fault("the silent node returns", [silent], "P40", "P15", may_exit=True):
+        with self.fault("the silent node returns", [silent], "P40", "P15"):
             silent.start()
             self.aim(silent, others, self.rig.keys["race"], 5, after=1)
             self.settle("P40")
@@ -46,7 +47,28 @@ class Overrides(Drill):
             ranges = sorted((shard["range"]["from"], shard["range"]["until"]) for shard in need("a status", self.shards).values())
             self.verdict([0] + [until for _, until in ranges] == [low for low, _ in ranges] + [1 << 32], "a key has two owners, or none", "P40", detail=ranges)
 
-    def one_is_silent(self, silent, down=None):
+    def interrupt(self, nodes: list[Node]) -> None:
+        """The power fails while an override makes its copies."""
+        self.listening(*nodes)
+        copies = lambda: {path for node in nodes for path in glob.glob(f"{node.data}/shards/set-aside/*")}
+        before, command, until = copies(), self.begin("nodes", "override-guard", "--yes"), clock() + RECOVER
+        while not copies() - before:
+            need("an override makes a copy", lambda: clock() < until, 0)
+            if command.poll():
+                command = self.begin("nodes", "override-guard", "--yes")
+            time.sleep(0.005)
+        for node in nodes:
+            node.send(signal.SIGSTOP)
+        command.kill()
+        with self.fault("power loss in the middle of an override", nodes, "P40", "P116"):
+            for node in nodes:
+                node.stop()
+                node.lose_power()
+            for node in nodes:
+                node.start()
+            self.verdict(wait_for(lambda: "override is unfinished" in self.alarms(), 40), "no alarm said that an override is unfinished", "P116", detail=self.trouble())
+
+    def one_is_silent(self, silent, down=None, interrupted=False):
         """The others keep their disks, so nothing may be lost."""
         others = [node for node in self.everyone() if node is not silent]
         with self.fault("override with sound disks", [silent], "P40"):
@@ -58,6 +80,8 @@ class Overrides(Drill):
                 node.forget()
             for node in others:
                 node.start()
+            if interrupted:
+                self.interrupt(others)
             self.override(others, floor, down)
         self.comes_back(silent, others)
 
@@ -110,8 +134,9 @@ class Overrides(Drill):
     def bridge(self, store, versions, n):
         for key in KEYS:
             self.verdict((record := self.read(key))[0] == versions[key] and record[1].get("far") == {"n": n}, "the silent node's return changed a record", "P40", "P1", detail=[key, record])
-        for command in [self.begin("database", "reconcile", "far", key, "--if-version", versions[key], "--bridge") for key in KEYS]:
-            self.verdict(command.wait(90) == 0, "a gap could not be bridged", "P40", detail=command.stdout.read())
+        for at in range(0, len(KEYS), 6):
+            for done in together(*(lambda key=key: self.rig.command("database", "reconcile", "far", key, "--if-version", versions[key], "--bridge") for key in KEYS[at:at + 6])):
+                self.verdict(done.returncode == 0, "a gap could not be bridged", "P40", detail=done.stdout + done.stderr)
         history = store.history("far")
         for key in KEYS:
             tokens = [row["token"] for row in history if row["e"] == key]
@@ -119,9 +144,9 @@ class Overrides(Drill):
         self.withdraw("parking", "far")
 
     def plan_override(self):
-        """Overrides that may lose nothing: with one node silent and then another, with a database down, and after two disks are lost."""
+        """Overrides that may lose nothing: with one node silent and then another, cut short, with a database down, and after two disks are lost."""
         first, second = self.random.sample(self.everyone(), 2)
-        self.one_is_silent(first)
+        self.one_is_silent(first, interrupted=True)
         self.split()
         self.one_is_silent(second, down=self.rig.stores["stock"])
         self.two_disks_are_lost()

@@ -20,9 +20,19 @@ RECOVER = 90  # seconds from the end of a fault until every node is up and serve
 REPLACE = 60  # seconds for a split or a replacement of these small shards
 
 
+def holds(shard: dict, key: str) -> bool:
+    return shard["range"]["from"] <= model.key_hash(key) < shard["range"]["until"]
+
+
+def busy(shards: dict[int, dict]) -> list[int]:
+    """Those in which a fault meets queues of waiters and updates in flight."""
+    hot = model.keys()["hot"]
+    return [number for number in sorted(shards) if any(holds(shards[number], key) for key in hot)]
+
+
 def halving(dice, shards):
-    """Any shard, with its range, since it may have been split before."""
-    shard = dice.choice(sorted(shards))
+    """A shard with a busy key, and its range, since it may have been split before."""
+    shard = dice.choice(busy(shards))
     return shard, "--until", shards[shard]["range"]["until"]
 
 
@@ -36,6 +46,10 @@ def between(these, those):
 
 def names(processes):
     return [process.name for process in processes]
+
+
+def set_aside(node: Node) -> list[str]:
+    return glob.glob(f"{node.data}/**/replica.damaged", recursive=True)
 
 
 class Plan:
@@ -60,9 +74,11 @@ class Plan:
         yield start
         self.rig.note(what, promises=promises, t0=start, t1=clock(), **terms)
 
-    def verdict(self, holds, rule, *promises, detail=""):
-        self.rig.note("verdict", holds=bool(holds), rule=rule, promises=promises, detail=str(detail)[:600], t=clock())
-        return holds
+    def verdict(self, held, rule, *promises, detail=""):
+        self.rig.note("verdict", holds=bool(held), rule=rule, promises=promises, detail=str(detail)[:1500], t=clock())
+        if not held:
+            self.rig.say(f"BROKEN: {rule}")
+        return held
 
     def serve(self, nodes, *promises, at_least=0.0, limit=SERVE):
         with self.expect("serve", *promises, nodes=names(nodes), limit=limit) as start:
@@ -73,7 +89,7 @@ class Plan:
         def well():
             status = self.rig.status()
             up = {node["name"] for node in status.get("nodes", []) if node["state"] == "up"}
-            return up >= set(self.rig.nodes) and all(self.rig.ask(name, "/readyz")[0] == 200 for name in up) and self.rig.serving(self.rig.nodes, start)
+            return up >= set(self.rig.nodes) and self.rig.ready(up) and self.rig.serving(self.rig.nodes, start)
         start = clock()
         if not self.verdict(wait_for(well, RECOVER), "did not recover by itself", "P37", *promises, detail=self.trouble()):
             raise Stuck
@@ -211,21 +227,25 @@ class Plan:
             self.settle()
 
     def bad_disk(self, how):
-        victim, others = self.leader()
-        with self.fault(f"{how} disk", [victim], "P14", "P39" if how == "damaged" else "P15", may_exit=how == "damaged"):
+        (victim, others), damaged = self.leader(), how in ("damaged", "badly damaged")
+        with self.fault(f"{how} disk", [victim], "P14", "P39" if damaged else "P15", may_exit=damaged):
             if how == "old":
                 self.copy_disk(victim)
                 time.sleep(3)
             victim.stop()
             if how == "damaged":
                 self.damage(victim)
+            elif damaged:
+                self.damage_log(victim)
             else:
                 self.replace_disk(victim, how == "old", notes=True)
             self.may_reboot(victim)
             victim.start()
             self.aim(victim, others, self.rig.keys["race"], 5, after=1)
             self.serve(others, "P35")
-            self.settle(*["P39"] * (how == "damaged"))
+            self.settle(*["P39"] * damaged)
+            if how == "badly damaged":
+                need("a replica is set aside for the damage", lambda: set_aside(victim), 0)
 
     def damage(self, node):
         for path in sorted(glob.glob(f"{node.data}/shards/**", recursive=True)):
@@ -234,6 +254,17 @@ class Plan:
                     if used := file.read(8 << 20).rstrip(b"\0"):
                         file.seek(at := self.random.randrange(len(used)))
                         file.write(bytes([used[at] ^ 4]))
+
+    def damage_log(self, node: Node) -> None:
+        """All replicas share one log, which can mend a single bit. So each of its files loses four sectors."""
+        for earlier in set_aside(node):
+            shutil.rmtree(earlier)
+        for path in sorted(glob.glob(f"{node.data}/shards/log/*.segment")):
+            with open(path, "r+b") as file:
+                used = [number for number, sector in enumerate(iter(lambda: file.read(4096), b"")) if sector.strip(b"\0")]
+                for number in self.random.sample(used, min(4, len(used))):
+                    file.seek(4096 * number)
+                    file.write(self.random.randbytes(512))
 
     def sick_disk(self, how):
         victim, others = self.leader()
@@ -441,16 +472,16 @@ class Plan:
 
     def balanced(self):
         status = self.rig.status()
-        return status and status["placement"]["balanced"] and all(len(set(shard["voters"]) & set(self.rig.nodes)) == 3 for shard in status["shards"])
+        return status and status["placement"]["balanced"] and all(len(set(shard["voters"]) & set(self.rig.nodes)) == self.rig.replicas for shard in status["shards"])
 
     def reshape_while_down(self):
-        first, second = self.random.sample(sorted(need("a status", self.shards)), 2)
+        first, second = self.random.sample(busy(before := need("a status", self.shards)), 2)
         with self.outage(self.rig.postgres, "kill"):
             with self.fault("split", [], "P56"):
                 time.sleep(2)
                 self.rig.command("shards", "split", first, "--yes")
                 self.stop_leader(signal.SIGKILL)
-                self.verdict(wait_for(lambda: len(self.shards()) == 4 and self.balanced(), REPLACE), "a split did not finish while a database was down", "P57", "P58", detail=self.trouble())
+                self.verdict(wait_for(lambda: len(self.shards()) == len(before) + 1 and self.balanced(), REPLACE), "a split did not finish while a database was down", "P57", "P58", detail=self.trouble())
             with self.outage(self.rig.mariadb, "kill"), self.fault("split with a large backlog, and a dead node's replacement", [], "P56", "P14"):
                 bounds = need("a status", self.shards)[second]["range"]
                 flooded = model.keys_in("flood", bounds["from"], bounds["until"], 1000)
@@ -498,10 +529,18 @@ class Plan:
             store.stop()
 
     def split(self):
-        shards = need("a status", self.shards)
+        """Shards with a third of all keys, the busy ones first, so that whatever else goes on meets a split."""
+        shards, chosen, share = need("a status", self.shards), {}, 0.0
+        first = busy(shards)
+        for number in sorted(self.random.sample(sorted(shards), len(shards)), key=lambda number: number not in first):
+            if share < 0.33 and len(chosen) < 8:
+                chosen[number] = (bounds := shards[number]["range"])["until"]
+                share += (bounds["until"] - bounds["from"]) / (1 << 32)
+        halved = lambda: (now := self.shards()) and all(now[number]["range"]["until"] < until for number, until in chosen.items())
+        ask = lambda numbers: [self.rig.command("shards", "split", number, "--until", chosen[number], "--yes").stderr for number in numbers]
         with self.fault("split", [], "P56"):
-            self.rig.command("shards", "split", *halving(self.random, shards), "--yes")
-            self.verdict(wait_for(lambda: len(self.shards()) > len(shards) and self.balanced(), REPLACE), "a split did not finish", "P57", detail=self.trouble())
+            said = together(*(lambda lane=lane: ask(list(chosen)[lane::3]) for lane in range(3)))
+            self.verdict(wait_for(lambda: halved() and self.balanced(), REPLACE), "a split did not finish", "P57", detail=[self.trouble(), said])
 
     # The plans
 
@@ -532,6 +571,7 @@ class Plan:
         """Nodes come back on old, empty and damaged disks, and after a power loss."""
         self.shuffled(lambda: self.forgetful_majority(old=True), lambda: self.forgetful_majority(old=False), lambda: self.kill_all(power=True),
                       lambda: self.bad_disk(self.random.choice(["old", "empty"])))
+        self.bad_disk("badly damaged")
         self.bad_disk("damaged")
 
     def plan_disks(self):

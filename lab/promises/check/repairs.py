@@ -30,7 +30,7 @@ class Branch(Drill):
     def kill_leader(self) -> None:
         with self.fault("kill", [victim := self.leader()[0]], "P14"):
             self.restart(victim, signal.SIGKILL)
-            need("the branch serves", lambda: all(self.rig.ask(name, "/readyz")[0] == 200 for name in self.rig.nodes))
+            need("the branch serves", lambda: self.rig.ready(self.rig.nodes))
 
 
 class Repairs(Overrides):

@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import Iterable
 
 import model
 
@@ -320,7 +321,7 @@ class Rig:
         os.makedirs(f"{record}/logs")
         self.events, self.guard, self.keys = open(f"{record}/events.jsonl", "w"), threading.Lock(), model.keys()
         self.nodes, self.served, self.undeliverable, self.lives = {}, {}, dict.fromkeys(model.AUDITED + [model.BULK], 0), 0
-        self.typescript, self.config, self.ward = [], {}, None
+        self.typescript, self.config, self.ward, self.replicas = [], {}, None, 3
         with open(f"{record}/keys.json", "w") as file:
             json.dump(self.keys, file)
         self.note("began", t=self.began)
@@ -340,15 +341,16 @@ class Rig:
         shell("mount", "-t", "tmpfs", "-o", "size=8g,mode=1777", "promises", self.work)
         os.environ["TMPDIR"] = self.work
         # Each node and client has a group of its own, which marks the connections that it opens.
-        labels = "".join(f"ct state new meta skgid {gid} ct mark set {gid}; " for gid in (*range(6001, 6005), *range(6050, 6054)))
+        labels = "".join(f"ct state new meta skgid {gid} ct mark set {gid}; " for gid in (*range(6001, 6020), *range(6050, 6054)))
         shell("nft", "-f", "-", input="table inet promises {\nchain label { type filter hook output priority 0; %s}\nchain cuts { type filter hook input priority 0; }\n}\n" % labels)
         self.stores = {name: Store(self, name, 7500 + i, "off" if name == model.BULK else "full") for i, name in enumerate([model.LEDGER, "stock", model.BULK])}
-        self.nodes = {node.name: node for node in (Node(self, number) for number in (1, 2, 3))}
+        founders = range(1, self.replicas + 1)
+        self.nodes = {node.name: node for node in (Node(self, number, founders) for number in founders)}
         for process in *self.nodes.values(), *self.stores.values():
             process.start()
         self.postgres, self.mariadb = together(lambda: Postgres(self), lambda: MariaDb(self))
         self.owners = {name: owner for owner in (*self.stores.values(), self.postgres, self.mariadb) for name in owner.databases}
-        addresses, options = [f"{name}={store.address}" for name, store in self.stores.items()], []
+        addresses, options = [f"{name}={store.address}" for name, store in self.stores.items()], ["--replicas=5"] * (self.replicas == 5)
         for name in model.REAL:
             with open(f"{self.work}/{name}.json", "w") as file:
                 json.dump(self.owners[name].spec(name), file)
@@ -405,6 +407,10 @@ class Rig:
             return 0, {}
         finally:
             link.close()
+
+    def ready(self, names: Iterable[str]) -> bool:
+        """Whether each of these nodes reaches a leader of every shard."""
+        return all(self.ask(name, "/readyz?shards=all")[0] == 200 for name in names)
 
     def page(self, node, path):
         link = http.client.HTTPConnection("127.0.0.1", self.nodes[node].port, timeout=4)
