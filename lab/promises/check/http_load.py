@@ -1,4 +1,4 @@
-"""RECORD SEED NODES [final]. The HTTP callers. They wait for no answer before the next request, so a silent node hides nothing."""
+"""RECORD SEED NODES [final | backup SINCE UNTIL]. The HTTP callers. They wait for no answer before the next request, so a silent node hides nothing."""
 import asyncio
 import glob
 import json
@@ -257,7 +257,7 @@ class Callers:
             await asyncio.wait(self.tasks, timeout=1.5)
 
     async def final(self):
-        """Reads every entity that anyone tried to write."""
+        """Reads every entity that anyone tried to write. Returns those that it could not."""
         lines = (line for path in glob.glob(f"{self.folder}/client-*.jsonl") for line in open(path, errors="replace"))
         keys, deadline = list({json.loads(line)["e"] for line in lines if '"k":"write"' in line and line.endswith("}\n")}), clock() + 60
 
@@ -268,10 +268,21 @@ class Callers:
                     keys.insert(0, key)
                     await asyncio.sleep(0.1)
         await asyncio.gather(*(read() for _ in range(24)))
+        return keys
+
+
+class BackupReader(Callers):
+    """Reads a drill. Each answer goes on record as that of a read which lasted as long as the backup did."""
+
+    def log(self, line: dict) -> None:
+        if line["out"] == "seen":
+            super().log({**line, "t0": float(sys.argv[5]), "t1": float(sys.argv[6]), "final": False})
 
 
 if __name__ == "__main__":
-    last = sys.argv[4:] == ["final"]
-    callers = Callers(sys.argv[1], int(sys.argv[2]), json.loads(sys.argv[3]), "final" if last else "http")
-    asyncio.run(callers.final() if last else callers.load())
+    role = (sys.argv[4:] or ["http"])[0]
+    callers = (BackupReader if role == "backup" else Callers)(sys.argv[1], int(sys.argv[2]), json.loads(sys.argv[3]), role)
+    unread = asyncio.run(callers.load() if role == "http" else callers.final())
     callers.record.close()
+    if unread and role == "backup":
+        sys.exit(f"{len(unread)} entities could not be read")

@@ -233,8 +233,9 @@ class Judge:
             wrong = lambda rule, promises, **more: self.wrong(rule, promises, call["t0"], call["c"], call=call, **more)
             if call["out"] in VIEWS:
                 version, floor = min(call["v"], call.get("version", call["v"])), acknowledged.before(call["t0"])
-                turn = ["P31"] * (call["k"] == "update")
-                ahead = ["P65"] * (call.get("runs") == 1 and bool(call["previews"]))
+                copied = ["P129", "P133"] * (call["c"] == "backup")
+                turn = ["P31"] * (call["k"] == "update") + copied
+                ahead = ["P65"] * (call.get("runs") == 1 and bool(call["previews"])) + copied
                 ahead += ["P67"] * (call["k"] == "empty commit")
                 self.count(["P8", "P25", *turn, *cleaned])
                 what = {"seen": call["k"], "none": "update that changed nothing", "threw": "update that threw"}[call["out"]]
@@ -421,6 +422,11 @@ class Judge:
                 saved = [call for call in self.during(window) if call["e"] == key and call["out"] == "saved" and call["t1"] < window["t1"]]
                 self.count(window["promises"], len(saved))
                 judge(window, "a frozen client kept a lock beyond its lease", saved, entity=key)
+        for window in self.events["detour"]:
+            for key, client in itertools.product(window["keys"], window["clients"]):
+                saved = [call for call in self.entities[key].calls if call["c"] == client and call["out"] == "saved" and window["t0"] < call["t0"] and call["t1"] < window["t1"]]
+                self.count(window["promises"], len(saved))
+                judge(window, "a Java client did not get round a node that it cannot reach", saved, entity=key, client=client)
         for window in self.events["follow"]:
             for call in self.during(window):
                 if call.get("timeout", 0) > 5 and not call.get("interrupted"):
@@ -497,6 +503,6 @@ class Judge:
             if not any(fault.get("may_exit") and stop["node"] in fault["targets"] and fault["t0"] < stop["t"] and (stop["t"] < fault["t1"] + 5 or "P39" in fault["promises"])
                        for fault in self.events["fault"]):
                 self.breach("a node stopped by itself", ["P38"], stop["t"], node=stop["node"], code=stop["code"])
-        for promise in "P14", "P15", "P28", "P39", "P40", "P56", "P59", "P61", "P81", "P94", "P95", "P96", "P97", "P98", "P117":
+        for promise in "P14", "P15", "P28", "P39", "P40", "P56", "P59", "P61", "P81", "P94", "P95", "P96", "P97", "P98", "P117", "P128", "P131":
             windows = [fault for fault in self.events["fault"] if promise in fault["promises"]]
             self.count([promise], len({id(call) for window in windows for call in self.during(window)}))

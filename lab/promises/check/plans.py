@@ -181,12 +181,12 @@ class Plan:
     def bad_link(self, how):
         victim, others = self.leader()
         pairs = {"its calls are lost": [(victim, node) for node in others], "calls to it are lost": [(node, victim) for node in others],
-                 "one link is cut": between([victim], others[:1])}[how]
+                 "one link is cut": between([victim], others[:1]), "it cannot dial one peer": [(victim, others[0])], "one peer cannot dial it": [(others[0], victim)]}[how]
         with self.fault(how, [victim], "P14"):
             self.aim(victim, others, self.race_keys(victim), 3)
             self.rig.block(*pairs)
             time.sleep(1)
-            self.serve(others[1:] if how == "one link is cut" else others, "P35", at_least=3, limit=SERVE + 5)
+            self.serve(others[1:] if "one" in how else others, "P35", at_least=3, limit=SERVE + 5)
             self.rig.block()
             self.settle()
 
@@ -565,7 +565,7 @@ class Plan:
         """Leaders are killed, stopped, paused and cut off, and links fail."""
         self.shuffled(lambda: self.stop_leader(signal.SIGKILL), lambda: self.stop_leader(signal.SIGTERM), lambda: self.kill_all(power=False),
                       lambda: self.depose(True, False), lambda: self.depose(False, True), lambda: self.depose(True, True), lambda: self.depose(True, True),
-                      *(lambda how=how: self.bad_link(how) for how in ("its calls are lost", "calls to it are lost", "one link is cut")))
+                      *(lambda how=how: self.bad_link(how) for how in ("its calls are lost", "calls to it are lost", "one link is cut", "it cannot dial one peer", "one peer cannot dial it")))
 
     def plan_restarts(self):
         """Nodes come back on old, empty and damaged disks, and after a power loss."""

@@ -15,10 +15,10 @@ from ward import Ward, key
 class Branch(Drill):
     """A second cluster, which may lose everything, since only the ward calls it."""
 
-    def __init__(self, plan: Drill) -> None:
+    def __init__(self, plan: Drill, numbers: tuple[int, ...] = (5, 6, 7)) -> None:
         super().__init__(copy.copy(plan.rig))
         self.rig.config = {"cluster_id": "branch"}
-        self.rig.nodes = {node.name: node for node in (Node(self.rig, number, (5, 6, 7)) for number in (5, 6, 7))}
+        self.rig.nodes = {node.name: node for node in (Node(self.rig, number, numbers) for number in numbers)}
 
     def found(self, *described: tuple[str, str, str, str]) -> None:
         for node in self.everyone():
@@ -26,6 +26,12 @@ class Branch(Drill):
         self.rig.command("init", "--cluster-id=branch", "--nodes", self.rig.endpoints(), "--databases", ",".join(f"{name}={url}" for name, url, _, _ in described),
                          *(f"--options={name}={file}" for name, _, _, file in described), check=True)
         need("the branch serves", self.rig.status)
+
+    def destroy(self) -> None:
+        self.verdict(all(node.child.poll() is None for node in self.everyone()), "a node stopped by itself", "P38")
+        together(*(node.stop for node in self.everyone()))
+        for node in self.everyone():
+            self.replace_disk(node, old=False)
 
     def kill_leader(self) -> None:
         with self.fault("kill", [victim := self.leader()[0]], "P14"):

@@ -1,4 +1,5 @@
 """The processes, disks and network of one plan. It runs in namespaces of its own, and all of it ends with them."""
+import contextlib
 import fcntl
 import glob
 import http.client
@@ -13,7 +14,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import Iterable
+from typing import Callable, Iterable, Iterator
 
 import model
 
@@ -466,6 +467,15 @@ class Rig:
         """For each (caller, node), drops every packet of the connections that the caller opens to the node. No pairs heals all."""
         rules = "".join(f"add rule inet promises cuts meta l4proto tcp ct mark {caller.gid} ct original proto-dst {{{node.port}, {node.port + 1}}} drop\n" for caller, node in pairs)
         shell("nft", "-f", "-", input="flush chain inet promises cuts\n" + rules)
+
+    @contextlib.contextmanager
+    def rules(self, rule: str) -> Iterator[Callable[[], str]]:
+        """One more rule for arriving packets. Yields a way to read its counter."""
+        shell("nft", "-f", "-", input="table inet extra {\nchain rules { type filter hook input priority 2; %s; }\n}\n" % rule)
+        try:
+            yield lambda: shell("nft", "list", "table", "inet", "extra").stdout
+        finally:
+            shell("nft", "delete", "table", "inet", "extra")
 
     def heal(self):
         """Lifts whatever a plan that was cut short has left."""

@@ -204,7 +204,25 @@ def of_orders(_: dict, events: list[dict]) -> dict[str, tuple[str, Callable]]:
     }
 
 
-WAYS = {"events": of_orders, "basic": corruptions, "import": of_an_import, "resync": of_a_resync, "parking": of_giving_up, "repairs": of_repairs, "strangers": of_strangers}
+def of_a_restore(_: dict, events: list[dict]) -> dict[str, tuple[str, Callable]]:
+    name, calls = "pg_ward_procedures", [each for each in events if each["k"] == "ward call"]
+    history = next(each for each in events if each["k"] == "ward database" and each["database"] == name)["history"]
+    unsettled = {each["e"] for each in calls if each["out"] == "unsettled"}
+    rewinds = [each for each in calls if each["out"] == "rewound" and each["e"] not in unsettled]
+    after = lambda rewind: next(each for each in calls if each["e"] == rewind["e"] and each["t0"] > rewind["t0"])
+    ahead = next(each for each in rewinds if (rows := each["rows"][name]) and rows[0]["token"] <= each["kept"] < rows[-1]["token"] and rows[0]["part"]
+                 and after(each)["out"] == "seen" and not after(each)["unknown"])
+    kept = next(row for row in history if row["e"] == ahead["e"])
+    late = next(each for each in reversed(calls) if each["out"] == "saved" and name in each.get("patch", ()) and each["t1"] < rewinds[-1]["t0"])
+    return {
+        "a part is served that its database is ahead of": ("P132", lambda: after(ahead)["parts"].update({name: kept["part"]})),
+        "the backup's queue is applied again": ("P132", lambda: history.append(kept)),
+        "the old cluster delivers after the resume": ("P132", lambda: history.append({"e": late["e"], "token": late["version"], "part": late["parts"][name]})),
+        "a backup lacks an update": ("P129", lambda: [each.update(since=each["t0"]) for each in rewinds]),
+    }
+
+
+WAYS = {"restore": of_a_restore, "events": of_orders, "basic": corruptions, "import": of_an_import, "resync": of_a_resync, "parking": of_giving_up, "repairs": of_repairs, "strangers": of_strangers}
 
 
 def run(folder, corruptions):

@@ -114,6 +114,7 @@ class Upkeep(Drill):
                 node.stop()
             with self.expect("serve", "P59", nodes=names(self.running()), keys=keys, limit=SERVE):
                 time.sleep(SERVE + 4)
+            self.verdict(any(self.rig.ask(node.name, "/readyz")[0] == 200 for node in self.running()), "shards without a leader made every node fail /readyz", "P135")
             for node in dead:
                 node.start()
             self.settle("P59")

@@ -11,7 +11,7 @@ import time
 from typing import Callable
 
 import model
-from drill import increment, path
+from drill import Drill, increment, path
 from rig import clock, need, together
 
 CALLERS = 12
@@ -28,6 +28,7 @@ class Ward:
     def __init__(self, plan, databases, size, *promises):
         self.plan, self.rig, self.databases, self.size = plan, plan.rig, databases, size
         self.active, self.unsettled, self.running = range(size), set(), True
+        self.abandoned = False  # Its cluster is gone, so a write in doubt is not sent again
         self.turns = [threading.Lock() for _ in range(CALLERS)]
         self.threads = [threading.Thread(target=self.work, args=[index, random.Random(plan.random.random())], daemon=True) for index in range(CALLERS)]
         self.rig.ward = self
@@ -60,7 +61,7 @@ class Ward:
         while self.running:
             time.sleep(dice.uniform(0.01, 0.2))
             with self.turns[index]:
-                if mine := [number for number in self.active if number % CALLERS == index and key(number) not in self.unsettled]:
+                if not self.abandoned and (mine := [number for number in self.active if number % CALLERS == index and key(number) not in self.unsettled]):
                     self.anything(key(dice.choice(mine)), dice)
 
     def anything(self, e, dice):
@@ -112,12 +113,27 @@ class Ward:
                 return answer["version"]
             if answer.get("outcome") == "refused" and (not doubt or answer["code"] in SETTLING):
                 return self.rig.note("ward call", e=e, t0=start, t1=clock(), out=answer["code"], **write)
-            if answer.get("code") == "UNKNOWN_DATABASE":
+            if answer.get("code") == "UNKNOWN_DATABASE" or self.abandoned:
                 break
             doubt = True
             time.sleep(0.2)
         self.unsettled.add(e)
         self.rig.note("ward call", e=e, t0=start, t1=clock(), out="unsettled", **write)
+
+    def rows(self) -> dict[str, dict[str, list[dict]]]:
+        """What each entity's databases have applied so far."""
+        found = {key(number): {name: [] for name in self.databases} for number in range(self.size)}
+        for name in self.databases:
+            for row in self.plan.server(name).history(name):
+                if row["e"] in found:
+                    found[row["e"]][name].append({"token": row["token"], "part": row["part"]})
+        return found
+
+    def rewind(self, restored: Drill, since: float, versions: dict[str, int], rows: dict | None = None) -> None:
+        """The callers, who must be held, turn to a cluster whose backup began at `since` and has these versions."""
+        for e, applied in (rows or self.rows()).items():
+            self.rig.note("ward call", e=e, t0=clock(), t1=clock(), out="rewound", since=since, kept=versions[e], rows=applied)
+        self.plan, self.abandoned = restored, False
 
     def collect(self):
         def read(index):
@@ -150,6 +166,9 @@ def judge(court):
             name, rows = database["database"], collections.defaultdict(list)
             for row in database["history"]:
                 rows[row["e"]].append(row)
+            for e in unsettled if "P132" in ward["promises"] else ():
+                if len(ids := [row["part"][0] for row in rows[e] if row["part"]]) > len(set(ids)):
+                    court.breach("an entity with a write in doubt got a write twice", ["P132", "P3"], database=name, entity=e, got=ids)
             for e in (states.keys() | rows.keys()) - unsettled:
                 arrivals(court, ward["promises"], name, e, first.get(e, {}).get(name), due[e, name], rows[e], database["table"])
 
@@ -177,9 +196,17 @@ def replay(court, promises, calls, state, due):
                 if name not in going and call["parts"].get(name) != written[name]:
                     wrong("a patch of the ward did not run on the latest record", *promises)
             for name, part in written.items():
-                due[call["e"], name].append({"token": call["version"], "part": part, "t": call["t0"]})
+                due[call["e"], name].append({"token": call["version"], "part": part, "t": call["t0"], "acknowledged": call["t1"]})
                 state[name] = part
             court.count(promises)
+        elif call["out"] == "rewound":
+            court.count(["P129"])
+            for name, rows in call["rows"].items():
+                writes = due[call["e"], name]
+                if any(write["acknowledged"] < call["since"] and write["token"] > call["kept"] for write in writes):
+                    wrong("a backup lacks an update that was acknowledged before it began", "P129")
+                del writes[survivors(writes, call["kept"], rows):]
+                state[name] = writes[-1]["part"] if writes else None
         elif call["out"] == "seen":
             court.count(promises)
             if any(call["parts"].get(name) != state.get(name) for name in (state.keys() | call["parts"].keys()) - going - set(call["unknown"])):
@@ -192,6 +219,17 @@ def replay(court, promises, calls, state, due):
             if call["out"] != "seen" and (call["allowed"] or call["out"] != "BUSY") or call["t1"] - call["t0"] > BUSY_WITHIN:
                 wrong("an importing database that is away held up a read", "P68", "P12")
     return True
+
+
+def fits(write: dict, row: dict) -> bool:
+    return write["part"] == row["part"] and row["token"] in (None, write["token"])
+
+
+def survivors(writes: list[dict], kept: int, rows: list[dict]) -> int:
+    """How many of an entity's writes to one database outlive a restore: those in the backup, and those that the database had."""
+    places = iter(range(len(writes)))
+    applied = [next((at + 1 for at in places if fits(writes[at], row)), 0) for row in rows]
+    return max([sum(write["token"] <= kept for write in writes), *applied])
 
 
 def own_rows(court, name: str, e: str, due: list[dict], rows: list[dict]) -> list[dict]:
@@ -231,7 +269,6 @@ def arrivals(court, promises, name, e, present, due, rows, table):
                 if not lost and (fires or not after_a_loss):
                     needed.append(write)
             present, after_a_loss = write["part"], lost
-    fits = lambda write, row: write["part"] == row["part"] and row["token"] in (None, write["token"])
     writes_left, rows_left = iter(expected), iter(rows)
     in_order = all(any(fits(write, row) for write in writes_left) for row in rows)
     missing = next((write for write in needed if not any(fits(write, row) for row in rows_left)), None)
