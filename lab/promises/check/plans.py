@@ -18,6 +18,9 @@ SICK = {"full": 15, "hung": 25}  # seconds that the healthy nodes get to notice 
 DELIVER = 10  # seconds that an update may take to a healthy database: the limit of the benchmark's verdict
 RECOVER = 90  # seconds from the end of a fault until every node is up and serves
 REPLACE = 60  # seconds for a split or a replacement of these small shards
+# By default, none of so many shards would take a snapshot within a plan.
+SNAPSHOT_BYTES = {**dict.fromkeys(["disks", "syncs", "records", "cache"], 8 << 20),
+                  **dict.fromkeys(["restarts", "reboots", "override", "forgetting", "growth", "suspension", "backup", "storm"], 1 << 20)}
 
 
 def holds(shard: dict, key: str) -> bool:
@@ -695,6 +698,8 @@ class Plan:
     def run(self, name):
         rig = self.rig
         getattr(self, f"before_{name}", lambda: None)()
+        if name in SNAPSHOT_BYTES:
+            rig.config.setdefault("settings", {})["snapshot_bytes"] = SNAPSHOT_BYTES[name]
         rig.found()
         try:
             self.settle()

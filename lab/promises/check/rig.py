@@ -19,6 +19,9 @@ from typing import Callable, Iterable, Iterator
 import model
 
 clock = time.monotonic
+# The plan and its HTTP callers have one thread's worth of time each. Among hundreds of others they would fall behind, and send less.
+FIRST = 15
+ORDINARY = ["nice", "-n", str(FIRST)]
 HERE = os.path.dirname(os.path.abspath(__file__))
 
 
@@ -87,7 +90,7 @@ class Process:
     def start(self):
         with self.guard, open(f"{self.rig.record}/logs/{self.name}.log", "a") as log:
             print(f"--- started at {self.rig.elapsed():.1f} s", file=log, flush=True)
-            self.child, self.wanted = subprocess.Popen(self.command, **{"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log, **self.options}), True
+            self.child, self.wanted = subprocess.Popen(ORDINARY * (self.name != "http") + self.command, **{"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log, **self.options}), True
 
     def send(self, number):
         """To it and its children. It is stopped first, so that it begets no more."""
@@ -338,6 +341,7 @@ class Rig:
         print(f"{self.elapsed():6.1f} s  {text}", flush=True)
 
     def found(self):
+        os.nice(-FIRST)
         shell("ip", "link", "set", "lo", "up")
         shell("mount", "-t", "tmpfs", "-o", "size=8g,mode=1777", "promises", self.work)
         os.environ["TMPDIR"] = self.work
@@ -395,7 +399,7 @@ class Rig:
         return ",".join(f"127.0.0.1:{node.port}" for node in self.nodes.values() if node.wanted)
 
     def command(self, *args, check=False):
-        return shell(*self.setup["cli"], *args, check=check, env={**os.environ, "FENCEPOST_ENDPOINTS": self.endpoints()}, encoding="utf-8")
+        return shell(*ORDINARY, *self.setup["cli"], *args, check=check, env={**os.environ, "FENCEPOST_ENDPOINTS": self.endpoints()}, encoding="utf-8")
 
     def ask(self, node, path, method="GET", body=None, timeout=4, headers={}):
         link = http.client.HTTPConnection("127.0.0.1", 7398 + 2 * int(node[5:]), timeout=timeout)

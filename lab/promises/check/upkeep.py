@@ -120,9 +120,9 @@ class Upkeep(Drill):
             self.settle("P59")
 
     def stranger(self):
-        self.rig.config = {"cluster_id": "another", "peers": []}
+        ours, self.rig.config = self.rig.config, {"cluster_id": "another", "peers": []}
         (node := Node(self.rig, 5)).start()
-        self.rig.config, address = {}, f"127.0.0.1:{node.port}"
+        self.rig.config, address = ours, f"127.0.0.1:{node.port}"
         need("the stranger listens", lambda: self.rig.ask(node.name, "/healthz")[0])
         self.order("init", "--cluster-id=another", "--nodes", address, "--databases", "nowhere=127.0.0.1:7599")
         self.refused("adding a node of another cluster", "P60", "nodes", "add", address)
