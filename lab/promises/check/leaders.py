@@ -13,6 +13,7 @@ from rig import Node, clock, need, together, wait_for
 
 MOVE = 5  # seconds from a fault's start until the other nodes must serve every shard
 SEEN = MOVE + 2  # and until status, which has to be asked, must show it
+NOTICE = 5  # seconds more where a database has to count as down first
 CALM = 12  # seconds for which no leader may then change
 
 
@@ -124,7 +125,7 @@ class Leaders(Drill):
         server = self.random.choice([self.rig.postgres, self.rig.mariadb])
         with self.fault("one node cannot reach a database", [victim, server], "P14", "P122"):
             with self.rig.rules(f"ct mark {victim.gid} tcp dport {server.port} drop"), self.deliver(model.REAL, "P122", limit=MOVE + DELIVER) as start:
-                moved = wait_for(lambda: self.relieved(victim, victim), SEEN)
+                moved = wait_for(lambda: self.relieved(victim, victim), NOTICE + SEEN)
                 self.rig.say(f"it leads {'nothing' if moved else 'still'} after {clock() - start:.1f} s")
                 self.verdict(moved, "a node that cannot reach a database kept its shards", "P122", detail=self.trouble())
                 self.verdict(wait_for(lambda: self.blamed(victim, f"{victim.name} cannot reach"), SEEN), "status did not name a node that cannot reach a database", "P122", detail=self.trouble())
