@@ -734,7 +734,3 @@ class Plan:
             done = self.rig.command("store", "write", "--address", self.rig.stores[model.LEDGER].address, "--entity", self.rig.keys["probe"][0],
                                     "--token", tokens[1], "--previous", tokens[0], "--value", "1")
             self.verdict(done.returncode != 0 and "stale" in done.stdout, "a store took an older token", "P5", detail=done.stdout)
-
-
-DEFAULT = ["databases", "reshape", "disks", "syncs", "nodes", "restarts", "clients", "records", "cache", "basic"]
-ALL = DEFAULT + ["typescript", "storm"]
