@@ -127,15 +127,15 @@ class Overrides(Drill):
         for key in KEYS:
             self.verdict((parts := self.read(key)[1]).get("far") == {"n": kept}, "an override went on from another record than its log holds", "P40", detail=[key, parts])
         versions = self.tokens("far", self.running())
-        ahead = lambda: {row["entity"] for row in self.state("far").get("parked_chains", []) if row["reason"] == "DATABASE_AHEAD"} == set(KEYS)
+        ahead = lambda: self.state("far").get("parked") == len(KEYS) and {row["entity"] for row in self.parked("far") if row["reason"] == "DATABASE_AHEAD"} == set(KEYS)
         self.verdict(wait_for(ahead, 20), "a database that holds what an override lost was not found ahead", "P40", detail=self.state("far"))
         return versions
 
     def bridge(self, store, versions, n):
         for key in KEYS:
             self.verdict((record := self.read(key))[0] == versions[key] and record[1].get("far") == {"n": n}, "the silent node's return changed a record", "P40", "P1", detail=[key, record])
-        for at in range(0, len(KEYS), 6):
-            for done in together(*(lambda key=key: self.rig.command("database", "reconcile", "far", key, "--if-version", versions[key], "--bridge") for key in KEYS[at:at + 6])):
+        for at in range(0, len(KEYS), 3):
+            for done in together(*(lambda key=key: self.rig.command("database", "reconcile", "far", key, "--if-version", versions[key], "--bridge") for key in KEYS[at:at + 3])):
                 self.verdict(done.returncode == 0, "a gap could not be bridged", "P40", detail=done.stdout + done.stderr)
         history = store.history("far")
         for key in KEYS:
