@@ -6,7 +6,7 @@ import time
 from urllib.parse import quote
 
 from plans import REPLACE, SERVE, Plan
-from rig import ORDINARY, Node, Store, clock, need, wait_for
+from rig import Node, Store, clock, need, wait_for
 
 ALARM = 15  # seconds until status must raise an alarm, or take it back
 
@@ -45,7 +45,7 @@ class Drill(Plan):
 
     def begin(self, *words):
         """A command in the background."""
-        return subprocess.Popen([*ORDINARY, *self.rig.setup["cli"], *map(str, words)], env={**os.environ, "FENCEPOST_ENDPOINTS": self.rig.endpoints()},
+        return subprocess.Popen([*self.rig.setup["cli"], *map(str, words)], env={**os.environ, "FENCEPOST_ENDPOINTS": self.rig.endpoints()},
                                 stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
     def refused(self, what, promise, *words, saying=""):

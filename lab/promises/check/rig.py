@@ -19,7 +19,7 @@ from typing import Callable, Iterable, Iterator
 import model
 
 clock = time.monotonic
-# The plan and its HTTP callers have one thread's worth of time each. Among hundreds of others they would fall behind, and send less.
+# The plan, its commands and its HTTP callers have about one busy thread each. Among hundreds of others they would fall behind, and send less.
 FIRST = 15
 ORDINARY = ["nice", "-n", str(FIRST)]
 HERE = os.path.dirname(os.path.abspath(__file__))
@@ -399,7 +399,7 @@ class Rig:
         return ",".join(f"127.0.0.1:{node.port}" for node in self.nodes.values() if node.wanted)
 
     def command(self, *args, check=False):
-        return shell(*ORDINARY, *self.setup["cli"], *args, check=check, env={**os.environ, "FENCEPOST_ENDPOINTS": self.endpoints()}, encoding="utf-8")
+        return shell(*self.setup["cli"], *args, check=check, env={**os.environ, "FENCEPOST_ENDPOINTS": self.endpoints()}, encoding="utf-8")
 
     def ask(self, node, path, method="GET", body=None, timeout=4, headers={}):
         link = http.client.HTTPConnection("127.0.0.1", 7398 + 2 * int(node[5:]), timeout=timeout)
