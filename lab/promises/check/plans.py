@@ -482,9 +482,9 @@ class Plan:
         with self.outage(self.rig.postgres, "kill"):
             with self.fault("split", [], "P56"):
                 time.sleep(2)
-                self.rig.command("shards", "split", first, "--yes")
+                said = self.rig.command("shards", "split", first, "--yes").stderr
                 self.stop_leader(signal.SIGKILL)
-                self.verdict(wait_for(lambda: len(self.shards()) == len(before) + 1 and self.balanced(), REPLACE), "a split did not finish while a database was down", "P57", "P58", detail=self.trouble())
+                self.verdict(wait_for(lambda: len(self.shards()) == len(before) + 1 and self.balanced(), REPLACE), "a split did not finish while a database was down", "P57", "P58", detail=[said, self.trouble()])
             with self.outage(self.rig.mariadb, "kill"), self.fault("split with a large backlog, and a dead node's replacement", [], "P56", "P14"):
                 bounds = need("a status", self.shards)[second]["range"]
                 flooded = model.keys_in("flood", bounds["from"], bounds["until"], 1000)
