@@ -45,8 +45,8 @@ final class TortureCommand implements Callable<Integer> {
   // Each of these switches tries other code, and has no measured gain. They are off so that a seed
   // alone gives the plain faults, and needs no database server. Give each after a change to what it
   // names. See journal/fault-injection.md for --growth, journal/audit-table.md for
-  // --real-databases, journal/bugs/X7-no-port-asks-who-is-there.md for --secure, and
-  // journal/override.md for --overrides.
+  // --real-databases, journal/bugs/X7-no-port-asks-who-is-there.md for --secure,
+  // journal/override.md for --overrides, and journal/backup.md for --backups.
   @Option(
       names = "--growth",
       description = "Also adds, drains, removes and replaces nodes, and splits shards.")
@@ -65,6 +65,11 @@ final class TortureCommand implements Callable<Integer> {
       description =
           "Also overrides the restart guard, and lets the silent node return. No disk forgets.")
   boolean overrides;
+
+  @Option(
+      names = "--backups",
+      description = "Also takes backups all the while, and checks the last one with a drill.")
+  boolean backups;
 
   @Option(
       names = "--dir",
@@ -94,7 +99,17 @@ final class TortureCommand implements Callable<Integer> {
     boolean clean = false;
     try {
       Outcome outcome =
-          new Torture(seed, seconds, rate, port, replicas, growth, realDatabases, secure, overrides)
+          new Torture(
+                  seed,
+                  seconds,
+                  rate,
+                  port,
+                  replicas,
+                  growth,
+                  realDatabases,
+                  secure,
+                  overrides,
+                  backups)
               .run(folder, out::println);
       out.println(outcome);
       clean = outcome.isClean();
@@ -104,7 +119,7 @@ final class TortureCommand implements Callable<Integer> {
       } else {
         out.println("The data and logs are in " + folder + ". To do the same faults again:");
         out.printf(
-            "  fencepost torture --seed %d --seconds %d --rate %d%s%s%s%s%s%n",
+            "  fencepost torture --seed %d --seconds %d --rate %d%s%s%s%s%s%s%n",
             seed,
             seconds,
             rate,
@@ -112,7 +127,8 @@ final class TortureCommand implements Callable<Integer> {
             growth ? " --growth" : "",
             realDatabases ? " --real-databases" : "",
             secure ? " --secure" : "",
-            overrides ? " --overrides" : "");
+            overrides ? " --overrides" : "",
+            backups ? " --backups" : "");
       }
     }
     return clean ? ExitCode.OK : ExitCode.SOFTWARE;

@@ -28,6 +28,7 @@ import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
 import io.fencepost.testbed.DatabaseServer;
@@ -64,6 +65,12 @@ final class RestoreTest {
         "keys": "SELECT DISTINCT patient FROM entries WHERE patient > :after ORDER BY 1"}}
       """;
 
+  private static final String CHARTS =
+      """
+      {"fence_table": "charts_fence",
+       "columns": {"table": "charts", "key_column": "patient", "fields": {"n": "count"}}}
+      """;
+
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(
@@ -85,7 +92,10 @@ final class RestoreTest {
       add("pharmacy", pharmacy, "json_build_object");
       add("lab", lab, "json_object");
       run("database", "add", "notes", lab.url(), "--fence-table=notes").assertSucceeded();
-      List<String> real = List.of("pharmacy", "lab", "notes");
+      pharmacy.execute("CREATE TABLE charts (patient text PRIMARY KEY, n int)");
+      Path mapping = Files.writeString(folder.resolve("charts.json"), CHARTS);
+      run("database", "add", "charts", pharmacy.url(), "--options", mapping).assertSucceeded();
+      List<String> real = List.of("pharmacy", "lab", "notes", "charts");
       Fencepost old = cluster.connect();
       real.forEach(database -> old.update("deleted", record -> Change.put(database, ONE)));
       cluster.processes().kill("records");
@@ -101,7 +111,7 @@ final class RestoreTest {
       real.forEach(database -> old.update("new", record -> Change.put(database, ONE)));
       long lastVersion = old.get("new").version();
       long count = Writers.count(old.get(PATIENTS.get(0)), "lab");
-      for (Database database : cluster.processes().charter().getDatabasesList().subList(1, 4)) {
+      for (Database database : realDatabases()) {
         eventually()
             .ignoreExceptions()
             .until(
@@ -257,7 +267,7 @@ final class RestoreTest {
 
   private void assertInStep(Fencepost client, List<String> entities) {
     List<EntityRecord> records = entities.stream().map(client::get).toList();
-    for (Database database : cluster.processes().charter().getDatabasesList().subList(1, 4)) {
+    for (Database database : realDatabases()) {
       awaitDelivery(database.getName());
       assertThat(Lists.transform(records, it -> Writers.count(it, database.getName())))
           .as("the parts for " + database.getName())
@@ -281,6 +291,12 @@ final class RestoreTest {
           .map(row -> Long.valueOf("0" + row.getValue().toStringUtf8().replaceAll("\\D", "")))
           .toList();
     }
+  }
+
+  private List<Database> realDatabases() {
+    return cluster.processes().charter().getDatabasesList().stream()
+        .filter(it -> DatabaseSpec.isJdbc(it.getAddress()))
+        .toList();
   }
 
   private void awaitDelivery(String database) {

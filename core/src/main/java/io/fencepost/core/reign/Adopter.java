@@ -199,6 +199,8 @@ final class Adopter {
   private void read(List<Wanted> batch) {
     batchesInFlight++;
     long pausesBefore = pausesSeen;
+    // Few rows are ahead of a backup, and their tokens tell which.
+    boolean withValues = !batch.stream().map(Wanted::entity).allMatch(doubted::containsKey);
     Timers.Timer watch = probe.watchRead();
     reign
         .ports()
@@ -206,7 +208,7 @@ final class Adopter {
         .read(
             database,
             batch.stream().map(Wanted::entity).toList(),
-            /* withValues= */ true,
+            withValues,
             rows -> {
               reign.timers().cancel(watch);
               probe.answered();
@@ -214,7 +216,7 @@ final class Adopter {
                 batchesInFlight--;
                 batch.forEach(wanted -> finish(wanted, PAUSED));
               } else {
-                takeTurns(batch, rows);
+                takeTurns(batch, rows, withValues);
               }
             },
             error -> {
@@ -244,7 +246,7 @@ final class Adopter {
     }
   }
 
-  private void takeTurns(List<Wanted> batch, List<HeldRow> rows) {
+  private void takeTurns(List<Wanted> batch, List<HeldRow> rows, boolean withValues) {
     long rowBytes = rows.stream().mapToLong(HeldRow::getSerializedSize).sum() / rows.size();
     long fitting = Math.max(1, FULL_BATCH_BYTES / Math.max(1, rowBytes));
     batchRows = (int) Math.min(fitting, Math.min(MAX_BATCH_ROWS, batchRows + rows.size()));
@@ -255,6 +257,11 @@ final class Adopter {
       Long partToken = doubted.remove(wanted.entity());
       if (partToken != null && !Adoption.isAhead(rows.get(i), partToken, database)) {
         finish(wanted, Adoption.HAD_PART);
+        continue;
+      }
+      if (!withValues) {
+        owed.add(wanted.entity());
+        unread.of(wanted).addFirst(wanted);
         continue;
       }
       if (Adoption.isNoRow(rows.get(i))) {

@@ -8,11 +8,13 @@ import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.core.state.Restored;
 import io.fencepost.node.http.Problem;
 import io.fencepost.node.routing.Router;
 import io.fencepost.node.status.Reporting;
 import io.fencepost.node.status.StatusGatherer;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +72,10 @@ final class OperatorPages {
     Optional<String> sickness = host.sickness();
     if (sickness.isPresent()) {
       throw Problem.of(Code.NO_QUORUM, "This node is sick: %s.".formatted(sickness.get()));
+    }
+    if (host.identity().getCharter().getDatabasesList().stream()
+        .anyMatch(it -> it.getRestoreStage() == Database.RestoreStage.WAITING)) {
+      throw Problem.of(Restored.WAITING);
     }
     List<Integer> leaderless = router().leaderlessShards();
     if (!leaderless.isEmpty()

@@ -68,7 +68,7 @@ final class Excuses {
 
   private static boolean disturbs(Fault fault, TrafficStream stream) {
     return fault.database() == null
-        && !fault.addsNode()
+        && fault.hasVictim()
         && (fault.kind() != Fault.Kind.SLOW
             || (long) DELAYS_TO_SPARE * fault.delayMillis() > stream.timeoutMillis());
   }

@@ -214,8 +214,7 @@ final class Run implements AutoCloseable {
         new Circumstances(
             roundUp(startedMicros, StatusWatch.PERIOD_MICROS) - StatusWatch.PERIOD_MICROS,
             nowMicros(),
-            // Growth excuses nothing.
-            faults.stream().filter(it -> !it.fault().addsNode()).map(Run::outage).toList(),
+            faults.stream().filter(it -> it.fault().hasVictim()).map(Run::outage).toList(),
             status.samples(),
             drained,
             crew.skewMicros());

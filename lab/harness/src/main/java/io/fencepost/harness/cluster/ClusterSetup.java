@@ -47,6 +47,9 @@ final class ClusterSetup {
   private static final List<String> INIT_OPTIONS =
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
+  /** Only the optimizing compiler uses the processor's own SHA-256. */
+  static final List<String> BACKUP_OPTIONS = List.of("-XX:+UseSerialGC");
+
   private final ClusterFolder folder;
   private final ClusterSpec spec;
   private final String clusterId = "local-" + UUID.randomUUID().toString().substring(0, 8);
@@ -180,7 +183,7 @@ final class ClusterSetup {
     if (!spec.drillOn().isEmpty()) {
       command.add("--drill");
       spec.drillOn().forEach(source -> command.add("--restore=" + source.toAbsolutePath()));
-      writeArguments(INIT, List.of("-XX:+UseSerialGC"), command);
+      writeArguments(INIT, BACKUP_OPTIONS, command);
       return;
     }
     command.add(
@@ -218,7 +221,7 @@ final class ClusterSetup {
     writeArguments(folder, name, options, command);
   }
 
-  private static void writeArguments(
+  static void writeArguments(
       ClusterFolder folder, String name, List<String> options, List<String> command)
       throws IOException {
     List<String> arguments = new ArrayList<>(COMMON_OPTIONS);

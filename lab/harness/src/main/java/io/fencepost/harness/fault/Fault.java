@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forSeconds absent if the fault lasts until the timed traffic ends
  * @param target {@code leader}, {@code follower}, {@code node:N}, {@code all} or {@code
- *     database:NAME}; empty for {@code add_node}
+ *     database:NAME}; empty for {@code add_node} and {@code backup}
  */
 public record Fault(
     double atSeconds,
@@ -30,6 +30,7 @@ public record Fault(
     KILL(null),
     RESTART(null),
     ADD_NODE(null),
+    BACKUP(null),
     POWER_LOSS(null),
     PAUSE(null),
     ISOLATE("one_way"),
@@ -70,8 +71,10 @@ public record Fault(
     require(
         kind != Kind.ADD_NODE || (target.isEmpty() && forSeconds == null),
         "\"add_node\" takes no \"target\" and no \"for\"");
+    require(kind != Kind.BACKUP || target.isEmpty(), "\"backup\" takes no \"target\"");
     require(
         kind == Kind.ADD_NODE
+            || kind == Kind.BACKUP
             || target.matches("leader|follower|all|node:[1-9][0-9]{0,3}|database:.+"),
         "a fault's \"target\" is \"%s\"; use leader, follower, node:N, all or database:NAME"
             .formatted(target));
@@ -111,6 +114,11 @@ public record Fault(
 
   public boolean addsNode() {
     return kind == Kind.ADD_NODE;
+  }
+
+  /** One that hits nothing excuses nothing. */
+  public boolean hasVictim() {
+    return !target.isEmpty();
   }
 
   /** The database that this fault hits, if it hits one. */

@@ -1,6 +1,9 @@
 package io.fencepost.harness.fault;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.FollowingBackup;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.cluster.Roster;
 import io.fencepost.harness.fault.Fault.Kind;
@@ -145,6 +148,9 @@ public final class FaultInjector implements AutoCloseable {
   private boolean play(int index, Timeline clock, Supplier<String> busiestEntity)
       throws IOException, InterruptedException {
     Fault fault = faults.get(index);
+    if (fault.kind() == Kind.BACKUP) {
+      return backUp(index, clock);
+    }
     Path copies = rigged.scratch(".copies-" + index);
     Map<String, Tampering> rollbacks = new HashMap<>();
     if (fault.kind() == Kind.ROLLBACK && clock.reach(fault.atSeconds() - fault.ageSeconds())) {
@@ -182,6 +188,22 @@ public final class FaultInjector implements AutoCloseable {
     return true;
   }
 
+  private boolean backUp(int index, Timeline clock) throws IOException, InterruptedException {
+    Fault fault = faults.get(index);
+    if (!clock.reach(fault.atSeconds())) {
+      return false;
+    }
+    long beganNanos = System.nanoTime();
+    try (FollowingBackup backup = new FollowingBackup(rigged.cluster())) {
+      clock.reach(fault.atSeconds() + Objects.requireNonNullElse(fault.forSeconds(), 1e9));
+      backup.stop();
+      checkState(!backup.backups().isEmpty(), "no backup was finished in its time");
+    }
+    happened.put(
+        index, new InjectedFault(fault, List.of(), beganNanos, beganNanos, System.nanoTime()));
+    return true;
+  }
+
   private Undo strike(Fault fault, Machine victim, Map<String, Tampering> rollbacks)
       throws IOException {
     return switch (fault.kind()) {
@@ -194,7 +216,8 @@ public final class FaultInjector implements AutoCloseable {
       case WIPE -> victim.wipe();
       // A node that was added after the copies were taken had no data then.
       case ROLLBACK -> victim.tamper(rollbacks.getOrDefault(victim.name(), Folders::delete));
-      case ADD_NODE -> throw new IllegalArgumentException("adding a node has no victim");
+      case ADD_NODE, BACKUP ->
+          throw new IllegalArgumentException(fault.kind().label() + " has no victim");
     };
   }
 

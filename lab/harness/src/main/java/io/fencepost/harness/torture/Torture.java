@@ -37,6 +37,7 @@ import java.util.stream.Stream;
  * @param growth whether nodes are added, drained and replaced, and shards split, all the while
  * @param realDatabases whether the workload's databases are PostgreSQL and MariaDB
  * @param overrides whether an operator overrides the restart guard now and then
+ * @param backups whether a backup follows the cluster, and is checked by a drill
  */
 public record Torture(
     long seed,
@@ -47,7 +48,8 @@ public record Torture(
     boolean growth,
     boolean realDatabases,
     boolean secure,
-    boolean overrides) {
+    boolean overrides,
+    boolean backups) {
   /**
    * The rate of workload.json as it is written, but for the stream that writes only now and then.
    */
@@ -89,7 +91,7 @@ public record Torture(
         AuditTable.install(cluster.addressOf(name));
         new Department(cluster.addressOf(name)).installPoison();
       }
-      Outcome outcome = new Trial(workload, plan, rigged, new Findings(out)).run();
+      Outcome outcome = new Trial(workload, plan, rigged, new Findings(out)).run(backups);
       out.accept("Changes of members that had a voter suspended: " + suspensionsIn(cluster));
       return outcome;
     }

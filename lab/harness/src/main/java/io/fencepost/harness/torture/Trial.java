@@ -47,7 +47,7 @@ final class Trial {
     this.findings = findings;
   }
 
-  Outcome run() throws IOException, InterruptedException {
+  Outcome run(boolean withBackups) throws IOException, InterruptedException {
     try (Supervisor supervisor = new Supervisor(machines(), findings);
         OnCall ignored =
             new OnCall(
@@ -55,9 +55,13 @@ final class Trial {
                 this::explainWait,
                 why -> findings.note("the override failed: " + why));
         Tally tally = new Tally(cluster);
+        BackupCheck backups = withBackups ? new BackupCheck(cluster) : null;
         StatusWatch status = new StatusWatch(cluster::endpoints);
         Cast cast = plan.reforms().isEmpty() ? Founders.of(cluster) : new ChangingCast(cluster)) {
       Outage torment = torment(cast, supervisor, tally);
+      if (backups != null) {
+        backups.stop();
+      }
       long checkedUpdates = 0;
       if (recovers(cast)) {
         tally.checkClients(RECOVERY_LIMIT).forEach(findings::violation);
@@ -65,6 +69,9 @@ final class Trial {
         checkedUpdates = tally.acknowledgedUpdates() + checkHistory(torment, status);
       }
       int halts = supervisor.reportHalts();
+      if (backups != null) {
+        backups.check(workload, history, findings);
+      }
       return findings.outcome(checkedUpdates, halts);
     }
   }
