@@ -58,6 +58,8 @@ final class Parts {
   }
 
   private final List<Span> spans = new ArrayList<>();
+  private final Buffer joined = new Buffer();
+  private final Buffer merged = new Buffer();
   private byte[] bytes = {};
   private int from;
   private int until;
@@ -86,7 +88,8 @@ final class Parts {
 
   /** One change that has the effect of both. */
   static byte[] merge(byte[] earlier, byte[] later) {
-    return of(Bytes.concat(earlier, later)).withoutReplacedParts(new Buffer()).take();
+    Parts own = OF_THREAD.get();
+    return of(own.joined.clear().append(earlier).append(later)).withoutReplacedParts(own.merged).take();
   }
 
   /** Databases share bits when their ids pass 32. {@link SharedBits} knows which. */

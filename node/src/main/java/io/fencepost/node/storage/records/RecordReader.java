@@ -58,7 +58,7 @@ final class RecordReader {
   byte @Nullable [] inMemory(Fingerprint key) {
     List<Memtable> unwritten = memtables.oldestFirst();
     Chain chain = index.get(key);
-    Buffer value = new Buffer();
+    Buffer value = SCRATCH.get().clear();
     long version = cache.read(chain.ticket, key.low(), chain.version, value);
     if (version < chain.version) {
       return null;
