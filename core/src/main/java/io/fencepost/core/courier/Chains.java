@@ -67,6 +67,14 @@ final class Chains {
     return ready() - turns.count(Wait.REPEAT);
   }
 
+  /** Whether none is held, and none waits for anything but a batch. */
+  boolean areRoutine() {
+    return held == 0
+        && !fetching
+        && missed.isEmpty()
+        && turns.count(Wait.LOOK, Wait.LIVE_READ, Wait.BACKLOG_READ) == 0;
+  }
+
   boolean backlogFillsBatch() {
     return turns.backlogFillsBatch();
   }

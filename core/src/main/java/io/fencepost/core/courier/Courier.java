@@ -85,6 +85,7 @@ public final class Courier {
   private long nextDeliveryNanos;
   private long nextProgressNanos;
   private long nextLookNanos;
+  private long restsUntilNanos;
   private long latencyNanos;
   private long confirmed;
   private long peakPending;
@@ -146,6 +147,7 @@ public final class Courier {
 
   /** From the courier of another shard. Exactly one reply follows. */
   public void merge(MergeCall call, Consumer<MergeReply> reply) {
+    restsUntilNanos = 0;
     (call.getStream() == MergeCall.Stream.IN_ORDER ? orderMerger : conflictMerger)
         .handle(call, reply);
   }
@@ -167,6 +169,7 @@ public final class Courier {
   /** While a caller waits for a delivery, what the database has answered is logged at once. */
   public void setAwaited(boolean awaited) {
     this.awaited = awaited;
+    restsUntilNanos = 0;
   }
 
   public boolean hasWork() {
@@ -181,6 +184,34 @@ public final class Courier {
   /** To be called every few milliseconds while it has work, and otherwise every second. */
   public void tick() {
     long nowNanos = ports.nanoClock().getAsLong();
+    if (nowNanos >= restsUntilNanos || wasEmpty != (queue.count() == 0)) {
+      work(nowNanos);
+      restsUntilNanos = isRoutine() ? nextChoreNanos(nowNanos) : 0;
+    }
+  }
+
+  /** Whether it has nothing to do but to pass fresh updates to a database that takes them. */
+  private boolean isRoutine() {
+    return isDelivering()
+        && confirmed > 0
+        && !awaited
+        && queue.backlogCount() + queue.parked() == 0
+        && !queue.isShedding()
+        && chains.areRoutine()
+        && !order.isNeeded()
+        && !orderMerger.hasWork()
+        && !conflictMerger.hasWork();
+  }
+
+  /** A node has thousands of couriers, and most of their ticks would find nothing due. */
+  private long nextChoreNanos(long nowNanos) {
+    if (wasEmpty) {
+      return Math.min(nextLookNanos, nowNanos + PROGRESS_NANOS);
+    }
+    return isQuiet() ? 0 : Math.min(nextLookNanos, Math.min(nextDeliveryNanos, nextProgressNanos));
+  }
+
+  private void work(long nowNanos) {
     arrivals.observe(queue.line().end(), nowNanos);
     departures.observe(confirmed, nowNanos);
     splitTrimmer.tick();
@@ -431,6 +462,9 @@ public final class Courier {
         chain.inFlight = false;
         chains.file(chain);
       }
+    }
+    if (!isRoutine()) {
+      restsUntilNanos = 0;
     }
   }
 
