@@ -28,13 +28,37 @@ final class LoopLane implements Lane {
     }
   }
 
+  /** A follower gathers its entries for this long. */
+  private static final long SOON_NANOS = 5_000_000;
+
+  /** Fewer are not worth waking another thread for. */
+  static final int LEAST_TASKS_APART = 3;
+
+  /** A task that nobody waits for. */
+  private record Unhurried(Runnable task) implements Gated {
+    private static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
+
+    @Override
+    public CompletableFuture<Void> whenReady() {
+      return task instanceof Gated gated ? gated.whenReady() : READY;
+    }
+
+    @Override
+    public void run() {
+      task.run();
+    }
+  }
+
+  /** Where lanes run while they are away from their loops. */
+  record Pools(Executor briefWaits, Executor longWaits, Executor replays) {}
+
   private final String name;
   private final Loop loop;
-  private final Executor briefWaits;
-  private final Executor longWaits;
+  private final Pools pools;
   private final Watchdog watchdog;
   private final Duty asLeader;
   private final Duty asFollower;
+  private final Duty gathered;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile boolean started;
@@ -49,14 +73,17 @@ final class LoopLane implements Lane {
   private boolean visited;
   private boolean behind;
 
-  LoopLane(int group, Loop loop, Executor briefWaits, Executor longWaits, Watchdog watchdog) {
+  /** How many unhurried tasks have come since the lane was last visited. */
+  private int gathering;
+
+  LoopLane(int group, Loop loop, Pools pools, Watchdog watchdog) {
     name = "the thread of shard " + group;
     this.loop = loop;
-    this.briefWaits = briefWaits;
-    this.longWaits = longWaits;
+    this.pools = pools;
     this.watchdog = watchdog;
     asLeader = loop.duty(Stage.LEADERS, () -> visit(true));
     asFollower = loop.duty(Stage.FOLLOWERS, () -> visit(false));
+    gathered = loop.duty(Stage.FOLLOWERS_COMMITS, this::runGathered);
   }
 
   @Override
@@ -79,7 +106,14 @@ final class LoopLane implements Lane {
 
   @Override
   public void executeSoon(Runnable task) {
-    execute(task);
+    if (!loop.inLoop() || ended.isDone()) {
+      execute(task);
+      return;
+    }
+    inbox.add(new Unhurried(task));
+    if (gathering++ == 0) {
+      gathered.wakeIn(SOON_NANOS);
+    }
   }
 
   @Override
@@ -128,6 +162,7 @@ final class LoopLane implements Lane {
 
   private void visit(boolean urgent) {
     visited = true;
+    gathering = 0;
     loop.worksAs(name);
     try {
       runTasks(urgent);
@@ -156,7 +191,7 @@ final class LoopLane implements Lane {
       ran++;
       if (task instanceof Detour detour) {
         held = true;
-        (detour.atLength() ? longWaits : briefWaits).execute(() -> runApart(detour));
+        (detour.atLength() ? pools.longWaits() : pools.briefWaits()).execute(() -> runApart(detour));
       } else {
         task.run();
         loop.activity.begin();
@@ -166,6 +201,26 @@ final class LoopLane implements Lane {
       }
     }
     behind = ran == MAX_TASKS_BETWEEN_TICKS;
+  }
+
+  /** Many tasks leave the loop, whose time is for those that callers wait for. */
+  private void runGathered() {
+    if (!held && gathering >= LEAST_TASKS_APART) {
+      held = true;
+      int count = gathering;
+      pools.replays().execute(() -> runApart(new Detour(() -> runUnhurried(count), false)));
+    } else {
+      wake();
+    }
+    gathering = 0;
+  }
+
+  private void runUnhurried(int most) {
+    for (int ran = 0;
+        ran < most && inbox.peek() instanceof Unhurried task && task.whenReady().isDone();
+        ran++) {
+      inbox.remove().run();
+    }
   }
 
   private void runApart(Detour task) {

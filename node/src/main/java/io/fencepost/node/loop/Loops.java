@@ -39,6 +39,8 @@ public final class Loops implements AutoCloseable {
 
   private final ExecutorService longWaits = pool("lane-load");
 
+  private final ExecutorService replays = pool("replay");
+
   /** Starts them. If a task or a duty throws, the node stops. */
   public Loops(int count, Watchdog watchdog) {
     this(count, watchdog, thrown -> Fatal.stop("A loop cannot go on", thrown));
@@ -100,7 +102,7 @@ public final class Loops implements AutoCloseable {
 
   /** A new lane on the group's loop. */
   public Lane laneFor(int group) {
-    return new LoopLane(group, of(group), briefWaits, longWaits, watchdog);
+    return new LoopLane(group, of(group), new LoopLane.Pools(briefWaits, longWaits, replays), watchdog);
   }
 
   /** Stop the lanes first. It closes the sockets that are still open, and waits for the loops. */
@@ -110,6 +112,7 @@ public final class Loops implements AutoCloseable {
     loops.forEach(Loop::stop);
     briefWaits.shutdown();
     longWaits.shutdown();
+    replays.shutdown();
   }
 
   private static ExecutorService pool(String name) {
