@@ -241,22 +241,29 @@ public final class Loop implements Executor, Gauges.Worker {
     if (busyNanos - beganNanos > 0) {
       busyNanos = beganNanos;
     }
-    Runnable task;
-    for (int ran = 0; ran < MOST_MAIL_A_TURN && (task = mail.poll()) != null; ran++) {
-      activity.begin();
-      task.run();
-    }
+    readMail();
     for (Duty due; (due = timers.takeDue(beganNanos)) != null; ) {
       enqueue(due);
     }
     for (Stage stage : STAGES) {
-      if (stage == Stage.FOLLOWERS) {
+      if (stage == Stage.CLIENTS) {
+        // Answers that other loops have made meanwhile then leave in this turn.
+        readMail();
+      } else if (stage == Stage.FOLLOWERS) {
         long nowNanos = System.nanoTime();
         followersUntilNanos =
             nowNanos + Math.max(LEAST_FOLLOWERS_NANOS, 2 * (nowNanos - beganNanos));
       }
       runStage(stage);
       rouseAddressees();
+    }
+  }
+
+  private void readMail() {
+    Runnable task;
+    for (int ran = 0; ran < MOST_MAIL_A_TURN && (task = mail.poll()) != null; ran++) {
+      activity.begin();
+      task.run();
     }
   }
 
