@@ -32,7 +32,7 @@ public interface Lane extends Executor {
   @Override
   void execute(Runnable task);
 
-  /** The same, for a task that can wait a few milliseconds for others. */
+  /** The same, for a task that can wait a few milliseconds for others, and run on any thread. */
   void executeSoon(Runnable task);
 
   /**

@@ -160,8 +160,8 @@ public final class Loop implements Executor, Gauges.Worker {
   }
 
   /**
-   * Runs the task before the stages of a coming turn. Tasks keep their order, and their senders
-   * bound them. If one throws, the node stops. After the loop's end they are dropped.
+   * Runs the task soon, and never in the middle of a stage. Tasks keep their order, and their
+   * senders bound them. If one throws, the node stops. After the loop's end they are dropped.
    *
    * <p>Another loop rouses this one only once its stage is over, for all that it has sent.
    */

@@ -29,10 +29,10 @@ final class LoopLane implements Lane {
   }
 
   /** A follower gathers its entries for this long. */
-  private static final long SOON_NANOS = 5_000_000;
+  private static final long SOON_NANOS = 10_000_000;
 
   /** Fewer are not worth waking another thread for. */
-  static final int LEAST_TASKS_APART = 3;
+  private static final int LEAST_TASKS_APART = 3;
 
   /** A task that nobody waits for. */
   private record Unhurried(Runnable task) implements Gated {
@@ -191,7 +191,8 @@ final class LoopLane implements Lane {
       ran++;
       if (task instanceof Detour detour) {
         held = true;
-        (detour.atLength() ? pools.longWaits() : pools.briefWaits()).execute(() -> runApart(detour));
+        (detour.atLength() ? pools.longWaits() : pools.briefWaits())
+            .execute(() -> runApart(detour));
       } else {
         task.run();
         loop.activity.begin();

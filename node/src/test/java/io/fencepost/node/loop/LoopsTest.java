@@ -33,14 +33,15 @@ class LoopsTest {
   @Test
   void dutiesRunOnceATurnInTheOrderOfTheirStages() {
     List<Stage> ran = new ArrayList<>();
-    loop.execute(
+    Runnable wakeAll =
         () -> {
           for (Stage stage : Lists.reverse(List.of(Stage.values()))) {
             Duty duty = loop.duty(stage, () -> ran.add(stage));
             duty.wake();
             duty.wake();
           }
-        });
+        };
+    loop.duty(Stage.FOLLOWERS, wakeAll).wake();
     passTurns(3);
     assertThat(ran).containsExactly(Stage.values());
   }
@@ -150,6 +151,39 @@ class LoopsTest {
     follower.stop();
     flooded.stop();
     assertThat(replayed).hasValue(1_000);
+  }
+
+  @Test
+  void aBusyFollowerReplaysAwayFromItsLoopAndInOrder() {
+    Lane follower = startLane(IDLE);
+    passTurns(2);
+    List<String> ran = new ArrayList<>();
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+    Runnable slow =
+        () -> {
+          begun.complete(null);
+          Loop.checkMayBlock();
+          mayEnd.join();
+          ran.add("entry");
+        };
+    loop.execute(() -> IntStream.range(0, 3).forEach(entry -> follower.executeSoon(slow)));
+    begun.join();
+    follower.execute(() -> ran.add(loop.inLoop() ? "on the loop" : "elsewhere"));
+    passTurns(2);
+    mayEnd.complete(null);
+    follower.stop();
+    assertThat(ran).containsExactly("entry", "entry", "entry", "on the loop");
+  }
+
+  @Test
+  void aLoneEntryIsNotLeftWaitingForCompany() {
+    Lane follower = startLane(IDLE);
+    passTurns(2);
+    CompletableFuture<Boolean> onLoop = new CompletableFuture<>();
+    loop.execute(() -> follower.executeSoon(() -> onLoop.complete(loop.inLoop())));
+    assertThat(onLoop.join()).isTrue();
+    follower.stop();
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.fencepost.node.storage.records;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.fencepost.core.state.RecordDraft;
@@ -89,7 +88,9 @@ final class Parts {
   /** One change that has the effect of both. */
   static byte[] merge(byte[] earlier, byte[] later) {
     Parts own = OF_THREAD.get();
-    return of(own.joined.clear().append(earlier).append(later)).withoutReplacedParts(own.merged).take();
+    return of(own.joined.clear().append(earlier).append(later))
+        .withoutReplacedParts(own.merged)
+        .take();
   }
 
   /** Databases share bits when their ids pass 32. {@link SharedBits} knows which. */
