@@ -14,7 +14,10 @@ final class Gathering implements Executor {
   private static final long LEAST_NANOS = 2_000_000;
 
   /** The slowest shard takes about this many times as long as the usual one. */
-  private static final int SPREAD = 6;
+  private static final int SPREAD = 12;
+
+  /** A node that is far behind thus delivers less often, and has more time for its callers. */
+  private static final int MOST_BEATS = 3;
 
   private static final int SMOOTHING = 64;
 
@@ -27,13 +30,13 @@ final class Gathering implements Executor {
    * @param beatNanos the time between a courier's batches
    */
   Gathering(long beatNanos) {
-    mostNanos = Math.max(LEAST_NANOS, beatNanos);
+    mostNanos = Math.max(LEAST_NANOS, MOST_BEATS * beatNanos);
   }
 
   /** Notes how long a shard took to turn to a database's answer. */
   void noteDelay(long nanos) {
     long before = usualNanos;
-    usualNanos = before + (Math.min(nanos, mostNanos) - before) / SMOOTHING;
+    usualNanos = before + (Math.min(nanos, 2 * mostNanos / SPREAD) - before) / SMOOTHING;
   }
 
   long waitNanos() {

@@ -19,10 +19,10 @@ class GatheringTest {
   }
 
   @Test
-  void neverWaitsForMoreThanABeat() {
+  void neverWaitsForMoreThanThreeBeats() {
     shardsTake(60_000 * MILLI);
 
-    assertThat(gathering.waitNanos()).isEqualTo(100 * MILLI);
+    assertThat(gathering.waitNanos()).isEqualTo(300 * MILLI);
   }
 
   @Test
