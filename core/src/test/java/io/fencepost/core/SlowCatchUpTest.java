@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.QueueReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,6 +128,30 @@ class SlowCatchUpTest {
     assertThat(shard.delivered().stream().filter(it -> it.startsWith("the sweep's last/")))
         .as("live updates that were taken 20 s after the last")
         .hasSize(60);
+  }
+
+  @Test
+  void oneFailedBatchSendsNoLiveUpdateBehindTheBacklog() {
+    pause(true);
+    pileUp();
+    shard.delayAnswers("pharmacy", ofSeconds(5));
+    shard.reachOnly(100);
+    pause(false);
+    for (int n = 0; n < 15; n++) {
+      shard.pass(ofMillis(200));
+      write("the sweep's last/" + n);
+    }
+
+    shard.takePharmacyDown();
+    while (shard.pharmacyQueue().getState() != QueueReport.State.DOWN) {
+      shard.pass(ofMillis(10));
+    }
+    shard.bringPharmacyBack();
+    shard.pass(ofSeconds(20));
+
+    assertThat(shard.delivered().stream().filter(it -> it.startsWith("the sweep's last/")))
+        .as("live updates that were taken 20 s after the failure")
+        .hasSize(15);
   }
 
   @Test

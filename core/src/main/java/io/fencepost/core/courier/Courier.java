@@ -439,10 +439,11 @@ public final class Courier {
   }
 
   private void failed(Batch batch, String why, long sentNanos) {
-    health.failed(batch, why, sentNanos);
-    if (health.isDown()) {
+    // One failure may be a slow database's time-out. Only a failed probe shows that it is away.
+    if (health.wasDownAt(sentNanos)) {
       chains.forgetMissed();
     }
+    health.failed(batch, why, sentNanos);
     if (batch.kind != Batch.Kind.RETRY) {
       batch.items.forEach(item -> chains.leftOpen(item.chain()));
     }

@@ -22,6 +22,7 @@ final class DatabaseHealth {
   private String hitch = "";
 
   private long hitchNanos;
+  private long outageNanos;
   private long answeredNanos;
 
   /** When the latest of the batches that were answered had been sent. */
@@ -37,6 +38,10 @@ final class DatabaseHealth {
 
   boolean isDown() {
     return outage != null;
+  }
+
+  boolean wasDownAt(long nanos) {
+    return isDown() && nanos > outageNanos;
   }
 
   /** Whether it counts as down only because all the updates that it has lately answered failed. */
@@ -92,6 +97,7 @@ final class DatabaseHealth {
     if (isItsOwn && outage == null) {
       noteHitch(why);
     } else {
+      outageNanos = isDown() ? outageNanos : nanoClock.getAsLong();
       outage = why;
     }
   }
