@@ -29,3 +29,10 @@ The class is kept by the courier and not in the log, so a new leader leaves all 
 The backlog has no fixed share: if live updates alone are more than a database takes, it waits.
 
 We had expected this to end [N691](bugs/N691-parked-entities-stop-the-others.md) too. It cannot, since that is about which updates a full disk budget admits, and not about their order.
+
+## What real processes then showed
+
+The case N920 had come back, with 5 to 16 of 150 fresh updates waiting for up to 91 s, all in one shard. The node's gatherer had put that shard's batch behind another's, and the slow database never reached it.
+A batch without any verdict counted as failed, so its chains joined thousands of repeats, and the database passed for down. Now such a batch keeps its turn, and short batches stand first in a call.
+
+Our first guess was that a time-out had ended the stretch of live updates. That can happen too, so now only a failed probe ends it.

@@ -155,6 +155,24 @@ class SlowCatchUpTest {
   }
 
   @Test
+  void norDoesABatchThatStoodBehindAnotherShards() {
+    pause(true);
+    pileUp();
+    shard.delayAnswers("pharmacy", ofSeconds(5));
+    shard.reachOnly(100);
+    pause(false);
+    shard.pass(ofSeconds(12));
+    shard.reachOnly(0);
+    write("the sweep's last");
+    shard.pass(ofSeconds(11));
+
+    assertThat(shard.pharmacyQueue().getState()).isEqualTo(QueueReport.State.CATCHING_UP);
+    shard.reachOnly(100);
+    shard.pass(ofSeconds(11));
+    assertThat(shard.delivered()).contains("the sweep's last");
+  }
+
+  @Test
   void theBacklogFillsFourBatchesButLeavesAPlaceWhileLiveUpdatesCome() {
     pause(true);
     pileUp();

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -123,6 +124,8 @@ final class Gatherer<I, A> {
       due = waiting;
       waiting = new ArrayList<>();
     }
+    // The short stand first, since a slow database may not reach the end of a call.
+    due.sort(Comparator.comparingInt(share -> share.items().size()));
     Round round = new Round();
     for (Share<I, A> share : due) {
       if (!share.wanted().getAsBoolean()) {

@@ -33,14 +33,14 @@ class GathererTest {
           later::add);
 
   @Test
-  void eachShardGetsItsOwnAnswersOfOneCall() {
+  void eachShardGetsItsOwnAnswersOfOneCallWithTheShortestFirst() {
     add("a", 1, 2);
     add("b", 3);
     add("c", 4, 5);
     passAMoment();
 
-    assertThat(sent).map(Sent::tokens).containsExactly(List.of(1L, 2L, 3L, 4L, 5L));
-    sent.get(0).end().complete(answers(1, 2, 3, 4, 5));
+    assertThat(sent).map(Sent::tokens).containsExactly(List.of(3L, 1L, 2L, 4L, 5L));
+    sent.get(0).end().complete(answers(3, 1, 2, 4, 5));
     assertThat(shares)
         .map(CompletableFuture::join)
         .containsExactly(answers(1, 2), answers(3), answers(4, 5));
@@ -78,7 +78,7 @@ class GathererTest {
     add("a", 2, 4);
     passAMoment();
 
-    assertThat(sent).map(Sent::tokens).containsExactly(List.of(1L, 2L, 3L), List.of(2L, 4L));
+    assertThat(sent).map(Sent::tokens).containsExactly(List.of(3L, 1L, 2L), List.of(2L, 4L));
   }
 
   @Test
@@ -89,7 +89,7 @@ class GathererTest {
     shares.add(gatherer.add(List.of(Write.newBuilder().setValue(large).build()), () -> true));
     passAMoment();
 
-    assertThat(sent).map(it -> it.writes().size()).containsExactly(Gatherer.FULL_ITEMS, 1, 1);
+    assertThat(sent).map(it -> it.writes().size()).containsExactly(1, 1, Gatherer.FULL_ITEMS);
   }
 
   @Test

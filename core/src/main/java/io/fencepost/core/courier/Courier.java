@@ -418,6 +418,14 @@ public final class Courier {
       finish(batch);
       return;
     }
+    if (answers.stream().allMatch(Answer.getDefaultInstance()::equals)) {
+      // It shared a call with other shards' batches, and the database ran out of time over those.
+      if (batch.kind != Batch.Kind.RETRY) {
+        batch.items.forEach(item -> chains.leftUnreached(item.chain()));
+      }
+      finish(batch);
+      return;
+    }
     if (answers.stream().allMatch(it -> it.getVerdict() == Answer.Verdict.VERDICT_UNSPECIFIED)) {
       failed(batch, answers.get(0).getMessage(), sentNanos);
       return;
