@@ -1,4 +1,4 @@
-# N934. During a slow catch-up, an entity's second update can wait behind the backlog (open)
+# N934. During a slow catch-up, an entity's second update can wait behind the backlog
 
 **How it showed.** Under the load of the case N920, each fresh entity got four updates, 3 s apart. A fifth of the later ones waited over 20 s, and the longest 52 s. At commit 4063861 the longest was 62 s. Nothing was lost or out of order.
 
@@ -10,8 +10,11 @@
 The tester tried letting only an entity with a long backlog give up the front. The longest waits were then 12 and 21 s here, but 20 and 48 s behind the bulk job, so that was not kept.
 A new leader also leaves all shelved updates to the sweep, however fresh.
 
-**A third order is built, and not merged.** Commit `ce3d5b4c`, on the branch `live-and-backlog`, records each chain's last live update, and keeps a place for a batch of those.
+**A third order,** in commit `ce3d5b4c`, records each chain's last live update, and keeps a place for a batch of those.
 In one run each, this case passed with 19 s at most and the case N920 with 18 s, against a limit of 20. A draft with five batches in flight had failed both, with 7 of 240 and 4 of 150 updates over the limit.
 That margin is too thin to call it fixed. Our guess is that the rest is the wait for one of eight connections, behind batches that take 5 s each.
 
-**Test.** The case N934, which is expected to fail.
+**Fix.** That order, with [two further changes](../live-and-backlog.md#what-real-processes-then-showed). The guess was wrong in part: a batch that a shared call never reached had counted as failed.
+In one run each on a crowded machine, this case then passed with 14 s at most, and N920 with 15.
+
+**Test.** `SlowCatchUpTest`, and the case N934.

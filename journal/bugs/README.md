@@ -267,7 +267,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N931. The guide to replacing a machine left out the step for `peers`](N931-replaced-sole-node-stays-a-peer.md)
 - [N932. Single updates waited for minutes behind a bulk job](N932-bulk-job-keeps-the-front.md)
 - [N933. A key column that was widened under `read_only` parked a later deletion](N933-read-only-server-delays-an-alteration.md)
-- [N934. During a slow catch-up, an entity's second update can wait behind the backlog (open)](N934-second-update-waits-for-the-backlog.md)
+- [N934. During a slow catch-up, an entity's second update can wait behind the backlog](N934-second-update-waits-for-the-backlog.md)
 - [N935. On PostgreSQL, a spell of read-only still parks the deletion of a longer key](N935-read-only-postgres-delays-an-alteration.md)
 - [N960. A database that was not seen to be empty passed for empty](N960-hidden-rows-pass-for-absent.md)
 - [N961. `reconcile --all` called all settled, and left rows to be parked](N961-reconcile-skips-rows-whose-updates-lag.md)
