@@ -52,6 +52,12 @@ Leaders now suspend after 20 ms, 300 ms or 3 s. Half of the runs let four of fiv
 Its earlier runs demanded progress only with every machine up, so they could not have shown a needless wait. `Bereavement` now keeps a minority dead and reboots the rest.
 Its one failure, seed 2259 of the first version, was its own mistake: rot from the storm came to light at the power cut, and the four rightly waited. It no longer follows a storm with rot.
 
+## A wrong guess
+
+That one survivor vouches for the other because it is in every quorum. An override needs only a majority of the seats, so B and the suspended C can end the history without A.
+An independent check then gave B an empty disk while C was down, and brought A back. The ended history served old records, and lost two acknowledged updates.
+No model has overrides beside suspension, and the simulator does not object when an ended history serves. The nodes cannot tell this from a plain restart, so such a restart now reads the marks (`Survey.needsMarks`).
+
 ## Not built
 
 - A leader suspends a voter that only it cannot hear. Handing the lead to one that hears both would be better.

@@ -205,7 +205,7 @@ final class Guard {
     if (floor == null && survey.names(store.self) && (survey.isSufficient(true) || goesOn)) {
       if (!announced && (survey.hasManyVoters() || restarts() > 0)) {
         announce();
-      } else if (!survey.restsOnDisks() || hasMarks()) {
+      } else if (!survey.needsMarks() || hasMarks()) {
         takeFloor(survey);
         return Finding.FLOOR;
       }

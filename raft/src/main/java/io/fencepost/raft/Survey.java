@@ -134,8 +134,22 @@ final class Survey {
   }
 
   /** Whether some majority has no sound replica that answered, so that disks must be believed. */
-  boolean restsOnDisks() {
-    return hasMajority(node -> !answers.containsKey(node) || isInDoubt(node));
+  private boolean restsOnDisks() {
+    return hasMajority(this::vouchesForNothing);
+  }
+
+  /**
+   * Whether a majority may have done something that no answer shows. An override takes a majority
+   * of the seats, so a suspended replica and one that has forgotten it may have ended this history.
+   */
+  boolean needsMarks() {
+    return restsOnDisks()
+        || voterSets.stream()
+            .anyMatch(it -> isMajority(Sets.union(it, suspended), this::vouchesForNothing));
+  }
+
+  private boolean vouchesForNothing(NodeId node) {
+    return !answers.containsKey(node) || isInDoubt(node);
   }
 
   /**

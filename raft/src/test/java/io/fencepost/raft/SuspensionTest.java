@@ -175,6 +175,20 @@ class SuspensionTest extends Scene {
   }
 
   @Test
+  void aRestartAsksTheDatabasesSinceItMayHaveEndedTheHistoryWithTheSuspendedOne() {
+    suspend(c);
+    b.mark = null;
+
+    b.restartEmpty();
+    stage.pass(500);
+    assertThat(b.role()).isEqualTo(Role.RECOVERING);
+    b.mark = Position.NONE;
+    stage.pass(500);
+
+    assertThat(b.status().sound()).isTrue();
+  }
+
+  @Test
   void ofFiveOnlyOneIsSuspendedAndYetAThirdMayRestart() {
     begin(5, IMPATIENT);
     suspend(e);
