@@ -52,6 +52,19 @@ Leaders now suspend after 20 ms, 300 ms or 3 s. Half of the runs let four of fiv
 Its earlier runs demanded progress only with every machine up, so they could not have shown a needless wait. `Bereavement` now keeps a minority dead and reboots the rest.
 Its one failure, seed 2259 of the first version, was its own mistake: rot from the storm came to light at the power cut, and the four rightly waited. It no longer follows a storm with rot.
 
+## On real processes
+
+The trials were repeated once each, with the default times, no notes, PostgreSQL, and 50 to 100 calls a second. The machine was so overloaded that a node took half a minute to start, so no time counts.
+No answer was wrong, no row was missing or repeated, and no command was given.
+
+| trial | result |
+| --- | --- |
+| One of three is dead, and a second is stopped and rebooted | Every shard served again. After the third crashed too, every shard had a leader at times, but never all at once within two minutes. Leaders had flapped before any fault, too |
+| Five replicas: a power cut that one does not survive; two lost at once; then a third reboots | Every shard served again each time |
+| One of three zones is lost, and another node reboots | Every shard served again, and had three voters 326 s after the loss |
+| One of four nodes is dead for good | Every shard had three voters after 311 s |
+| One of two zones is cut off for 70 s | Status had warned of it. Every shard served again when it was back |
+
 ## A wrong guess
 
 That one survivor vouches for the other because it is in every quorum. An override needs only a majority of the seats, so B and the suspended C can end the history without A.
