@@ -202,6 +202,7 @@ public final class Node implements Host, AutoCloseable {
               gossip.swap(identity().getCharter());
               placement().ifPresent(Placement::finishUpgrade);
               placement().ifPresent(it -> it.replaceSilentMembers(replaceAfter));
+              placement().ifPresent(Placement::spreadLoad);
               placement().ifPresent(this::confirmCharter);
               placement().ifPresent(this::finishOverride);
             }),
@@ -418,6 +419,7 @@ public final class Node implements Host, AutoCloseable {
             .setSickness(sickness().orElse(""));
     router()
         .ifPresent(it -> report.setBeginsHistories(it.shards().replication().beginsHistories()));
+    router().ifPresent(it -> report.getTrafficBuilder().putAllSavedByShard(it.savedByShard()));
     placement().flatMap(Placement::report).ifPresent(report::setPlacement);
     backups.last().ageMillis().ifPresent(report::setBackupAgeMs);
     return replicas.thenApplyAsync(all -> report.addAllReplicas(all).build(), Reporting.THREAD);

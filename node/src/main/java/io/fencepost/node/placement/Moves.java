@@ -73,7 +73,7 @@ final class Moves {
   /** Evens out leadership, by a hand-over if one helps, and otherwise by a move. */
   List<Move> forLeaders() {
     List<Move> all = new ArrayList<>();
-    for (Group group : outlook.groups()) {
+    for (Group group : Layouts.except(outlook.groups(), outlook::isLedByLoad)) {
       for (String to : outlook.active()) {
         if (evensOut(group, outlook.led(group.leader()) - outlook.led(to))) {
           List<String> sources = group.replicas().contains(to) ? List.of(to) : group.replicas();

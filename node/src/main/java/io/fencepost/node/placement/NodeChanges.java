@@ -83,7 +83,7 @@ final class NodeChanges {
       return charter;
     }
     checkNewcomer(charter, node, address);
-    return charter.toBuilder().addMembers(node.getMember()).build();
+    return Loads.forget(charter).toBuilder().addMembers(node.getMember()).build();
   }
 
   private static void checkCluster(Charter charter, Identity node) {

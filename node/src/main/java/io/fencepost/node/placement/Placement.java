@@ -51,6 +51,7 @@ public final class Placement implements AutoCloseable {
   private final Consumer<Charter> onCommitted;
   private final BooleanSupplier listsPeers;
   private final Driver driver;
+  private final LoadWatch loads;
   private final RollCall rollCall;
   private final Semaphore roomForCalls = new Semaphore(MAX_CALLS);
 
@@ -79,6 +80,7 @@ public final class Placement implements AutoCloseable {
     this.onCommitted = onCommitted;
     this.listsPeers = listsPeers;
     StepCalls calls = new StepCalls(router, peers);
+    this.loads = new LoadWatch(router);
     this.driver = new Driver(self, router::charter, calls);
     this.rollCall = new RollCall(this::isSilent, calls::lacksRoom);
   }
@@ -203,6 +205,13 @@ public final class Placement implements AutoCloseable {
     return peers
         .identifyEach(router.charter().getMembersList().stream().map(Member::getAddress).toList())
         .thenApply(Upgrade::new);
+  }
+
+  /** Call it every second. If this node leads, it now and then relieves a node of a busy shard. */
+  public void spreadLoad() {
+    voter()
+        .filter(PlacementReplica::leads)
+        .ifPresent(leading -> loads.look(change -> bounded(() -> driver.change(leading, change))));
   }
 
   public CompletableFuture<PlacementView> change(PlacementChange change) {

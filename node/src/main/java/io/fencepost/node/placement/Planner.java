@@ -152,7 +152,8 @@ final class Planner {
       Charter charter, ProjectedLayout outlook, List<Move> moves) {
     for (Move move : moves) {
       if (move.isHandOver() && !move.group().isBusy()) {
-        return Optional.of(handOver(charter, move.group(), move.step().getTo()));
+        return Optional.of(
+            handOver(charter, Layouts.group(charter, move.group().id()), move.step().getTo()));
       } else if (outlook.canBegin(move.group(), move.step())) {
         return Optional.of(Steps.beginMove(charter, move.group().id(), move.step()));
       }
@@ -161,11 +162,11 @@ final class Planner {
   }
 
   /** It needs no step: the replica that is named first asks for the lead by itself. */
-  private static Charter handOver(Charter charter, Group group, String heir) {
-    List<String> replicas = new ArrayList<>(group.replicas());
+  static Charter handOver(Charter charter, ShardLayout layout, String heir) {
+    List<String> replicas = new ArrayList<>(layout.getReplicasList());
     replicas.remove(heir);
     replicas.add(0, heir);
-    ShardLayout.Builder layout = Layouts.group(charter, group.id()).toBuilder();
-    return Layouts.withGroup(charter, layout.clearReplicas().addAllReplicas(replicas).build());
+    return Layouts.withGroup(
+        charter, layout.toBuilder().clearReplicas().addAllReplicas(replicas).build());
   }
 }

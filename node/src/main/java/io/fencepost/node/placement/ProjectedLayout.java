@@ -45,6 +45,7 @@ final class ProjectedLayout {
 
   private final List<Copy> copies = new ArrayList<>();
   private final Set<String> splitting = new HashSet<>();
+  private final Set<Integer> ledByLoad = new HashSet<>();
 
   ProjectedLayout(Charter charter, Set<PlacementStep> overdue) {
     this.charter = charter;
@@ -62,6 +63,9 @@ final class ProjectedLayout {
               step.map(PlacementStep::getMove).orElse(MoveStep.getDefaultInstance()));
       Group group = new Group(layout.getId(), Layouts.width(layout), replicas, step.isPresent());
       groups.add(group);
+      if (layout.getLedByLoad()) {
+        ledByLoad.add(layout.getId());
+      }
       replicas.forEach(node -> held.merge(node, group.width(), Long::sum));
       replicas.forEach(node -> peersOf(node).addAll(Layouts.except(replicas, node::equals)));
       led.merge(group.leader(), group.width(), Long::sum);
@@ -104,6 +108,10 @@ final class ProjectedLayout {
 
   private int absentFrom(Group group) {
     return (int) group.replicas().stream().filter(charter.getAbsentList()::contains).count();
+  }
+
+  boolean isLedByLoad(Group group) {
+    return ledByLoad.contains(group.id());
   }
 
   long held(String node) {

@@ -150,6 +150,11 @@ public final class Router implements AutoCloseable {
     return view.shardsByFirstHash().keySet().stream().map(view::ownerOf).toList();
   }
 
+  /** The updates that this node has lately saved, by the shard's id. */
+  public Map<Integer, Long> savedByShard() {
+    return sampler.savedByShard(entity -> ownerOf(KeyHash.of(entity)).getShard());
+  }
+
   /** Whether that member has answered lately. */
   public boolean reaches(String node) {
     return directory.view().reachable().contains(node);

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +167,18 @@ public final class Sampler {
         .setSaveWaits(saveWaits.encode())
         .addAllFrequent(mostFrequent(tallies))
         .build();
+  }
+
+  /** The saved updates of the last {@link #WINDOW_SECONDS}. */
+  public Map<Integer, Long> savedByShard(ToIntFunction<String> shardOfEntity) {
+    Map<Integer, Long> saved = new HashMap<>();
+    for (Answered it : recentAnswers()) {
+      if (it.outcome == Outcome.SAVED) {
+        long updates = (long) it.of.updates * it.of.weight;
+        saved.merge(shardOfEntity.applyAsInt(it.of.entity), updates, Long::sum);
+      }
+    }
+    return saved;
   }
 
   private static List<FrequentEntity> mostFrequent(Map<String, Tally> tallies) {
