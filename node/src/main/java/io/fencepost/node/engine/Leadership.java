@@ -36,7 +36,6 @@ final class Leadership {
   /** After a start, the replica that should lead gets the first try, which saves a hand-back. */
   private boolean yields;
 
-  private boolean hasAsked;
   private boolean leaving;
 
   Leadership(ReplicaHost host) {
@@ -72,12 +71,7 @@ final class Leadership {
   long tick(long nowNanos) {
     yields &= host.status().leader() == null;
     standAsideIfDue();
-    boolean serves = host.feed.ledTerm() != 0;
-    handBack.leads(serves, nowNanos);
-    if (serves && hasAsked) {
-      hasAsked = false;
-      host.node.transfers().end(host.group);
-    }
+    handBack.leads(host.feed.ledTerm() != 0, nowNanos);
     if (host.replica.role() == Role.LEADER && !lineup.fitter().isEmpty()) {
       if (nowNanos - gaveWayNanos >= LOOK_NANOS) {
         gaveWayNanos = nowNanos;
@@ -117,8 +111,8 @@ final class Leadership {
     // The listener is asked first, since that begins its warm-up.
     if (listener.isReadyToLead()
         && steady
+        && host.node.health().condition().copes()
         && host.node.transfers().tryBegin(host.group, nowNanos)) {
-      hasAsked = true;
       handBack.asked();
       host.replica.askForLead();
     }

@@ -11,7 +11,7 @@ import java.util.Map;
 final class Transfers {
   static final int MOST_AT_ONCE = 3;
 
-  /** A request that is refused gets no answer. */
+  /** A shard that is taken back holds its place this long, by when its load shows. */
   static final Duration LONGEST = Duration.ofSeconds(1);
 
   private final Map<Integer, Long> begunNanos = new HashMap<>();
@@ -21,6 +21,7 @@ final class Transfers {
     return begunNanos.size() < MOST_AT_ONCE && begunNanos.putIfAbsent(group, nowNanos) == null;
   }
 
+  /** For a shard that was given away. */
   synchronized void end(int group) {
     begunNanos.remove(group);
   }

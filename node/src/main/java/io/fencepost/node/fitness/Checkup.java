@@ -90,7 +90,9 @@ public final class Checkup {
     Figures own = condition.withDatabases(gauges.take(share).setAsksForShares(asks));
     tempo.add(own);
     measured = judge.look(own, tempo, heard, nowNanos);
-    condition.publish(Map.copyOf(Maps.transformValues(peers, it -> it.figures.getSlowness())));
+    condition.publish(
+        Map.copyOf(Maps.transformValues(peers, it -> it.figures.getSlowness())),
+        Slowness.copes(own, heard));
     return own.toBuilder()
         .setSlowness(measured.fitness() == Fitness.SLOW ? measured.why() : "")
         .build();

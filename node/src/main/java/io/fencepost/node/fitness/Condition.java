@@ -12,6 +12,7 @@ public final class Condition {
   private volatile Finding finding = Finding.NONE;
   private volatile Map<String, String> slownessByPeer = Map.of();
   private volatile long roundNanos;
+  private volatile boolean copes = true;
 
   public WriteTimes writes() {
     return writes;
@@ -35,6 +36,11 @@ public final class Condition {
     return slownessByPeer.getOrDefault(peer, "");
   }
 
+  /** Whether its loops keep up about as well as its peers', so that it could lead more. */
+  public boolean copes() {
+    return copes;
+  }
+
   /** How long a majority now takes to be sent something, sync it and answer. */
   public long roundNanos() {
     return roundNanos;
@@ -45,7 +51,8 @@ public final class Condition {
     return figures.build();
   }
 
-  void publish(Map<String, String> latestSlownessByPeer) {
+  void publish(Map<String, String> latestSlownessByPeer, boolean copesNow) {
+    copes = copesNow;
     slownessByPeer = latestSlownessByPeer;
   }
 

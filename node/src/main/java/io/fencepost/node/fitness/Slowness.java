@@ -16,6 +16,7 @@ record Slowness(long leastMicros, int timesWorse) {
   private static final double TIMES_THE_SHARE = 3;
 
   private static final double FULL_SHARE = 0.9;
+  private static final long HARMLESS_MICROS = 5_000;
 
   /**
    * Whether the peers' machines would give a busy loop much more time. On equally crowded ones,
@@ -27,6 +28,14 @@ record Slowness(long leastMicros, int timesWorse) {
     return share > 0
         && share < Gauges.FAIR_SHARE
         && peers.stream().filter(it -> it.getProcessorShare() >= enough).count() > peers.size() / 2;
+  }
+
+  /**
+   * One that does not, as while its code is being compiled, is not unfit. It only takes no more.
+   */
+  static boolean copes(Figures own, List<Figures> peers) {
+    long usualMicros = Tempo.median(peers, Figures::getBehindMicros);
+    return own.getBehindMicros() <= HARMLESS_MICROS + usualMicros;
   }
 
   Slowness halved() {

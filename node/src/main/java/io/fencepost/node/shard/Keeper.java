@@ -96,9 +96,7 @@ final class Keeper implements Replica.Owner, AutoCloseable {
     }
     // All of them first, because a parent may replay a split as soon as it is open.
     held.forEach(holdings::claim);
-    for (int shard : held) {
-      open(shard, foundingCluster);
-    }
+    SideBySide.open(held, shard -> open(shard, foundingCluster));
     namedInCharter().forEach(this::want);
     openWanted();
     replication.whenWanted(this::want);

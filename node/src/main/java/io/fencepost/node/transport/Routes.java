@@ -4,6 +4,7 @@ import io.fencepost.raft.Message;
 import io.fencepost.raft.Message.Append;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Chooses the connection for each message to one peer. Each loop calls it for its own groups. */
 final class Routes {
@@ -15,6 +16,11 @@ final class Routes {
 
   private final Peer peer;
   private final Map<Integer, Detour> detours = new ConcurrentHashMap<>();
+
+  private final CatchUpPace pace = new CatchUpPace();
+
+  /** It belongs to the thread of the beats. */
+  private long liveBytes;
 
   Routes(Peer peer) {
     this.peer = peer;
@@ -45,10 +51,32 @@ final class Routes {
     return peer.send(Sockets.FIRST_LOOP + loop, frame);
   }
 
+  /** What the loops have sent since the last call, which was a beat ago. */
+  long takeLiveBytes(int slots) {
+    long before = liveBytes;
+    liveBytes = IntStream.range(Sockets.FIRST_LOOP, slots).mapToLong(this::takenBytes).sum();
+    return liveBytes - before;
+  }
+
+  /**
+   * @param mostLiveBytes of all peers, in the last beat
+   */
+  void paceCatchingUp(long mostLiveBytes) {
+    pace.beat(mostLiveBytes, takenBytes(Sockets.BULK));
+  }
+
+  private long takenBytes(int slot) {
+    Line line = peer.line(slot);
+    return line == null ? 0 : line.takenBytes();
+  }
+
   /** It leaves room for the parts of copies. */
   boolean hasRoomToCatchUp() {
     Line bulk = peer.line(Sockets.BULK);
-    return bulk != null && bulk.isOpen() && bulk.queuedBytes() < Line.MOST_QUEUED_BYTES / 4;
+    return bulk != null
+        && bulk.isOpen()
+        && bulk.queuedBytes() < Line.MOST_QUEUED_BYTES / 4
+        && pace.allows(bulk.takenBytes());
   }
 
   private static boolean isCommitted(Append append) {

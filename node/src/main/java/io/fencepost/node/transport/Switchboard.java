@@ -259,7 +259,12 @@ public final class Switchboard implements Transport {
             .setFitness(finding.fitness());
     figures.ifPresent(own::setFigures);
     roster.partners().forEach(this::peer);
+    long liveBytes =
+        peers.values().stream()
+            .mapToLong(it -> it.routes.takeLiveBytes(sockets.slots()))
+            .reduce(0, Math::max);
     for (Peer peer : peers.values()) {
+      peer.routes.paceCatchingUp(liveBytes);
       peer.tick(own.build(), checkup.hiccupMillis(), finding.handicap() == Finding.Handicap.LINKS);
     }
     if (beatsToDigest.decrementAndGet() <= 0) {

@@ -54,6 +54,8 @@ class FitnessTest {
         nodes -> {
           nodes.first.behindMillis = 3_000;
           nodes.first.turnMillis = 200;
+          nodes.pass(1);
+          assertThat(nodes.first.condition.copes()).isFalse();
         });
   }
 
