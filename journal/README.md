@@ -97,6 +97,7 @@ that it is arithmetic or somebody else's.
 | [Gathering deliveries](gathering.md) | A node's couriers keep one beat by the wall clock, and their marks, batches and reads share calls. Idle couriers rest |
 | [Shards on a few loops](loops.md) | 384 shards need no more threads than 24, and idle about as cheaply. The cold start is slower than JRaft's, and light load costs as much |
 | [Workload keys](workload-keys.md) | Relays add distances, and a mapped table is judged without tokens. The first figures with events and a mapped table miss their aims |
+| [Who is fit to lead](fitness.md) | What is slow at most nodes lengthens the time-outs, and what is slow at one costs it the lead. Crowded cores fooled the first judge |
 | [The independent check](independent-check.md) | A checker written from the documents alone, on separate machines, and what it found |
 | [The independent trials](independent-trials.md) | The same checker on Java callers, previews, sick disks, stuck rows and unknown parts |
 | [The tests that changed](changed-tests.md) | Every test and check that lost a line since commit cffc0f2, read by someone who wrote none of them |

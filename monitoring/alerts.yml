@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is sick, and leaves its shards to the others. Stop no other node."
           runbook: docs/recovery.md#a-node-is-sick
+      - alert: FencepostNodeUnfit
+        expr: fencepost_unfit == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is slow or cannot reach a database, and leaves the lead to the others."
+          runbook: docs/recovery.md#a-node-is-slow
       - alert: FencepostFrequentElections
         expr: max by (shard) (delta(fencepost_replica_term[10m])) > 5
         labels: { severity: ticket }
