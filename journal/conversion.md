@@ -47,3 +47,8 @@ Putting the note of the log's end into the next batch would write about half as 
 An empty log beside a note of its synced end now counts as damage. The first engine took it for a log that had never begun.
 
 `ConversionTest` cuts a conversion short at each step. `StoredClusterTest` converts both stored clusters, and takes away all unsynced writes of all nodes twice: during the drafts, and just after the old files have gone.
+
+## An old log passed for a new history
+
+The case N421 found it. A node that had missed an override was upgraded afterwards. It learned a charter that no longer shut it out before it converted, and so stamped its old logs with the new history.
+Raft then took their first entries for the leader's, since both histories count from 1. The databases' marks stopped one shard. Now no converted log gets a history that has an origin.

@@ -224,8 +224,14 @@ public final class Conversion {
     afterStep.run();
   }
 
-  /** A node that an override has shut out may know of that, and still holds the earlier history. */
+  /**
+   * A node that an override has shut out may know of that, and still holds the earlier history. No
+   * old file is of a history with an origin, since only converted nodes have founded those.
+   */
   private long historyOf(int group) {
+    if (Histories.originOf(charter, group).isPresent()) {
+      return 0;
+    }
     int overrides = charter.getOverridesCount();
     if (charter.getShutOutList().contains(self.name())) {
       return overrides < 2 ? 0 : charter.getOverrides(overrides - 2);

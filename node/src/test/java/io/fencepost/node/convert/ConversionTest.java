@@ -214,6 +214,15 @@ class ConversionTest {
   }
 
   @Test
+  void soDoesOneThatHasLearnedOfItsReturnBeforeItConverts() throws IOException {
+    charter.addOverrides(200).addOriginsBuilder().setGroup(0);
+    usual(0);
+    try (NodeDisk disk = start()) {
+      assertThat(stored(disk, 0).state().history()).as("The old log's history").isZero();
+    }
+  }
+
+  @Test
   void oldFilesThatAreCopiedOverAConvertedFolderAreRefused() throws IOException {
     usual(0);
     start().close();
