@@ -36,7 +36,7 @@ A write id carries its birth in the log's time. A restored shard's time leaps by
 | Log for each part that it was compared | Not built. It writes every part again |
 | Doubt every part whose token is not above the backup's, until that database's import ends | Chosen. It stores one number for each database. A request for a doubted part costs one read of a token |
 
-A queued update from the backup counts as delivered if the database has a higher token, since the fence lets nothing pass it.
+A queued update from the backup counts as delivered if the database has a higher token, since the fence lets nothing pass it. That holds only within one history, so across a leap of tokens it is parked.
 A row that is in step is judged without the entity's lock. Otherwise every read of a locked entity would have waited for its holder.
 
 ## Figures
@@ -58,6 +58,7 @@ Nine million records have not been tried. `workloads/peak-backup.json` is for th
 
 - The first restored charter named no history for the placement group. Its leader then merged it with an empty one, as after an override of the earlier engine, and status showed a cluster without nodes.
 - The writer would have replaced a whole manifest by one with a gap, and only then noticed. A test of the reader found that.
+- An independent check found two losses. Any higher token confirmed a queued update, also one that a later history had never had. And a child that had left a node was restored from its parent's log, as of the split.
 - The first run of `torture --backups` (seed 7, 90 s, on an overloaded machine) finished no backup, and was not clean for that reason. Shards had no leader for most of the run, so none was possible. The check now waits for the first backup to end after the faults.
 
 ## What is left

@@ -15,6 +15,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Database.RestoreStage;
 import io.fencepost.protocol.EntityRecord;
 import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.Read;
 import io.fencepost.protocol.Request;
 import java.util.ArrayList;
@@ -142,6 +143,20 @@ final class RestoredTest {
   }
 
   @Test
+  void aQueuedUpdateIsKeptIfALaterHistoryMayHaveGoneOnWithoutIt() {
+    tables.down.add("records");
+    world.ask(patch("second", increment("records")));
+    tables.put("records", PATIENT, Shard.FORGOTTEN_TOKENS, "{}");
+    restore();
+    tables.down.clear();
+    world.pass(5_000);
+
+    QueueReport queue = world.leaderOf(PATIENT).report().orElseThrow().getQueues(0);
+    assertThat(queue.getPending()).isOne();
+    assertThat(queue.getParked()).isOne();
+  }
+
+  @Test
   void aCommitThatTheBackupMayHaveMissedIsUnknownAndOneThatItHasIsSaved() {
     long kept = world.ask(lock(PATIENT)).getGranted().getToken();
     world.ask(commit(kept, part("pharmacy", "1")));
@@ -188,7 +203,10 @@ final class RestoredTest {
 
   private void reach(int version, RestoreStage stage) {
     Database.Builder records =
-        RECORDS.toBuilder().setRestoreStage(stage).setRestoredThrough(ceiling);
+        RECORDS.toBuilder()
+            .setRestoreStage(stage)
+            .setRestoredThrough(ceiling)
+            .setTokensAbove(2 * Shard.FORGOTTEN_TOKENS);
     world.relist(
         version, List.of(records.setImporting(stage != RestoreStage.DRILL).build(), PHARMACY));
     world.pass(20);

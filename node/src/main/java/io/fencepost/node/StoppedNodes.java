@@ -156,11 +156,20 @@ public final class StoppedNodes implements RestoreSource {
       Origin all =
           Origin.newBuilder().setSource(copy.getSource()).setRange(copy.getRange()).build();
       Optional<Path> snapshot = made.find(all);
-      if (snapshot.isPresent()) {
+      if (snapshot.isPresent() && !isOutlived(copy, log)) {
         List<Path> files = MoreFiles.listFiles(snapshot.get());
         copies.add(new Copy(copy, Maps.uniqueIndex(files, file -> file.getFileName().toString())));
       }
     }
+  }
+
+  /**
+   * A parent's log has its child only as of the split, and the child may since have left the node.
+   */
+  private static boolean isOutlived(SalvagedCopy copy, NodeLog log) {
+    int group = copy.getGroup();
+    return group != copy.getSource().getGroup()
+        && (log.recovered().replicas().containsKey(group) || log.recovered().isDamaged(group));
   }
 
   private void chooseCopies() {

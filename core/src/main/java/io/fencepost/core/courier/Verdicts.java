@@ -107,7 +107,7 @@ final class Verdicts {
   }
 
   private boolean follows(QueueEntry entry, Chain chain, long token) {
-    return Restored.isFromBefore(queue.database(), entry.token()) || isOurs(chain, token);
+    return Restored.wentOnFrom(queue.database(), entry.token(), token) || isOurs(chain, token);
   }
 
   /** A later entry of the chain cannot have been trimmed while this one is unconfirmed. */

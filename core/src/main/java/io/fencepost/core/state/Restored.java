@@ -1,5 +1,6 @@
 package io.fencepost.core.state;
 
+import io.fencepost.core.Shard;
 import io.fencepost.core.base.Failures;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
@@ -33,8 +34,17 @@ public final class Restored {
         && isFromBefore(database, partToken);
   }
 
-  /** Whether the old cluster may have delivered the update with that token, and gone on from it. */
-  public static boolean isFromBefore(Database database, long token) {
+  /**
+   * Whether a row's higher token shows that the old cluster delivered that update. Beyond a leap it
+   * does not, since an override or another restore may have gone on without the update.
+   */
+  public static boolean wentOnFrom(Database database, long updateToken, long rowToken) {
+    // A leap may begin somewhat below a token that was lost.
+    return isFromBefore(database, updateToken)
+        && rowToken - updateToken < Shard.FORGOTTEN_TOKENS / 2;
+  }
+
+  private static boolean isFromBefore(Database database, long token) {
     return token <= database.getRestoredThrough();
   }
 }
