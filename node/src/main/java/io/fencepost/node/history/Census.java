@@ -108,6 +108,11 @@ final class Census {
     return voters.stream().filter(this::answers).count() > silentAmong(voters);
   }
 
+  boolean hasMostOfAnyGroup() {
+    return Stream.concat(Stream.of(charter.getPlacement()), charter.getShardsList().stream())
+        .anyMatch(group -> mostAnswer(group.getReplicasList()));
+  }
+
   boolean mostAreSilent(List<String> voters) {
     return 2 * silentAmong(voters) > voters.size();
   }

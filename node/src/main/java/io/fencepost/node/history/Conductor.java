@@ -77,6 +77,10 @@ public final class Conductor {
         SealRequest.newBuilder().addAllOverrides(charter.getOverridesList()).build();
     // This fails unless each has opened its shards.
     askAll(AdminGrpc.getSealMethod(), nothing);
+    // It could revive nothing, and would conflict with an override that the others make.
+    checkState(
+        census(charter).hasMostOfAnyGroup(),
+        "The guard stays. Too few nodes answer for any shard to go on. Start more of them, on empty disks if theirs are lost.");
     Census before = await(charter, ELECTION, census -> census.shardsToSeal().isEmpty());
     OverrideSurvey.borders(charter, before.reports());
 

@@ -1,6 +1,7 @@
 package io.fencepost.node.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencepost.core.Shard;
 import io.fencepost.protocol.BeginHistoryResponse;
@@ -72,6 +73,15 @@ class ReturningNodeTest extends HistoryFixture {
     assertThat(outcome.getUnheardList()).as("the unheard nodes").containsExactly("a");
     start("a");
     assertThat(countOf(LOW)).isEqualTo(2);
+  }
+
+  @Test
+  void oneNodeOfThreeCannotOverrideByItself() {
+    stop("b", "c");
+
+    assertThatThrownBy(() -> override.run(List.of("a")), "an override by one node")
+        .hasMessageContaining("Too few nodes answer");
+    assertThat(override.charter().getOverridesList()).isEmpty();
   }
 
   /** The second leaves the shard's history as it is. */
