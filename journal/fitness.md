@@ -40,7 +40,7 @@ Before the fixes above, K2, K5 and K6 failed there. K2 and K5 also failed twice 
 | --- | --- | --- | --- |
 | K1 | syncs of 150 ms on one node, and another dies | 3.1 s | 2.3 s |
 | K1 | the same on all nodes. No leader moved before the death | 2.9 s | 1.9 s |
-| K2 | large packets lost | 4.0 s | not recorded |
+| K2 | large packets lost | 5.0 s | 4.0 s |
 | K3 | clients cut from a node. No call failed | no change | 3.2 s |
 | K5 | 100 ms each way | 4.0 s | not recorded |
 | K6 | runs 50 ms in every 250 | 5.4 s, of which status itself took a part | 3.0 s |
@@ -48,6 +48,9 @@ Before the fixes above, K2, K5 and K6 failed there. K2 and K5 also failed twice 
 | K7 | one node cut from PostgreSQL. A cut of all moved nothing | 5.1 s | 0.8 s |
 | K8 | 20% loss | 6.9 s, by silence. **The verdict took 25 s** | 2.1 s |
 | K8 | 4 Mbit/s | 5.0 s | 1.7 s |
+
+**The second half of K5, with 25 ms each way, failed in both runs that reached it:** the node kept its shards. In the first, its round trips took 53 ms, and the longest turns of all three nodes took up to 34 ms, so it was not four times worse.
+Counting only half of a peer's longest turn did not mend that. Comparing with the mean wait for a turn is the next thing to try. The case has not run on quiet cores.
 
 `sick-leader.json` at a scale of 0.04 was **not clean** on those cores, with 103 failures. The cluster was overloaded before the fault, with p99 of 10 s. So the slow node was not four times worse than its peers, and rightly or not, it stayed.
 
