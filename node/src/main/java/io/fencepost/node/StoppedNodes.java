@@ -108,7 +108,8 @@ public final class StoppedNodes implements RestoreSource {
         root);
     DataFolder folder = DataFolder.lock(root);
     closer.register(folder::close);
-    Charter stamped = folder.readStamp().orElse(Identity.getDefaultInstance()).getCharter();
+    Identity node = folder.readStamp().orElse(Identity.getDefaultInstance());
+    Charter stamped = node.getCharter();
     checkState(stamped.getVersion() > 0, "The stamp in %s is damaged or missing.", root);
     charters.add(stamped);
     checkState(
@@ -127,14 +128,14 @@ public final class StoppedNodes implements RestoreSource {
     try (NodeLog log =
         SegmentedLog.open(
             new FileDisk(logCopy), LogSettings.DEFAULTS, new SecureRandom()::nextLong)) {
-      salvage(log, shards, new SetAside(scratch));
+      salvage(node.getMember().getName(), log, shards, new SetAside(scratch));
     } catch (DamagedLogException damage) {
       throw new IllegalStateException(
           "The log in %s is damaged: %s".formatted(root, damage.getMessage()), damage);
     }
   }
 
-  private void salvage(NodeLog log, Path shards, SetAside made) throws IOException {
+  private void salvage(String node, NodeLog log, Path shards, SetAside made) throws IOException {
     Snapshots snapshots = new Snapshots(group -> NodeDisk.folderOf(shards, group));
     for (Map.Entry<Integer, StoredReplica> replica : log.recovered().replicas().entrySet()) {
       int group = replica.getKey();
@@ -158,7 +159,10 @@ public final class StoppedNodes implements RestoreSource {
       Optional<Path> snapshot = made.find(all);
       if (snapshot.isPresent() && !isOutlived(copy, log)) {
         List<Path> files = MoreFiles.listFiles(snapshot.get());
-        copies.add(new Copy(copy, Maps.uniqueIndex(files, file -> file.getFileName().toString())));
+        copies.add(
+            new Copy(
+                copy.toBuilder().setHolder(node).build(),
+                Maps.uniqueIndex(files, file -> file.getFileName().toString())));
       }
     }
   }
@@ -175,7 +179,7 @@ public final class StoppedNodes implements RestoreSource {
   private void chooseCopies() {
     Cover<Map<String, Path>> cover = new Cover<>();
     copies.stream()
-        .filter(copy -> !Charters.hasForgotten(charter(), copy.rank().getGroup()))
+        .filter(copy -> !isLeftOver(copy.rank()))
         .sorted(Comparator.comparing(Copy::rank, Copies.WORTH))
         .forEach(copy -> cover.put(copy.rank().getRange(), copy.files()));
     List<String> lacking =
@@ -188,6 +192,17 @@ public final class StoppedNodes implements RestoreSource {
         "There is no sound copy of these shards: %s. Give --restore again, with the folder of one of the nodes of each.",
         String.join(", ", lacking));
     pieces = cover.pieces(Piece::new);
+  }
+
+  /** A replica that was moved away gets no updates, and may not have heard of that yet. */
+  private boolean isLeftOver(SalvagedCopy copy) {
+    return Charters.hasForgotten(charter(), copy.getGroup())
+        || charter().getShardsList().stream()
+            .filter(shard -> shard.getId() == copy.getGroup())
+            .anyMatch(
+                shard ->
+                    !shard.getReplicasList().contains(copy.getHolder())
+                        && !shard.getLearnersList().contains(copy.getHolder()));
   }
 
   private HashRange listedRangeOf(int shard) {
