@@ -343,7 +343,7 @@ class Rig:
     def found(self):
         os.nice(-FIRST)
         shell("ip", "link", "set", "lo", "up")
-        shell("mount", "-t", "tmpfs", "-o", "size=8g,mode=1777", "promises", self.work)
+        shell("mount", "-t", "tmpfs", "-o", "size=20g,mode=1777", "promises", self.work)
         os.environ["TMPDIR"] = self.work
         # Each node and client has a group of its own, which marks the connections that it opens.
         labels = "".join(f"ct state new meta skgid {gid} ct mark set {gid}; " for gid in (*range(6001, 6020), *range(6050, 6054)))
