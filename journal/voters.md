@@ -59,7 +59,7 @@ No answer was wrong, no row was missing or repeated, and no command was given.
 
 | trial | result |
 | --- | --- |
-| One of three is dead, and a second is stopped and rebooted | Every shard served again. After the third crashed too, every shard had a leader at times, but never all at once within two minutes. Leaders had flapped before any fault, too |
+| One of three is dead, and a second is stopped and rebooted | Every shard served again. After the third crashed too, every shard had a leader at times, but never all at once within two minutes. Leaders had flapped before any fault, too. A second run, with 6 shards in place of 24, served after both |
 | Five replicas: a power cut that one does not survive; two lost at once; then a third reboots | Every shard served again each time |
 | One of three zones is lost, and another node reboots | Every shard served again, and had three voters 326 s after the loss |
 | One of four nodes is dead for good | Every shard had three voters after 311 s |
@@ -70,6 +70,7 @@ No answer was wrong, no row was missing or repeated, and no command was given.
 That one survivor vouches for the other because it is in every quorum. An override needs only a majority of the seats, so B and the suspended C can end the history without A.
 An independent check then gave B an empty disk while C was down, and brought A back. The ended history served old records, and lost two acknowledged updates.
 No model has overrides beside suspension, and the simulator does not object when an ended history serves. The nodes cannot tell this from a plain restart, so such a restart now reads the marks (`Survey.needsMarks`).
+That was not enough while every database was down: an empty disk knew of none that had a mark, and so waited for none. The case N980 shows both.
 
 ## Not built
 
