@@ -80,6 +80,9 @@ public interface LogListener {
     return true;
   }
 
+  /** The disk was lost, and with it the knowledge of which databases have had marks. */
+  default void expectMarksEverywhere() {}
+
   /** The furthest entry that {@link #databasesAllow} has seen a mark of. It must not block. */
   default Position furthestMark() {
     return Position.NONE;

@@ -55,6 +55,7 @@ final class MarkCheck {
   private Optional<MarksReport> objection = Optional.empty();
   private long sinceNanos;
   private long askedNanos;
+  private boolean expectsEverywhere;
 
   MarkCheck(int shard, ShardFolder folder, MarkSurvey survey, Executor disk) {
     this.shard = shard;
@@ -87,14 +88,22 @@ final class MarkCheck {
     return objection.isEmpty();
   }
 
+  /** For a lost disk, whose missing file does not mean that no database has had a mark. */
+  synchronized void expectEverywhere() {
+    expectsEverywhere = true;
+  }
+
   synchronized Position furthest() {
     return survey.furthest(question(0, 0), databases);
   }
 
   private Question question(long logTerm, long logIndex) {
-    LineageImage asked =
-        known.toBuilder().setHistory(Math.max(known.getHistory(), historyOfLog)).build();
-    return new Question(shard, asked, history, sinceNanos, logTerm, logIndex);
+    LineageImage.Builder asked =
+        known.toBuilder().setHistory(Math.max(known.getHistory(), historyOfLog));
+    if (expectsEverywhere) {
+      databases.forEach(database -> asked.addMarked(database.getId()));
+    }
+    return new Question(shard, asked.build(), history, sinceNanos, logTerm, logIndex);
   }
 
   /** Present while the guard keeps asking in vain. */

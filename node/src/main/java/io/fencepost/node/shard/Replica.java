@@ -393,6 +393,11 @@ final class Replica implements LogListener {
   }
 
   @Override
+  public void expectMarksEverywhere() {
+    markCheck.expectEverywhere();
+  }
+
+  @Override
   public boolean hasRoomForLog() {
     return node.hasRoomForLog();
   }
