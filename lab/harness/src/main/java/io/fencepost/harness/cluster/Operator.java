@@ -117,6 +117,14 @@ public final class Operator {
    * replicas that the charter names, those agree with it, and each shard is led as it should be.
    */
   public List<String> unrest() {
+    return unrest(true);
+  }
+
+  public List<String> unrestWhoeverLeads() {
+    return unrest(false);
+  }
+
+  private List<String> unrest(boolean byRoles) {
     PlacementView view = tryDescribe().orElse(null);
     if (view == null) {
       return List.of("placement does not answer");
@@ -129,7 +137,7 @@ public final class Operator {
     for (var member : view.getCharter().getMembersList()) {
       Probes.replicasAt(member.getAddress())
           .ifPresentOrElse(
-              reports -> compare(member.getName(), reports, view, unrest),
+              reports -> compare(member.getName(), reports, view, byRoles, unrest),
               () -> unrest.add(member.getName() + " does not answer"));
     }
     return unrest;
@@ -172,7 +180,11 @@ public final class Operator {
   }
 
   private static void compare(
-      String node, List<ReplicaReport> reports, PlacementView view, List<String> unrest) {
+      String node,
+      List<ReplicaReport> reports,
+      PlacementView view,
+      boolean byRoles,
+      List<String> unrest) {
     Map<Integer, ShardLayout> named = new TreeMap<>();
     Stream.concat(
             view.getCharter().getShardsList().stream(), Stream.of(view.getCharter().getPlacement()))
@@ -182,7 +194,8 @@ public final class Operator {
     for (ReplicaReport report : reports) {
       held.add(report.getShard());
       ShardLayout layout = named.get(report.getShard());
-      if (layout != null && !agrees(node, report, layout)) {
+      if (layout != null
+          && (!agrees(report, layout) || (byRoles && !hasItsRole(node, report, layout)))) {
         unrest.add(
             "%s is %s of shard %d with the voters %s, but the charter names %s"
                 .formatted(
@@ -199,9 +212,12 @@ public final class Operator {
     }
   }
 
-  private static boolean agrees(String node, ReplicaReport report, ShardLayout layout) {
-    return report.getRole() == (layout.getReplicas(0).equals(node) ? Role.LEADER : Role.FOLLOWER)
-        && report.getRange().equals(layout.getRange())
+  private static boolean hasItsRole(String node, ReplicaReport report, ShardLayout layout) {
+    return report.getRole() == (layout.getReplicas(0).equals(node) ? Role.LEADER : Role.FOLLOWER);
+  }
+
+  private static boolean agrees(ReplicaReport report, ShardLayout layout) {
+    return report.getRange().equals(layout.getRange())
         && Set.copyOf(report.getVotersList()).equals(Set.copyOf(layout.getReplicasList()))
         && report.getLearnersCount() == 0;
   }

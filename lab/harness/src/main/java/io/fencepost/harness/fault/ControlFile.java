@@ -20,6 +20,7 @@ final class ControlFile {
   enum Dial {
     WALL_OFFSET_NANOS,
     CLOCK_SPEED_PERCENT,
+    CLOCK_RIGHTED_NANOS,
     DISK_FULL,
     FREE_BYTES,
     WRITES_REFUSED,

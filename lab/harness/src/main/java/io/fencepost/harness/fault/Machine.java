@@ -202,6 +202,13 @@ public final class Machine {
     return turn(Dial.WALL_OFFSET_NANOS, shift.toNanos());
   }
 
+  /** Its monotonic clock soon runs at true speed. The delay keeps it from ever going back. */
+  public synchronized void rightClock() {
+    if (control.get(Dial.CLOCK_RIGHTED_NANOS) == 0) {
+      control.set(Dial.CLOCK_RIGHTED_NANOS, System.nanoTime() + Duration.ofSeconds(2).toNanos());
+    }
+  }
+
   /** Lets the process halt, in any of its runs from now until this is undone. */
   public synchronized Undo excuseHalts(Excuse excuse) {
     excuses.add(excuse);

@@ -14,7 +14,8 @@ import java.util.SplittableRandom;
 /**
  * Everything that a seed decides about the faults. A longer plan begins with the shorter one.
  *
- * @param clockSpeedPercent how fast each node's monotonic clock runs, all through the run
+ * @param clockSpeedPercent how fast each node's monotonic clock runs, at least until all have
+ *     caught up
  * @param reforms what the operator does meanwhile, for as far as the time suffices
  */
 record Plan(List<Step> steps, Map<String, Integer> clockSpeedPercent, List<Reform> reforms) {

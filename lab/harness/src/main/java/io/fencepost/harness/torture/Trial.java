@@ -38,6 +38,7 @@ final class Trial {
   private final Findings findings;
   private final Suspect suspect = new Suspect();
   private final History history = History.inMemory();
+  private boolean clocksAreRight;
 
   Trial(Workload workload, Plan plan, RiggedCluster rigged, Findings findings) {
     this.workload = workload;
@@ -124,7 +125,7 @@ final class Trial {
   private boolean recovers(Cast cast) {
     Duration pause = Duration.ofMillis(300); // Each question opens a connection.
     Polling.sleep(pause);
-    boolean recovered = Polling.until(RECOVERY_LIMIT, pause, () -> cast.unrest().isEmpty());
+    boolean recovered = Polling.until(RECOVERY_LIMIT, pause, () -> isAtRest(cast));
     if (!recovered) {
       StringBuilder why = new StringBuilder("stuck: " + String.join("; ", cast.unrest()) + ".");
       for (String node : cast.nodes()) {
@@ -133,6 +134,28 @@ final class Trial {
       findings.violation(why.toString());
     }
     return recovered;
+  }
+
+  /**
+   * After reforms the charter's leaders must lead. But a node whose clock is fast finds all its
+   * timers late, and rightly leaves the lead. So that fault ends too, once all else is done.
+   */
+  private boolean isAtRest(Cast cast) {
+    if (cast.unrest().isEmpty()) {
+      return true;
+    } else if (!plan.reforms().isEmpty() && !clocksAreRight && lacksOnlyItsLeaders(cast)) {
+      cast.nodes().stream()
+          .filter(node -> plan.clockSpeedPercent().getOrDefault(node, 100) > 100)
+          .forEach(node -> rigged.machine(node).rightClock());
+      clocksAreRight = true;
+      findings.note("the fast clocks return to true speed");
+    }
+    return false;
+  }
+
+  private boolean lacksOnlyItsLeaders(Cast cast) {
+    return cluster.operator().unrestWhoeverLeads().isEmpty()
+        && cast.nodes().stream().allMatch(cast::hasCaughtUp);
   }
 
   /** Returns how many updates it checked. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -172,6 +173,18 @@ class ShimTest {
 
     assertThat(Duration.between(itsTime, start).toDays()).isEqualTo(29);
     assertThat(Instant.now()).isAfter(start.plusSeconds(1));
+  }
+
+  @Test
+  @Timeout(100) // At its false speed, the sleep would take twice as long.
+  void aClockReturnsToTrueSpeedInMidSleep() throws IOException {
+    control.set(Dial.CLOCK_SPEED_PERCENT, 1);
+    Instant start = Instant.now();
+    control.set(Dial.CLOCK_RIGHTED_NANOS, System.nanoTime() + Duration.ofSeconds(1).toNanos());
+
+    run("sleep 2000");
+
+    assertThat(Instant.now()).isAfter(start.plusMillis(2_900));
   }
 
   private static void awaitLength(Path file, long bytes) throws IOException, InterruptedException {

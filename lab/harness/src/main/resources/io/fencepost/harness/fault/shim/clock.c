@@ -29,12 +29,20 @@ __attribute__((constructor(102))) static void set_speed(void) {
   if (LOAD(clock_speed_percent)) speed_percent = LOAD(clock_speed_percent);
 }
 
+// Of that much true time since the start, the part in which the clock has had its false speed.
+static int64_t skewed_part(int64_t passed_ns) {
+  int64_t righted_ns = LOAD(clock_righted_ns);
+  if (righted_ns == 0 || passed_ns <= righted_ns - start_ns) return passed_ns;
+  return righted_ns > start_ns ? righted_ns - start_ns : 0;
+}
+
 int clock_gettime(clockid_t clock, struct timespec *now) {
   int result = REAL(clock_gettime)(clock, now);
   if (result == 0 && clock == CLOCK_REALTIME) {
     *now = from_ns(to_ns(now) + LOAD(wall_offset_ns));
   } else if (result == 0 && clock == CLOCK_MONOTONIC && speed_percent != 100) {
-    *now = from_ns(start_ns + (to_ns(now) - start_ns) / 100 * speed_percent);
+    int64_t skewed_ns = skewed_part(to_ns(now) - start_ns);
+    *now = from_ns(to_ns(now) - skewed_ns + skewed_ns / 100 * speed_percent);
   }
   return result;
 }
@@ -54,7 +62,8 @@ static struct timespec true_deadline(const struct timespec *deadline) {
     return from_ns(to_ns(deadline) - LOAD(wall_offset_ns));
   }
   if (speed_percent == 100) return *deadline;
-  return from_ns(start_ns + (to_ns(deadline) - start_ns) / speed_percent * 100);
+  int64_t skewed_ns = skewed_part((to_ns(deadline) - start_ns) / speed_percent * 100);
+  return from_ns(to_ns(deadline) - skewed_ns / 100 * speed_percent + skewed_ns);
 }
 
 int pthread_cond_timedwait(pthread_cond_t *condition, pthread_mutex_t *mutex,

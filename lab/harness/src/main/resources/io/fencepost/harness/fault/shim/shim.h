@@ -14,6 +14,7 @@ enum { PATH_BYTES = 1024, PORTS = 65536 };
 struct control {
   int64_t wall_offset_ns;
   int64_t clock_speed_percent;  // Read once, at the start.
+  int64_t clock_righted_ns;     // The true time from which it runs at true speed; 0 is never.
   int64_t disk_full;
   int64_t free_bytes;  // At most this much is reported free; 0 is off.
   int64_t writes_refused;
