@@ -175,7 +175,7 @@ class Callers:
     async def probe(self, turn):
         keys, nodes = self.keys["probe"], sorted(self.nodes)
         key, node = keys[turn % len(keys)], nodes[turn // len(keys) % len(nodes)]
-        call = await self.patch(key, node, [model.LEDGER] + [model.OTHERS[turn % len(model.OTHERS)]] * (self.random.random() < 0.25))
+        call = await self.patch(key, node, [model.LEDGER] + [model.OTHERS[turn % len(model.OTHERS)]] * (self.random.random() < 12 / len(keys)))
         if call["out"] == "saved":
             self.served[key, node] = max(call["t0"], self.served.get((key, node), 0))
 

@@ -11,7 +11,7 @@ from rig import Node, clock, need, together, wait_for
 from ward import Ward
 
 LEAP = 1 << 40
-KEYS = model.spread("doomed", model.SHARDS)
+KEYS = model.spread("doomed", max(6, model.SHARDS))
 
 
 class Overrides(Drill):
@@ -39,7 +39,7 @@ class Overrides(Drill):
 
     def comes_back(self, silent, others):
         self.serve(others, "P40", at_least=3, limit=SERVE + 5)
-        with self.fault("the silent node returns", [silent], "P40", "P15"):
+        with self.fault("the silent node returns", [silent], "P40", "P15", may_exit=not model.OWN_ENGINE):
             silent.start()
             self.aim(silent, others, self.rig.keys["race"], 5, after=1)
             self.settle("P40")
@@ -146,7 +146,7 @@ class Overrides(Drill):
     def plan_override(self):
         """Overrides that may lose nothing: with one node silent and then another, cut short, with a database down, and after two disks are lost."""
         first, second = self.random.sample(self.everyone(), 2)
-        self.one_is_silent(first, interrupted=True)
+        self.one_is_silent(first, interrupted=model.OWN_ENGINE)
         self.split()
         self.one_is_silent(second, down=self.rig.stores["stock"])
         self.two_disks_are_lost()

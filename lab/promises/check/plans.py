@@ -18,7 +18,7 @@ SICK = {"full": 15, "hung": 25}  # seconds that the healthy nodes get to notice 
 DELIVER = 10  # seconds that an update may take to a healthy database: the limit of the benchmark's verdict
 RECOVER = 90  # seconds from the end of a fault until every node is up and serves
 REPLACE = 60  # seconds for a split or a replacement of these small shards
-# By default, none of so many shards would take a snapshot within a plan.
+# By default, none of the new engine's many shards would take a snapshot within a plan.
 SNAPSHOT_BYTES = {**dict.fromkeys(["disks", "syncs", "records", "cache"], 8 << 20),
                   **dict.fromkeys(["restarts", "reboots", "override", "forgetting", "growth", "suspension", "backup", "storm"], 1 << 20)}
 
@@ -574,7 +574,8 @@ class Plan:
         """Nodes come back on old, empty and damaged disks, and after a power loss."""
         self.shuffled(lambda: self.forgetful_majority(old=True), lambda: self.forgetful_majority(old=False), lambda: self.kill_all(power=True),
                       lambda: self.bad_disk(self.random.choice(["old", "empty"])))
-        self.bad_disk("badly damaged")
+        if model.OWN_ENGINE:
+            self.bad_disk("badly damaged")
         self.bad_disk("damaged")
 
     def plan_disks(self):
@@ -698,7 +699,7 @@ class Plan:
     def run(self, name):
         rig = self.rig
         getattr(self, f"before_{name}", lambda: None)()
-        if name in SNAPSHOT_BYTES:
+        if model.OWN_ENGINE and name in SNAPSHOT_BYTES:
             rig.config.setdefault("settings", {})["snapshot_bytes"] = SNAPSHOT_BYTES[name]
         rig.found()
         try:

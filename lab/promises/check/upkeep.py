@@ -1,16 +1,14 @@
 """Upgrades, growth, clocks and budgets."""
 import itertools
 import json
-import os
 import signal
 import threading
 import time
-from typing import Callable
 
 import model
 from drill import Drill, increment, path
 from plans import REPLACE, SERVE, SICK, names
-from rig import Node, Process, clock, need, together, wait_for
+from rig import Node, clock, need, together, wait_for
 
 EARLIER = {"upgrade": "37e73a2e", "long_upgrade": "cffc0f2"}  # the last release, and the one before it
 EVENT = {"events": [{"database": model.BULK, "type": "order", "value": 1}]}
@@ -27,69 +25,40 @@ class Upkeep(Drill):
     def before_long_upgrade(self) -> None:
         self.before_upgrade("long_upgrade")
 
-    def start_as(self, node: Node, version: str) -> None:
-        node.command = self.rig.setup[f"{version} node"] + node.command[-3:]
-        node.start()
-
-    def roll(self, node: Node, meanwhile: Callable[[Node], None] = lambda _: None) -> None:
+    def roll(self, node, version):
         others = [each for each in self.everyone() if each is not node]
-        with self.fault("rolling restart", [node], "P61", "P81"), self.expect("serve", "P61", "P81", nodes=names(others), limit=SERVE):
+        with self.fault(f"restart as the {version} version", [node], "P61", "P81"), self.expect("serve", "P61", "P81", nodes=names(others), limit=SERVE):
             node.stop(signal.SIGTERM)
-            meanwhile(node)
+            node.command = self.rig.setup[f"{version} node"] + node.command[-3:]
             node.start()
             self.settle("P61", "P81")
             time.sleep(2)
 
     def plan_upgrade(self) -> None:
-        """All nodes of the last release stop under load, with backlogs and a split. The power fails while they convert, and one is forgotten at first. Then each restarts."""
-        self.upgrade()
+        """The last release is upgraded node by node. One node goes back, and leaders are killed while versions are mixed."""
+        self.upgrade("resync", "stock", saying="an upgrade is unfinished")
         for name in "pg_parts", "pg_columns", "my_parts", "my_columns":
             self.verify(name)
 
     def plan_long_upgrade(self) -> None:
         """Not in the default run. The same from the release before that."""
-        self.upgrade()
+        self.upgrade("give-up", "stock", "x", "--token", 1, "--reason", "check", "--yes")
 
-    def convert_in_vain(self, node: Node) -> None:
-        """The power fails while the new log is a draft, and again once only it counts. Slow syncs keep the conversion from ending first."""
-        open(f"{node.sick}.slow", "w").close()
-        for stage in "draft", "converted":
-            self.start_as(node, "new")
-            need(f"the conversion makes log.{stage}", lambda: os.path.exists(f"{node.data}/shards/log.{stage}"))
-            time.sleep(self.random.uniform(0, 0.6))
-            node.stop()
-            node.lose_power()
-        os.remove(f"{node.sick}.slow")
-
-    def go_back(self, node: Node) -> None:
-        (earlier := Process(self.rig, f"{node.name}-earlier", self.rig.setup["earlier node"] + node.command[-3:], **node.options)).start()
-        self.verdict(wait_for(earlier.child.poll, 60), "an earlier version did not refuse a converted folder", "P117")
-        earlier.stop()
-
-    def upgrade(self) -> None:
-        rig, (first, second, last) = self.rig, self.random.sample(self.everyone(), 3)
-        self.split()
-        self.too_early()
-        with self.fault("all nodes stop, and are upgraded", self.everyone(), "P81", "P117"):
-            with self.outage(self.random.choice([rig.postgres, rig.mariadb]), "kill"):
-                time.sleep(5)
-                first.stop()
-                time.sleep(3)  # so that the logs differ
-                together(lambda: second.stop(signal.SIGTERM), last.stop)
-                last.lose_power()
-                rig.setup["cli"] = rig.setup["new cli"]
-                self.convert_in_vain(second)
-                self.start_as(first, "new"), self.start_as(second, "new"), last.start()
-                self.listening(first, second, last)
-                self.interrogate([first, last], [second])
-                last.stop(signal.SIGTERM)
-                self.start_as(last, "new")
-                self.settle("P81", "P117")
-            self.catch_up()
-        reached = lambda: (status := rig.status()) and all(node["format"] == status["format"] for node in status["nodes"])
+    def upgrade(self, *too_new: object, saying: str = "") -> None:
+        self.rig.setup["cli"] = self.rig.setup["new cli"]
+        first, second, last = self.random.sample(self.everyone(), 3)
+        self.roll(first, "new")
+        self.roll(second, "new")
+        with self.fault("versions are mixed", [], "P81"):
+            self.shuffled(self.split, lambda: self.stop_leader(signal.SIGKILL), lambda: self.kill_all(power=True))
+            self.refused(f"{too_new[0]} while versions are mixed", "P81", "database", *too_new, saying=saying or last.name)
+            self.too_early()
+        self.roll(first, "earlier")
+        self.roll(last, "new")
+        self.roll(first, "new")
+        reached = lambda: (status := self.rig.status()) and all(node["format"] == status["format"] for node in status["nodes"])
         self.verdict(wait_for(reached, REPLACE), "the cluster did not reach the new format", "P81", detail=self.trouble())
-        self.roll(first, self.go_back), self.roll(second), self.roll(last)
-        self.shuffled(self.split, lambda: self.bad_disk("empty"), lambda: self.kill_all(power=True))
+        self.bad_disk("empty")
         answer = self.insist(path("early"), "PATCH", json.dumps({**EVENT, "wait_for": [model.BULK], "wait_ms": 3000}))
         self.verdict("deliveries" in answer and self.read("early") == (answer["version"], {}), "events and waiting did not work after an upgrade", "P113", detail=answer)
 
@@ -98,7 +67,7 @@ class Upkeep(Drill):
         part, wait = json.loads(increment(model.BULK)), {"wait_for": [model.BULK]}
         for node, (method, verb, body) in itertools.product(self.rig.nodes, [("PATCH", "", {**part, **EVENT}), ("PATCH", "", EVENT), ("PATCH", "", {**part, **wait}), ("POST", "/lock", wait)]):
             answer = need("an answer", lambda: (it := self.rig.ask(node, path("early", verb), method, json.dumps(body)))[0] in (200, 400) and it, 30)
-            self.verdict(answer[1].get("code") == "INVALID", "events or a wait were not refused before the upgrade", "P113", detail=[node, body, answer])
+            self.verdict(answer[1].get("code") == "INVALID", "events or a wait were not refused while versions are mixed", "P113", detail=[node, body, answer])
         self.verdict(self.read("early") == (0, {}), "a request that came too early was saved in part", "P113")
 
     # Growth
