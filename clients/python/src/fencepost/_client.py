@@ -1,0 +1,209 @@
+"""The calls, and the checks of their arguments."""
+
+import re
+import ssl
+import uuid
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Literal
+from urllib.parse import quote
+
+from yarl import URL
+
+from ._background import Background
+from ._errors import RefusedError, UnknownOutcomeError
+from ._json import encode
+from ._link import Copy, post
+from ._router import PASSING, Kind
+from ._timing import Deadline
+from ._update import Update, UpdateFunction
+from ._values import Deliveries, Delivery, EntityRecord, Event, PatchResult, UpdateResult
+from ._values import deliveries_in, record_in, write_body
+
+# A node lets nobody wait longer for a lock, and keeps a commit's receipt no longer.
+_MAX_TIMEOUT_MS = 600_000
+
+# The leader answers a little before the call gives up, and so says how each database stands.
+_SHARE_OF_TIMEOUT_TO_WAIT = 0.9
+
+
+class Fencepost:
+    """A client of one cluster. Keep one for each process, and share it among threads.
+
+    A call that raises `RefusedError` wrote nothing, and never will. One that raises
+    `UnknownOutcomeError` may be saved, now or later.
+    """
+
+    def __init__(
+        self,
+        nodes: str | Sequence[str],
+        *,
+        tls: str | Path | ssl.SSLContext | None = None,
+        timeout_ms: int = 30_000,
+        lease_ms: int = 2_000,
+        silence_ms: int = 2_000,
+    ) -> None:
+        """Returns at once. The client uses only the nodes that it is given, so name at least three.
+
+        :param nodes: each as `host:port` or a URL without a path, in a list or with commas between
+        :param tls: a folder with `ca.pem`, `certificate.pem` and `key.pem`, or a context of your own
+        :param timeout_ms: when a call gives up, retries included
+        :param lease_ms: how long others wait if this process freezes or dies with a lock
+        :param silence_ms: how long a node may answer nothing, not even a ping, before it is left
+        """
+        addresses = nodes.split(",") if isinstance(nodes, str) else nodes
+        origins = [_origin_of(address.strip(), tls is not None) for address in addresses]
+        if not origins:
+            raise ValueError("Name at least one node.")
+        self._timeout_ms = _checked_timeout(timeout_ms)
+        self._lease_ms = _checked_lease(lease_ms)
+        silence_seconds = _whole_number("silence_ms", silence_ms, 4, _MAX_TIMEOUT_MS) / 1000
+        context = tls if tls is None or isinstance(tls, ssl.SSLContext) else _context_of(Path(tls))
+        self._background = Background(origins, silence_seconds, context)
+        self._router = self._background.router
+
+    def update(
+        self,
+        key: str,
+        decide: UpdateFunction,
+        *,
+        lock_after_delivery: Sequence[str] = (),
+        lease_ms: int | None = None,
+        timeout_ms: int | None = None,
+    ) -> UpdateResult:
+        """Locks the entity, gives the function its latest record, renews the lease meanwhile, and commits.
+
+        The function runs on the calling thread. It may run more than once, and at most one of its
+        results is saved, so give it no other effect. What it raises comes out, and nothing is written.
+
+        :param lock_after_delivery: databases that must first have applied all of the entity's updates
+        """
+        lease = self._lease_ms if lease_ms is None else _checked_lease(lease_ms)
+        path, wait_for, deadline = _path_of(key), _names(lock_after_delivery), self._deadline(timeout_ms)
+        with self._background.call():
+            return Update(self._background, path, decide, lease, wait_for, deadline).run()
+
+    def patch(
+        self,
+        key: str,
+        operations: Mapping[str, Sequence[Mapping[str, object]]],
+        *,
+        events: Sequence[Event] = (),
+        if_version: int | None = None,
+        idempotency_key: str | Literal[False] | None = None,
+        timeout_ms: int | None = None,
+    ) -> PatchResult:
+        """Has the leader carry out each database's operations (JSON Patch, and `increment`), all or none.
+
+        :param if_version: the patch is refused unless this is the version. 0 is a new entity
+        :param idempotency_key: makes one write of all the calls that carry it, in any process. By default
+            each call makes one up. With `False` the nodes keep no receipt, and a lost answer is unknown
+        """
+        headers = {}
+        if if_version is not None:
+            headers["If-Match"] = f'"{_whole_number("if_version", if_version, 0, 2**63 - 1)}"'
+        if idempotency_key is not False:
+            headers["Idempotency-Key"] = str(uuid.uuid4()) if idempotency_key is None else idempotency_key
+            # A header loses the spaces at its ends, which would make one key of two.
+            if not re.fullmatch("[!-~]+", headers["Idempotency-Key"]):
+                raise ValueError("An idempotency key is printable ASCII without spaces.")
+        body = encode({**write_body(operations, events), "allow_unknown_parts": True})
+        copy, deadline = Copy("PATCH", _path_of(key), body, headers), self._deadline(timeout_ms)
+        kind: Kind = "bare patch" if idempotency_key is False else "patch"
+        try:
+            with self._background.call():
+                record = self._background.run(self._router.send(kind, lambda: copy, record_in, deadline))
+        except RefusedError as refusal:
+            if idempotency_key and refusal.code in PASSING:
+                raise UnknownOutcomeError(
+                    "This call wrote nothing, but an earlier one with its key may have. Repeat it with the same key."
+                ) from refusal
+            raise
+        return PatchResult(record.version, record.known_parts)
+
+    def get(self, key: str, *, timeout_ms: int | None = None) -> EntityRecord:
+        """The latest acknowledged record. It waits for no lock. An entity that was never written has version 0."""
+        copy, deadline = Copy("GET", f"{_path_of(key)}?allow_unknown_parts=true"), self._deadline(timeout_ms)
+        try:
+            with self._background.call():
+                return self._background.run(self._router.send("read", lambda: copy, record_in, deadline))
+        except RefusedError as refusal:
+            if refusal.code == "NOT_FOUND":
+                return EntityRecord(0, {})
+            raise
+
+    def await_delivery(
+        self, key: str, version: int, databases: Sequence[str], *, timeout_ms: int | None = None
+    ) -> Deliveries:
+        """Waits until those databases have applied a saved update, or says why they have not."""
+        path, names, deadline = _path_of(key), _names(databases), self._deadline(timeout_ms)
+
+        def next_copy() -> Copy:
+            wait_ms = int(deadline.millis_left() * _SHARE_OF_TIMEOUT_TO_WAIT)
+            return post(path, "await", {"version": version, "wait_for": names, "wait_ms": wait_ms})
+
+        try:
+            with self._background.call():
+                return self._background.run(self._router.send("await", next_copy, deliveries_in, deadline))
+        except RefusedError as refusal:
+            # A refusal could be taken for the write's own, which would then be sent again.
+            if refusal.code in PASSING:
+                return Deliveries(False, [Delivery(name, "timed_out") for name in names])
+            raise
+
+    def close(self) -> None:
+        """Waits for the open calls to end, and then hangs up. So an update's function must not call it."""
+        self._background.close()
+
+    def __enter__(self) -> "Fencepost":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _deadline(self, timeout_ms: int | None) -> Deadline:
+        return Deadline(self._timeout_ms if timeout_ms is None else _checked_timeout(timeout_ms))
+
+
+def _whole_number(name: str, value: object, least: int, most: int) -> int:
+    if isinstance(value, bool) or not isinstance(value, int) or not least <= value <= most:
+        raise ValueError(f"{name} must be a whole number from {least} to {most}.")
+    return value
+
+
+def _checked_timeout(timeout_ms: int) -> int:
+    return _whole_number("timeout_ms", timeout_ms, 1, _MAX_TIMEOUT_MS)
+
+
+def _checked_lease(lease_ms: int) -> int:
+    return _whole_number("lease_ms", lease_ms, 10, 60_000)
+
+
+def _names(databases: Sequence[str]) -> list[str]:
+    if isinstance(databases, str):
+        raise TypeError("Name the databases in a list.")
+    return list(dict.fromkeys(databases))
+
+
+def _origin_of(address: str, secure: bool) -> str:
+    url = URL(address if "://" in address else f"{'https' if secure else 'http'}://{address}")
+    if url.scheme not in ("http", "https") or not url.host or "@" in address or str(url.relative()) not in ("", "/"):
+        raise ValueError("A node's address is host:port, or a URL with no path and no password.")
+    if secure and url.scheme != "https":
+        raise ValueError("With tls, a node's address cannot be an http:// URL.")
+    return str(url.origin())
+
+
+def _context_of(folder: Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.hostname_checks_common_name = False
+    context.load_verify_locations(cadata=(folder / "ca.pem").read_text(encoding="ascii", errors="ignore"))
+    context.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
+    return context
+
+
+def _path_of(key: str) -> str:
+    """A proxy may drop a segment of dots, and would then ask about another entity, such as "lock"."""
+    if not isinstance(key, str) or key in ("", ".", "..") or re.search(r"[\ud800-\udfff]", key):
+        raise RefusedError("INVALID", 'A key is Unicode text, and is not empty, "." or "..".')
+    return f"/v1/entities/{quote(key, safe='')}"

@@ -1,0 +1,135 @@
+import socket
+import threading
+from decimal import Decimal
+from typing import Any
+
+from fencepost import Change, EntityRecord, Event, Fencepost, RefusedError, UnknownOutcomeError, UpdateResult
+
+from .scripted import FREEZE, HANG_UP, STAY_SILENT, ScriptedTest, grant, refused, saved
+
+VISIT = {"billing": [{"op": "increment", "path": "/visits", "value": 1}]}
+DOUBTS = [HANG_UP, (504, {"outcome": "unknown", "code": "OUTCOME_UNKNOWN"}), (502, b"<html>"), (200, {}), (307, {})]
+
+
+class Outcomes(ScriptedTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.runs = 0
+        self.script["lock"] = [grant(1), grant(2)]
+
+    def visit(self, record: EntityRecord) -> dict[str, int]:
+        self.runs += 1
+        return {"billing": record.part("billing", 0) + 1}
+
+    def test_a_commit_in_doubt_is_repeated_unchanged_on_another_node(self) -> None:
+        self.script["commit"] = [*DOUBTS, refused("BUSY"), saved(7), saved(1)]
+        self.assertEqual(self.client.update("k", self.visit), UpdateResult(1, True))
+        self.assertEqual(self.bodies["commit"], [b'{"token":1,"parts":{"billing":1}}'] * 8)
+        self.assertNotEqual(self.ports["commit"][0], self.ports["commit"][1])
+        self.assertEqual((self.runs, self.bodies["redirected"]), (1, []))
+
+    def test_the_refusal_of_one_copy_does_not_settle_another(self) -> None:
+        for doubt in DOUBTS:
+            for code in ("BUSY", "NO_QUORUM", "FORBIDDEN", "INVALID"):
+                self.runs = 0
+                self.script["commit"] = [doubt, self.too_late(refused(code))]
+                self.assertRaises(UnknownOutcomeError, self.client.update, "k", self.visit)
+                self.assertEqual(self.runs, 1)
+                self.script["patch"] = [doubt, self.too_late(refused(code))]
+                self.assertRaises(UnknownOutcomeError, self.client.patch, "k", VISIT)
+
+    def test_only_a_fenced_commit_runs_the_function_again(self) -> None:
+        self.script["commit"] = [HANG_UP, refused("FENCED"), saved(2), HANG_UP, refused("BACKLOG_FULL")]
+        self.assertEqual((self.client.update("k", self.visit).version, self.runs), (2, 2))
+        self.assertRaisesRegex(RefusedError, "BACKLOG_FULL", self.client.update, "k", self.visit)
+        self.assertEqual(self.runs, 3)
+
+    def test_each_patch_has_one_key_for_all_its_copies(self) -> None:
+        self.script["patch"] = [HANG_UP, saved(1)]
+        self.client.patch("k", VISIT)
+        self.client.patch("k", VISIT)
+        first, repeat, second = self.keys[0], self.keys[1], self.keys[2]
+        self.assertTrue(first and first == repeat != second)
+
+    def test_a_patch_without_a_key_is_not_repeated_once_it_may_have_arrived(self) -> None:
+        self.script["patch"] = [refused("BUSY"), HANG_UP, saved(1)]
+        self.assertRaises(UnknownOutcomeError, self.client.patch, "k", VISIT, idempotency_key=False)
+        self.assertEqual(self.keys, [None, None])
+
+    def test_a_patch_with_the_callers_key_is_unknown_without_its_receipt(self) -> None:
+        self.script["patch"] = [self.too_late(refused("BUSY"))]
+        self.assertRaisesRegex(RefusedError, "BUSY", self.client.patch, "k", VISIT)
+        self.assertRaises(UnknownOutcomeError, self.client.patch, "k", VISIT, idempotency_key="mine")
+
+    def test_a_failure_to_connect_leaves_no_doubt(self) -> None:
+        closed = self.enterContext(socket.socket())
+        closed.bind(("127.0.0.1", 0))
+        self.script["patch"] = [refused("BUSY"), saved(1)]
+        with Fencepost([self.nodes[0], f"127.0.0.1:{closed.getsockname()[1]}"], silence_ms=60_000) as client:
+            self.assertEqual(client.patch("k", VISIT, idempotency_key=False).version, 1)
+
+    def test_no_copy_is_sent_after_the_machine_has_slept(self) -> None:
+        def sleep_a_day() -> str:
+            self.clock.time.return_value += 86_400
+            return HANG_UP
+
+        self.script["patch"] = [sleep_a_day, saved(1)]
+        self.assertRaises(UnknownOutcomeError, self.client.patch, "k", VISIT)
+
+    def test_a_frozen_node_and_a_dead_connection_are_left(self) -> None:
+        self.script["lock"] = [FREEZE, STAY_SILENT, grant(1)]
+        self.script["commit"] = [STAY_SILENT, saved(1)]
+        with Fencepost(self.nodes, silence_ms=200) as client:
+            self.assertEqual((client.update("k", self.visit).version, self.runs), (1, 1))
+
+    def test_the_lease_is_renewed_while_the_function_runs(self) -> None:
+        renewed = threading.Event()
+
+        def renew() -> object:
+            renewed.set()
+            return 200, {}
+
+        self.script.update(lock=[grant(1, lease_ms=30)], renew=[(200, {}), HANG_UP, renew], commit=[saved(1)])
+        self.client.update("k", lambda _: {"billing": renewed.wait(60)})
+        self.assertEqual(self.sent("commit"), [{"token": 1, "parts": {"billing": True}}])
+
+    def test_a_function_that_writes_nothing_or_fails_releases_the_lock(self) -> None:
+        self.assertEqual(self.client.update("k", lambda _: {}), UpdateResult(0, False))
+        self.assertRaises(ZeroDivisionError, self.client.update, "k", lambda _: 1 // 0)
+        not_json: list[Any] = [None, {"a": float("nan")}, {"a": Decimal("Infinity")}, {"a": {1: 2}}, {"a": {1}}]
+        for change in not_json:
+            self.assertRaises((TypeError, ValueError), self.client.update, "k", lambda _: change)
+        self.client.close()
+        self.assertEqual((len(self.sent("release")), self.sent("commit")), (7, []))
+
+    def test_an_unknown_part_is_neither_read_nor_written(self) -> None:
+        unknown = grant(1, unknown_parts=["billing"])
+        for decide in (self.visit, lambda _: {"billing": 1}, lambda _: Change(events=[Event("billing", "charge", 1)])):
+            self.script["lock"] = [unknown, refused("LOCK_TIMEOUT")]
+            self.assertRaisesRegex(RefusedError, "BUSY.*billing", self.client.update, "k", decide)
+        self.script.update(lock=[unknown, grant(2, parts={"billing": 4})], commit=[saved(2)])
+        self.client.update("k", self.visit)
+        self.assertEqual(self.sent("commit"), [{"token": 2, "parts": {"billing": 5}}])
+
+    def test_numbers_and_text_are_written_back_as_they_came(self) -> None:
+        parts = f'{{"a":[12.50,9007199254740993,1e400,0.0000001,-0,{"9" * 5000},true,"é\\ud800"]}}'.encode()
+        self.script["lock"] = [(200, b'{"token":1,"lease_ms":60000,"version":0,"parts":%s}' % parts)]
+        self.script["commit"] = [saved(1)]
+        self.client.update("k", EntityRecord.parts)
+        self.assertEqual(self.bodies["commit"], [b'{"token":1,"parts":%s}' % parts])
+
+    def test_waits_name_their_databases_and_a_timeout_is_no_refusal(self) -> None:
+        self.client.update("k", lambda _: {}, lock_after_delivery=["lab"])
+        self.assertEqual(self.sent("lock")[0]["wait_for"], ["lab"])
+        self.script["await"] = [self.too_late(refused("NO_QUORUM"))]
+        self.assertEqual(self.client.await_delivery("k", 1, ["lab"]).deliveries[0].state, "timed_out")
+
+    def test_bad_arguments_send_nothing(self) -> None:
+        for key in ("", "..", "\ud800"):
+            self.assertRaisesRegex(RefusedError, "INVALID", self.client.get, key)
+        for key in ("", " a", "a\n", "é"):
+            self.assertRaises(ValueError, self.client.patch, "k", VISIT, idempotency_key=key)
+        for address in ("", f"{self.nodes[0]}/path", f"user:password@{self.nodes[0]}"):
+            self.assertRaises(ValueError, Fencepost, address)
+        self.assertRaises(ValueError, Fencepost, f"http://{self.nodes[0]}", tls="folder")
+        self.assertEqual(self.bodies, {})
