@@ -63,6 +63,7 @@ that it is arithmetic or somebody else's.
 | [The first measurement of growth](first-growth.md) | With 6,000 clients, 24 nodes collapsed under what 34 clients sent with ease |
 | [Stale answers](stale-answers.md) | An update that writes nothing is a read. The order of the client's own requests, a saved commit or one read proves its record fresh: from 103 stale answers in 200 freezes to none |
 | [The TypeScript client](typescript-client.md) | Each call has requests of its own, so it is fresh without proofs. Pings tell a frozen node from a long wait, and numbers keep their digits |
+| [The Python client](python-client.md) | Calls block, while a thread of the client's own renews leases and watches the nodes |
 | [Shared grants](shared-grants.md) | A client runs its waiting callers under one grant: five times the updates on one entity, with the lock still held until they are durable |
 | [A ruler that can be trusted](ruler.md) | Reports say how much the host stole, and two variants take turns inside one run |
 | [Working ahead](working-ahead.md) | Functions run on a preview. The slowest 1% wait a third less, and a convoy goes three to four times as fast; slow functions pay for it |
