@@ -16,4 +16,5 @@ Only the last was built, and nothing was timed. It costs two changes of thread f
 
 `Decimal` alone does not keep a number's spelling: it writes `0.0000001` as `1E-7`. `JsonNumber` keeps the text.
 
-The first `close` stopped the loop straight after the session, and left TLS sockets open. It now gives their shutdown a quarter of a second.
+The first `close` stopped the loop straight after the session, and left TLS sockets open. A pause of a quarter of a second, which aiohttp's manual advises,
+still left them open in two runs of three on crowded cores. `close` now aborts them.

@@ -8,6 +8,7 @@ from collections.abc import Coroutine, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager
 from typing import Any, TypeVar
+from weakref import WeakSet
 
 import aiohttp
 
@@ -16,9 +17,6 @@ from ._router import Router
 
 T = TypeVar("T")
 
-# aiohttp begins the shutdown of a TLS connection, but offers no way to wait for its end.
-_TLS_SHUTDOWN_SECONDS = 0.25
-
 
 class Background:
     def __init__(self, origins: Sequence[str], silence_seconds: float, tls: ssl.SSLContext | None) -> None:
@@ -26,11 +24,11 @@ class Background:
         self._changed = threading.Condition()
         self._unfinished = 0
         self._closed = False
-        self._secure = any(origin.startswith("https:") for origin in origins)
+        self._transports: WeakSet[asyncio.Transport] = WeakSet()
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="fencepost", daemon=True)
         self._thread.start()
-        self._session = self.run(_new_session(tls))
+        self._session = self.run(_new_session(tls, self._transports))
         self.router = Router([Link(origin, self._session, silence_seconds) for origin in origins], silence_seconds)
 
     @contextmanager
@@ -86,11 +84,20 @@ class Background:
         for task in others:
             task.cancel()
         await asyncio.gather(*others, return_exceptions=True)
+        # aiohttp would only begin the shutdown of a TLS connection, which the loop would not live to end.
+        for transport in list(self._transports):
+            if not transport.is_closing():
+                transport.abort()
         await self._session.close()
-        await asyncio.sleep(_TLS_SHUTDOWN_SECONDS if self._secure else 0)
 
 
-async def _new_session(tls: ssl.SSLContext | None) -> aiohttp.ClientSession:
+async def _new_session(tls: ssl.SSLContext | None, transports: WeakSet[asyncio.Transport]) -> aiohttp.ClientSession:
+    class Connector(aiohttp.TCPConnector):
+        async def connect(self, *arguments: Any, **named: Any) -> aiohttp.connector.Connection:
+            connection = await super().connect(*arguments, **named)
+            if connection.transport:
+                transports.add(connection.transport)
+            return connection
+
     # With a limit, those who wait for a lock could leave its holder no connection for the commit.
-    connector = aiohttp.TCPConnector(limit=0, ssl=tls) if tls else aiohttp.TCPConnector(limit=0)
-    return aiohttp.ClientSession(connector=connector)
+    return aiohttp.ClientSession(connector=Connector(limit=0, ssl=tls) if tls else Connector(limit=0))
