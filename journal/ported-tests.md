@@ -2,7 +2,7 @@
 
 ## The problem
 
-The package `node.replication` had 36 test classes. They name SOFAJRaft's files and messages, so they could not outlive it, and most of them tell of a bug that once happened.
+The package `node.replication` had 36 test classes. They name SOFAJRaft's files and messages, so they cannot outlive it, and most of them tell of a bug that once happened. They stay for as long as it does.
 The rule was that a story is told again, as strictly, and that none is dropped for being hard to port. This page accounts for each class. [The defects that the mutants plant](engine-acceptance.md) have their own list.
 
 A story about the rules is now a scene of `raft`, where no timing takes part (`GuardTest`, `SurveyTest`, `ElectionTest`, `MembersTest` and its `ReplicationTest`). A story about files, sockets or threads runs on real engines.

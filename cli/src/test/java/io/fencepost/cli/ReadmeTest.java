@@ -2,6 +2,7 @@ package io.fencepost.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The README's examples print what it shows, also with the client of an earlier version. */
 class ReadmeTest {
+  private static final String TOKENS = "(\"token\"|\"version\"):[1-9]\\d*";
   private static final String EARLIER = "37e73a2e";
 
   /** Every kind of call, from many threads and through a leader's death. It prints two sums. */
@@ -49,17 +51,11 @@ class ReadmeTest {
 
   @TempDir Path folder;
 
-  /** One story, since the examples expect a cluster that has given out no token. */
+  /** One story, which ends with the death of a node. */
   @Test
   void theExamplesWorkAndSoDoesAnEarlierClient() throws Exception {
-    List<String> console = block("console").lines().filter(line -> !line.isEmpty()).toList();
-    String script =
-        console.stream()
-            .filter(line -> line.startsWith("$ "))
-            .map(line -> line.substring(2))
-            .collect(Collectors.joining("\necho\n"));
-    assertThat(StoredCluster.shell("bash", "-ec", script).lines().filter(line -> !line.isEmpty()))
-        .isEqualTo(console.stream().filter(line -> !line.startsWith("$ ")).toList());
+    cluster.processes().operator().awaitRest(TestCluster.PATIENCE);
+    followTheConsole();
 
     assertThat(run(block("java"), System.getProperty("java.class.path"))).isEqualTo(block("text"));
 
@@ -74,6 +70,20 @@ class ReadmeTest {
             cluster.processes().endpoints(), cluster.processes().process("node-2").pid());
     assertThat(run(crowd, earlier).lines()).containsExactly("1600", "{\"n\":300}");
     assertThat(cluster.processes().isAlive("node-2")).isFalse();
+  }
+
+  /** As the README says, it commits with the token that it was given. */
+  private void followTheConsole() throws Exception {
+    List<String> lines = block("console").lines().filter(line -> !line.isEmpty()).toList();
+    String setUp = lines.get(0).substring(2);
+    String token = "";
+    for (int at = 1; at < lines.size(); at += 2) {
+      String command = lines.get(at).substring(2).replace("\"token\": 1", "\"token\": " + token);
+      String answer = StoredCluster.shell("bash", "-ec", setUp + "\n" + command).strip();
+      token = new ObjectMapper().readTree(answer).path("token").asText(token);
+      assertThat(answer.replaceAll(TOKENS, "$1"))
+          .isEqualTo(lines.get(at + 1).replaceAll(TOKENS, "$1"));
+    }
   }
 
   private String run(String statements, String classPath) throws Exception {

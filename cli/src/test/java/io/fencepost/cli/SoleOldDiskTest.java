@@ -21,7 +21,13 @@ class SoleOldDiskTest {
           spec ->
               spec.nodes(1)
                   .shards(1)
-                  .environment(name -> Map.of(NoteFolder.VARIABLE, NoteFolder.USUAL_PLACE)));
+                  .environment(
+                      name ->
+                          Map.of(
+                              NoteFolder.VARIABLE,
+                              NoteFolder.USUAL_PLACE,
+                              "FENCEPOST_ENGINE",
+                              "own")));
 
   @AfterEach
   void leaveNoNotes() throws Exception {
