@@ -104,7 +104,7 @@ final class InitCommand implements Callable<Integer> {
       names = "--replicas",
       paramLabel = "N",
       description =
-          "Of each shard: 3, or 5 to outlast the loss of two nodes. Default: ${DEFAULT-VALUE}.")
+          "Of each shard: 3, or 5 to outlast the loss of two nodes, which needs the new engine. Default: ${DEFAULT-VALUE}.")
   private int replicas = Charters.USUAL_REPLICAS;
 
   @Option(names = "--cluster-id", paramLabel = "ID", description = "Default: a random one.")

@@ -82,7 +82,8 @@ final class NodesCommand {
 
   @Command(
       name = "demote",
-      description = "Makes a node lead nothing while others can. It keeps its replicas.",
+      description =
+          "Makes a node lead nothing while others can. It keeps its replicas. This needs the new engine.",
       footerHeading = EXAMPLES,
       footer = "  fencepost nodes demote node-2")
   void demote(
