@@ -43,6 +43,7 @@ that it is arithmetic or somebody else's.
 | [Pipelines to real tables](pipelines.md) | 5 to 15 round trips for a batch, and most of that lag won back |
 | [Status that was false](false-status.md) | A node probes quiet databases, reports real waits and standing queues, and no longer ages a backlog with each reign |
 | [What a new engine must not get wrong](engine-acceptance.md) | The defects that the mutants of replication and storage plant, and the test that catches each on our own engine |
+| [Torture on our own engine](engine-torture.md) | Every run for the gate, and the causes of those that failed |
 | [Where the tests of the JRaft adapter went](ported-tests.md) | Which test now tells each story, and which tested only a work-around |
 | [Following shards](following.md) | A map that only grows, and clients that need the charter only for addresses |
 | [The stand-in store](stand-in-store.md) | RocksDB with one committing thread, tuned for 28 copies on one disk |
