@@ -97,7 +97,9 @@ that it is arithmetic or somebody else's.
 | [Events](events.md) | The record keeps only a token, as a part of its own. A repair carries the events that it goes past, and they travel in messages that older readers refuse |
 | [Waiting for delivery](waiting.md) | A request of its own after the write, so that no wait puts a saved write in doubt. It goes by the replayed queue |
 | [Gathering deliveries](gathering.md) | A node's couriers keep one beat by the wall clock, and their marks, batches and reads share calls. Idle couriers rest |
-| [Shards on a few loops](loops.md) | 384 shards need no more threads than 24, and idle about as cheaply. The cold start is slower than JRaft's, and light load costs as much |
+| [Shards on a few loops](loops.md) | 384 shards need no more threads than 24, and idle about as cheaply. The cold start was slower than JRaft's, and light load costs as much |
+| [The cold start and the tail](cold-start.md) | The stores starved the compilers, until busy shards gathered for longer. Our engine's p99 is now level with JRaft's, and no better |
+| [Earlier figures](earlier-figures.md) | Ten minutes of the peak, separate machines, faults, 24 nodes and the alternatives, all on JRaft |
 | [Workload keys](workload-keys.md) | Relays add distances, and a mapped table is judged without tokens. The first figures with events and a mapped table miss their aims |
 | [Who is fit to lead](fitness.md) | What is slow at most nodes lengthens the time-outs, and what is slow at one costs it the lead. Crowded cores fooled the first judge |
 | [The independent check](independent-check.md) | A checker written from the documents alone, on separate machines, and what it found |

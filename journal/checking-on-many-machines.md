@@ -78,7 +78,7 @@ stayed within its 256 MiB of heap, with a pause of 0.2 s about once a second.
 - **A node's disk.** With 1.8 million entities and 1.68 million updates, 0.16 of a node's share, its state was 2.9 GiB and its logs 0.6.
   The whole would be 19 GiB. That run had a node killed by hand and left down, and was clean.
 - **The shape** was tried on one machine at a small scale: 24 nodes and 34 stores with a node killed, and a rate search by 20 processes. Both
-  verdicts were clean. Their waits say nothing. [The full size](../docs/performance.md#growthjson) came later, on 34 load machines: reading the
+  verdicts were clean. Their waits say nothing. [The full size](earlier-figures.md#growthjson) came later, on 34 load machines: reading the
   stores took 46 s and the check 19. We had guessed that cores would be tight, and it was the packets.
 - **The pacer** still draws every arrival on every machine. That took 3.2 s for all 84 million, 1.5% of a core, and it keeps the
   traffic the same however it is shared out. It was left alone.

@@ -38,7 +38,7 @@ of 51 ms, and others' p99 of 165, 175 and 269 ms.
 The crowd does make it faster, by the ratios asked for, though so slow a `ten` flatters them. What is missed has one cause in common:
 beside the peak, one hand-over takes 8 to 11 ms instead of the 2.5 that `ten` needs. On one machine the processors
 are saturated; between machines it is two round trips through tunnels, of about 2 ms each, and the queues behind
-them ([performance](../docs/performance.md)). The others' p99 is itself set by the few busiest of those other
+them ([performance](earlier-figures.md)). The others' p99 is itself set by the few busiest of those other
 entities, which at 100 to 200 updates a second are near what one hand-over at a time can carry, so a slightly longer
 hand-over moves it a lot.
 

@@ -1,6 +1,6 @@
 # The first measurement of growth
 
-These are the figures that sent us to [the client's pacing](overload.md#second-round-the-queue-is-in-the-network). [Today's](../docs/performance.md#growth) are
+These are the figures that sent us to [the client's pacing](overload.md#second-round-the-queue-is-in-the-network). [Today's](earlier-figures.md#growth) are
 from other machines with quicker links, so only the collapse under `growth.json` is known to have ended by our doing: `flood.json` shows that on one set of machines.
 
 All are of `74211be`, one run each, on 58 machines of 8 cores whose processors differ by 2.4 times; at any time a few lost 1 to 3 cores to other tenants.

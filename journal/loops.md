@@ -68,7 +68,7 @@ This is `peak-short.json` as it is, with 15 s of warm-up, on the same kind of ma
 | 37e73a2e | 10, 37, 57, 40 | 4.4 | 12.0 | 10.0 | 11.3 | 0.02 |
 | loops | 6, 14, 32, 48 | 4.2 | 6,279 | 10.4 | 14.0 | 0.16 |
 
-**The new engine takes about 30 s to clear the queue of its cold start, and JRaft 15 to 20.** That is still open. The rehearsal did not help, and was dropped.
+**The new engine takes about 30 s to clear the queue of its cold start, and JRaft 15 to 20.** [The cause was found later](cold-start.md). The rehearsal did not help, and was dropped.
 The compilers took 1.2 to 1.6 cores during the timing, against 0.5 to 0.6. The cause is not isolated. These are guesses:
 
 - Several loops run the same profiled code, and contend for its counters.

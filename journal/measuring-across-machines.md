@@ -62,7 +62,7 @@ client's threads. Reports and each step of a search therefore also give the busi
 
 ## Two misses on separate machines
 
-Both are of `858fa8c`, and neither is fixed. The machines are in [performance](../docs/performance.md).
+Both are of `858fa8c`, and neither is fixed. The machines are in [performance](earlier-figures.md).
 
 **`peak.json` does not fit on 24 GB.** A node's disk grew by 38 MB a second, and slowed only in the last minute. The
 cleaner waits until the files are 1.5 times what is live, whatever room is left. At 434 s two nodes stopped with "No space left on

@@ -88,7 +88,7 @@ so that the simulator meets them all the time, 5,000 seeds found no violation.
 
 ## Second round: the queue is in the network
 
-On 24 nodes, `growth.json` [completed 140,000 a second](../docs/performance.md#growthjson) where it could do 244,000. The shards were
+On 24 nodes, `growth.json` [completed 140,000 a second](earlier-figures.md#growthjson) where it could do 244,000. The shards were
 not busy, so they refused nobody. Each client sends each node three updates a second, so every message is a packet, and is acknowledged
 by another. Once packets are dropped, repeats, pings and new connections add more.
 

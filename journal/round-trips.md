@@ -86,7 +86,7 @@ The price is that such a grant or read waits for a sync. On one machine a commit
 entry serves only while a commit takes at most twice a round of its own, and none has been out for 10 ms. If the disks stall, those who are already with an entry wait
 for it, and later ones do not. It was not timed on one machine. `RoundsTest` has these cases, and the simulator catches the mutant `confirmed-by-uncommitted-entry`.
 
-[Whole runs](../docs/performance.md#the-targets) differ by more than this gains: of four pairs it won two. Their medians follow the bare round trip,
+[Whole runs](earlier-figures.md#the-targets) differ by more than this gains: of four pairs it won two. Their medians follow the bare round trip,
 which was about 2 ms in the best runs and 4 to 5 in the worst. The first of those runs, and the first two rate searches, did not yet compare a commit's time with a confirmation's.
 
 ## What is left in the tail
