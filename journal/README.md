@@ -102,6 +102,8 @@ that it is arithmetic or somebody else's.
 | [Earlier figures](earlier-figures.md) | Ten minutes of the peak, separate machines, faults, 24 nodes and the alternatives, all on JRaft |
 | [Workload keys](workload-keys.md) | Relays add distances, and a mapped table is judged without tokens. The first figures with events and a mapped table miss their aims |
 | [Who is fit to lead](fitness.md) | What is slow at most nodes lengthens the time-outs, and what is slow at one costs it the lead. Crowded cores fooled the first judge |
+| [The first try at the engine's gate](gate.md) | Each part that ran found a fault that the others had missed. Too much had not run, so the engine stays off |
+| [The release archive](release.md) | One launcher, a build named by its sources, and only as much of the lab as `cluster up` needs |
 | [The independent check](independent-check.md) | A checker written from the documents alone, on separate machines, and what it found |
 | [The independent trials](independent-trials.md) | The same checker on Java callers, previews, sick disks, stuck rows and unknown parts |
 | [The tests that changed](changed-tests.md) | Every test and check that lost a line since commit cffc0f2, read by someone who wrote none of them |

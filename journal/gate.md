@@ -1,0 +1,53 @@
+# The first try at the engine's gate
+
+Our own engine may replace SOFAJRaft only once it has passed every line below. **It has not, so it stays switched off.**
+The change that deletes JRaft is ready on the branch `switch`.
+
+| the gate asks for | where it stands |
+| --- | --- |
+| 100,000 seeds | SEEDS |
+| Every listed defect caught | **Met.** [67 of 71 were planted and caught](engine-acceptance.md), and four cannot exist. Most were tried before suspension was built |
+| Both fixtures, also with a power cut in their conversion | **Met,** by tests that run in every build |
+| Torture, five fresh seeds in each mode | TORTURE |
+| Every case that was gone | **Met but for one,** as told below |
+| All tests of real processes | **Not shown.** Nearly every class has passed once, but not on one commit. On the branch, all modules but `cli` passed. That was stopped after 11 classes, of which one had failed |
+| The promise check | **Not met.** See [its record](../docs/promise-check.md) |
+| A better p99 than JRaft's, in turn | SPEED |
+
+## Why we did not switch anyway
+
+No record of the check showed a lost update or a wrong answer, and the branch was ready. But each part of the gate that ran found something that the others had missed.
+So the two thirds of the check that had not run were likely to find more.
+
+| found by | the fault, since fixed |
+| --- | --- |
+| Planting the listed defects | A disk from a cluster's time as one node could lead alone after the cluster had grown |
+| The case A4 | A copy from before an override passed the check of the databases' marks. That compared terms, and a new history counts its terms anew |
+| The case N421 | [A converted log passed for a new history](conversion.md#an-old-log-passed-for-a-new-history) |
+| Torture | One node of three could override alone, and two such overrides conflicted for good |
+| The promise check | With one true disk put back after two old ones, half of the shards still waited for an override |
+| An independent reading | After a suspension and an override, the node that was given up could revive its history (the case N980) |
+
+## The cases
+
+All 289 ran once on the new engine at `9e7cae9c`, on a machine with up to ten times more work than it had cores for. 255 were gone.
+The other 34 were read one by one, and those that were not known to be open ran again on later commits.
+
+| why it was not gone | cases |
+| --- | --- |
+| It is a known issue | N691, N784, N870, N886, N887, N963, Z8 |
+| It was a known issue, and is now fixed | N934, N970 |
+| A fault of the new engine, now fixed | A4, N421 |
+| A fault of both engines, now fixed | D19, N895, [N920](live-and-backlog.md#what-real-processes-then-showed) |
+| It named JRaft's files, or counted on one shard for each node. Ported, it is gone | G10, G11, N350, N390, N391, R6, R10, R11 |
+| It lacked an option that the command has demanded since. With that, it is gone | N824, Z10 |
+| It could not tell at first, and was gone unchanged in a later run. We take the crowded machine for the cause, but did not prove it | A2, A3, C10, J6, J20, N590, N673, N711, Z11 |
+| **It could not tell in three runs,** since its freeze took 10.2 to 11.3 s, and must take under 9.5 | N310 |
+
+X6 and N160 had passed only because the new port refuses JRaft's frames unread. They now greet the node as a peer first, and are still gone.
+Most cases have not run since suspension and the judgement of fitness were built.
+
+## What we would do otherwise
+
+The gate needs about two hours of a machine of 32 cores. We ran its parts side by side, while new features were being built on the same machine.
+Many runs then said nothing, and the engine changed under the others. The next try should take one commit, and run the parts one after another.
