@@ -8,11 +8,11 @@ The change that deletes JRaft is ready on the branch `switch`.
 | 100,000 seeds | SEEDS |
 | Every listed defect caught | **Met.** [67 of 71 were planted and caught](engine-acceptance.md), and four cannot exist. Most were tried before suspension was built |
 | Both fixtures, also with a power cut in their conversion | **Met,** by tests that run in every build |
-| Torture, five fresh seeds in each mode | TORTURE |
-| Every case that was gone | **Met but for one,** as told below |
+| Torture, five fresh seeds in each mode | **Met, weakly.** [Three of 35 runs failed](engine-torture.md), and each mode ended with five clean ones. They span four commits, and ten checked under 1,000 updates |
+| Every case that was gone | **Met but for N310 and Z3,** as told below |
 | All tests of real processes | **Not shown.** Nearly every class has passed once, but not on one commit. On the branch, all modules but `cli` passed. That was stopped after 11 classes, of which one had failed |
 | The promise check | **Not met.** See [its record](../docs/promise-check.md) |
-| A better p99 than JRaft's, in turn | SPEED |
+| A better p99 than JRaft's, in turn | **Not met.** The cold start is mended, but [the two are level](../docs/performance.md) |
 
 ## Why we did not switch anyway
 
@@ -45,7 +45,17 @@ The other 34 were read one by one, and those that were not known to be open ran 
 | **It could not tell in three runs,** since its freeze took 10.2 to 11.3 s, and must take under 9.5 | N310 |
 
 X6 and N160 had passed only because the new port refuses JRaft's frames unread. They now greet the node as a peer first, and are still gone.
-Most cases have not run since suspension and the judgement of fitness were built.
+Only about 30 cases have run since suspension and the judgement of fitness were built. Z8 is then gone. Z3 fails, since it expects the very wait that suspension ends, and has yet to be rewritten.
+
+An independent reading found four ported cases slightly weaker. N350 and R6 damage only the first of a batch's two copies, and N390 and N391 allow a copy that resumes.
+
+## Open on the new engine
+
+- Two promises about time broke in the check, and the case K5 misses a mildly slow link.
+- If a voter is suspended while a converted folder holds an unfinished override, a lost child is never founded. This was seen in a test, and old folders cannot have a suspended voter.
+- By reading, a restore takes over a fence that was emptied since the backup, and may then repeat queued first updates. It also drops a part's unmapped fields when it adopts a row.
+- On the branch, `StoppedByEarlierVersionTest` once got no answer to `database remove`. The cause is unknown.
+- No model has an override beside a suspension, or five voters that change.
 
 ## What we would do otherwise
 
