@@ -5,7 +5,7 @@ The change that deletes JRaft is ready on the branch `switch`.
 
 | the gate asks for | where it stands |
 | --- | --- |
-| 100,000 seeds | SEEDS |
+| 100,000 seeds | **Met** at `23a2a231`, with no violation |
 | Every listed defect caught | **Met.** [67 of 71 were planted and caught](engine-acceptance.md), and four cannot exist. Most were tried before suspension was built |
 | Both fixtures, also with a power cut in their conversion | **Met,** by tests that run in every build |
 | Torture, five fresh seeds in each mode | **Met, weakly.** [Three of 35 runs failed](engine-torture.md), and each mode ended with five clean ones. They span four commits, and ten checked under 1,000 updates |
