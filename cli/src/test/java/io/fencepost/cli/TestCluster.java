@@ -75,7 +75,11 @@ public final class TestCluster
 
   /** Lets six nodes start on two cores. */
   public static void forManyNodes(ClusterSpec.Builder spec) {
-    spec.addNodeOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"));
+    spec.addNodeOptions(
+        List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:ReservedCodeCacheSize=240m",
+            "-XX:ActiveProcessorCount=2"));
   }
 
   /** For a test that plans no election: only a leader's death, and no stall, then voids a grant. */

@@ -134,7 +134,11 @@ public record Torture(
         .environment(name -> withNotes(rigged.environment(name)))
         .nodeHeapMegabytes(1024)
         // Nodes restart too often for the optimising compiler to earn its cores back.
-        .addNodeOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=4"))
+        .addNodeOptions(
+            List.of(
+                "-XX:TieredStopAtLevel=1",
+                "-XX:ReservedCodeCacheSize=240m",
+                "-XX:ActiveProcessorCount=4"))
         .addNodeOptions(List.of("-Dfencepost.log.segment.bytes=" + LOG_FILE_BYTES))
         .setting("snapshot_bytes", 1_500L * rate / SHARDS_FOR_EACH_NODE)
         .setting("shelve_millis", 500)
