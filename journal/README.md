@@ -103,6 +103,11 @@ that it is arithmetic or somebody else's.
 | [Workload keys](workload-keys.md) | Relays add distances, and a mapped table is judged without tokens. The first figures with events and a mapped table miss their aims |
 | [Who is fit to lead](fitness.md) | What is slow at most nodes lengthens the time-outs, and what is slow at one costs it the lead. Crowded cores fooled the first judge |
 | [The first try at the engine's gate](gate.md) | Each part that ran found a fault that the others had missed. Too much had not run, so the engine stays off |
+| [The tail of a long run](long-tail.md) | What was tried and found. Its changes are not released |
+| [The short run's tail](short-tail.md) | What was tried and found. Its changes are not released |
+| [The engine on separate machines](engine-on-separate-machines.md) | What was tried and found. Its changes are not released |
+| [Histories and rights](rights.md) | What was tried and found. Its changes are not released |
+| [The promise check at the gate's second try](second-check.md) | What was tried and found. Its changes are not released |
 | [The release archive](release.md) | One launcher, a build named by its sources, and only as much of the lab as `cluster up` needs |
 | [The independent check](independent-check.md) | A checker written from the documents alone, on separate machines, and what it found |
 | [The independent trials](independent-trials.md) | The same checker on Java callers, previews, sick disks, stuck rows and unknown parts |

@@ -1,4 +1,4 @@
-# The first try at the engine's gate
+# The engine's gate
 
 Our own engine may replace SOFAJRaft only once it has passed every line below. **It has not, so it stays switched off.**
 The change that deletes JRaft is ready on the branch `switch`.
@@ -61,3 +61,23 @@ An independent reading found four ported cases slightly weaker. N350 and R6 dama
 
 The gate needs about two hours of a machine of 32 cores. We ran its parts side by side, while new features were being built on the same machine.
 Many runs then said nothing, and the engine changed under the others. The next try should take one commit, and run the parts one after another.
+
+## The second try
+
+**It failed too.** All of its code is in the history of the branch `unreleased`, and none is in this release.
+
+| line | result |
+| --- | --- |
+| Tests of real processes | At `7106f960`, every class of `cli` passed but `SickNodeTest`. A node that started on a full disk passed no request on. With `b87a967b` it passed too |
+| The two cases | Z3 was rewritten, and is gone. N310 still could not tell. `database pause` waits 5 s for a node that is said to be stopped, which `ca35cf81` shortens. The case has not run since |
+| [The promise check](second-check.md) | **Not met.** About half of the plans were clean, several broke, and the others did not run. It found that `resync` gives up on a busy cluster, and that a node exits after a losing override. `bd894cfe` is meant to mend both |
+| [A better p99](short-tail.md) | **Not shown.** It was 9.6, 7.1 and 8.9 ms, against 10.7, 9.4 and a spoiled run, with 14% more processor time |
+
+[On 24 separate machines](engine-on-separate-machines.md), the engine carried 329,000 of 400,000 updates a second, and collapsed when a node died.
+
+Two faults of a restore were shown on real processes. Over a fence that was emptied, dropped or replaced, it ran an event twice. And it dropped a part's unmapped fields when it adopted a newer row.
+`c5943917` mends both cases, but not a fence that is only partly emptied.
+
+Our mistake was to build new work on top of the switch before the gate was passed. When the switch was taken back, the result (`3e35ee85`) failed `KnownIssuesTest`, the TypeScript check and `WorkloadFaultsTest`, the last for an unknown cause.
+That branch also has a new manual, which describes only the new engine, and work on the console, on changing addresses and on `only`.
+Two faults must be mended before any of that is released: `DELETE` with `only` deletes every part, and an older leader's answer to a patch with `only` can show a part as absent.
