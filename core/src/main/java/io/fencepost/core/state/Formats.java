@@ -94,8 +94,11 @@ public final class Formats {
   /** Waiting for delivery, and so the note of a loss for each update that is given up. */
   public static final int WAITING = 7;
 
+  /** Repairs that hold only for the row that was looked at. An older node would drop the terms. */
+  public static final int CONDITIONAL_REPAIRS = 8;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
-  public static final int NEWEST = 7;
+  public static final int NEWEST = 8;
 
   /** Only a node can add which of its peers are old. */
   public static final Failure NOT_REACHED =
