@@ -1,0 +1,208 @@
+package io.fencepost.targets.jdbc;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.RowDigest.Cell;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of an entity's updates may be written over the row that was found. An update passes if each
+ * column holds either what Fencepost last applied, or what the update brings. See
+ * journal/changed-rows.md.
+ */
+final class RowVerdict {
+  private static final int MAX_NAMED_COLUMNS = 5;
+
+  private final LockedRows rows;
+  private final RowDigest found;
+
+  /** By an update's token: the places of the columns that it is to leave as they are. */
+  private final Map<Long, Set<Integer>> spared = new HashMap<>();
+
+  private @Nullable RowDigest expected;
+
+  /** The token of the first update that may not pass, or 0. */
+  private long refused;
+
+  private String why = "";
+
+  private RowVerdict(LockedRows rows, RowDigest found) {
+    this.rows = rows;
+    this.found = found;
+  }
+
+  /** For a row that no write touches, so that what was noted of it still holds. */
+  static RowVerdict unread(LockedRows rows, Applied applied) {
+    RowVerdict verdict = new RowVerdict(rows, RowDigest.NO_ROW);
+    verdict.expected = applied.row();
+    return verdict;
+  }
+
+  /**
+   * @param held the entity's token in the fence
+   * @param applied what is noted beside that token
+   * @param chain the entity's writes, in their order
+   */
+  static RowVerdict on(
+      LockedRows rows,
+      boolean beganEmpty,
+      LockedRows.Found row,
+      long held,
+      @Nullable Applied applied,
+      List<Write> chain)
+      throws SQLException {
+    RowVerdict verdict = new RowVerdict(rows, row.digest());
+    List<Write> following =
+        chain.stream().dropWhile(it -> it.getPrevious() != held && !isRestore(it)).toList();
+    if (!following.isEmpty() && !isRestore(following.get(0))) {
+      verdict.look(beganEmpty, row, applied, following);
+    }
+    return verdict;
+  }
+
+  RowDigest found() {
+    return found;
+  }
+
+  /** What the row would be if only Fencepost had written it. Null if nothing says so. */
+  @Nullable RowDigest expected() {
+    return expected;
+  }
+
+  boolean refusesAny() {
+    return refused > 0;
+  }
+
+  /** A restore is an operator's decision, and always passes. */
+  boolean refuses(Write write) {
+    return refused == write.getToken() && !isRestore(write);
+  }
+
+  String why() {
+    return why;
+  }
+
+  /** The places of the columns that the write is to leave as they are. */
+  Set<Integer> sparedBy(Write write) {
+    return spared.getOrDefault(write.getToken(), Set.of());
+  }
+
+  /**
+   * The digest to note after the write. A spared column holds another's value, and must still show
+   * as changed afterwards.
+   */
+  RowDigest toNote(Write write, RowDigest readBack) {
+    Set<Integer> places = sparedBy(write);
+    if (places.isEmpty() || !readBack.hasRow()) {
+      return readBack;
+    }
+    List<Cell> cells = new ArrayList<>(readBack.cells());
+    places.forEach(place -> cells.set(place, requireNonNull(expected).cells().get(place)));
+    return new RowDigest(readBack.table(), cells);
+  }
+
+  private void look(
+      boolean beganEmpty, LockedRows.Found row, @Nullable Applied applied, List<Write> following)
+      throws SQLException {
+    RowDigest noted = applied == null ? null : applied.row();
+    if (found.equals(noted)) {
+      expected = noted;
+      return;
+    }
+    Baseline.LastPart part =
+        applied != null && applied.isGivenUp() ? null : lastPart(following.get(0), row);
+    if (noted != null || part != null) {
+      Baseline baseline = Baseline.of(found, noted, part, beganEmpty);
+      expected = baseline.expected();
+      judge(baseline, row, following.stream().filter(RowVerdict::isUpdate).toList());
+    }
+    if (noted == null) {
+      keepLetters(row, following);
+    }
+  }
+
+  /**
+   * Nothing says which version wrote a row without a digest. If it holds an escape's own letters,
+   * the field may mean those or what they stand for, so neither is guessed.
+   */
+  private void keepLetters(LockedRows.Found row, List<Write> following) {
+    Write next = following.stream().filter(RowVerdict::isUpdate).findFirst().orElse(null);
+    if (next == null) {
+      return;
+    }
+    List<Integer> places = new ArrayList<>(row.holdingLettersOf(next.getValue()));
+    if (!places.isEmpty() && next.hasReplaces()) {
+      places.retainAll(row.holdingLettersOf(next.getReplaces()));
+    }
+    if (!places.isEmpty()) {
+      refused = next.getToken();
+      why =
+          "The field for %s is an escape, and the column holds that escape's own letters, as an earlier version wrote them. `fencepost database reconcile` shows today's spelling of the row."
+              .formatted(names(places));
+    }
+  }
+
+  private static Baseline.@Nullable LastPart lastPart(Write write, LockedRows.Found row)
+      throws SQLException {
+    if (write.getAfterGiveUp() || !write.getFirst() && !write.hasReplaces()) {
+      return null;
+    }
+    ByteString part = write.getFirst() ? ByteString.EMPTY : write.getReplaces();
+    return new Baseline.LastPart(row.digestWith(part), /* isWhole= */ write.getPrevious() == 0);
+  }
+
+  private void judge(Baseline baseline, LockedRows.Found row, List<Write> updates)
+      throws SQLException {
+    if (baseline.differsInPresence()) {
+      if (!updates.isEmpty() && !row.digestWith(updates.get(0).getValue()).equals(found)) {
+        refused = updates.get(0).getToken();
+        why = "Someone else has %s the row.".formatted(found.hasRow() ? "inserted" : "deleted");
+      }
+      return;
+    }
+    List<Integer> changed = new ArrayList<>(baseline.changedColumns());
+    for (int i = 0; i < updates.size() && !changed.isEmpty() && refused == 0; i++) {
+      RowDigest wanted = row.digestWith(updates.get(i).getValue());
+      changed.removeIf(
+          it ->
+              wanted.valueAt(it) == found.valueAt(it)
+                  || !wanted.hasRow() && rows.isBeingAdopted(it));
+      List<Integer> lost =
+          changed.stream()
+              .filter(
+                  it ->
+                      !rows.isBeingAdopted(it)
+                          || wanted.valueAt(it) != baseline.expected().valueAt(it))
+              .toList();
+      if (lost.isEmpty()) {
+        spared.put(updates.get(i).getToken(), Set.copyOf(changed));
+      } else {
+        refused = updates.get(i).getToken();
+        why = "The update would replace what someone else has put into %s.".formatted(names(lost));
+      }
+    }
+  }
+
+  private String names(Collection<Integer> places) {
+    return places.stream().limit(MAX_NAMED_COLUMNS).map(rows::nameOfColumn).collect(joining(", "))
+        + (places.size() > MAX_NAMED_COLUMNS ? " and other columns" : "");
+  }
+
+  private static boolean isUpdate(Write write) {
+    return write.getKind() == Write.Kind.UPDATE;
+  }
+
+  private static boolean isRestore(Write write) {
+    return write.getKind() == Write.Kind.RESTORE;
+  }
+}
