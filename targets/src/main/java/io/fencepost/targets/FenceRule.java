@@ -15,7 +15,11 @@ public final class FenceRule {
   /** The answer to a write, given the token and the value that the database holds. */
   public static Answer judge(Write write, long held, ByteString value) {
     boolean compared = write.getKind() == Write.Kind.RESTORE || seemsRepeated(write, held);
-    return judge(write, held, !value.isEmpty(), compared && !write.getValue().equals(value));
+    Answer answer =
+        judge(write, held, !value.isEmpty(), compared && !write.getValue().equals(value));
+    return answer.getVerdict() == Verdict.APPLIED
+        ? SeenRows.refusal(write, held, value, ByteString::equals).orElse(answer)
+        : answer;
   }
 
   /** Whether it is an update under the very token that the database has. */

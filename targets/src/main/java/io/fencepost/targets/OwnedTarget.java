@@ -168,6 +168,11 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public CompletableFuture<Boolean> isTied() {
+    return fence.isTied();
+  }
+
+  @Override
   public CompletableFuture<Boolean> holdsAnything() {
     return fence.holdsAnything();
   }

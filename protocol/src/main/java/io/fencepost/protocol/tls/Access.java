@@ -64,6 +64,7 @@ public final class Access {
         "/fencepost.v1.Backup/Seed",
         "/fencepost.v1.Store/Apply",
         "/fencepost.v1.Store/ApplyWithEvents",
+        "/fencepost.v1.Store/ApplyIfSeen",
         "/fencepost.v1.Store/Get",
         "/fencepost.v1.Store/Read",
         "/fencepost.v1.Store/Page",

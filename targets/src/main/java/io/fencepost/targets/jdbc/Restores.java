@@ -1,18 +1,22 @@
 package io.fencepost.targets.jdbc;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.SeenRows;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * Keeps one transaction's restores from repeating what has taken effect. It reads the values once
- * the fences are locked, since a rival resync may have written them after the comparison. For a
- * transaction without restores it reads nothing.
+ * Keeps one transaction's repairs from repeating what has taken effect, and from replacing what
+ * they have not seen. It reads the values once the fences and rows are locked, since a rival resync
+ * or the department may have written them after the comparison. For a transaction without repairs
+ * it reads nothing.
  */
 final class Restores {
   private final WriteStrategy strategy;
@@ -27,7 +31,17 @@ final class Restores {
   Restores(WriteStrategy strategy, Connection connection, List<Write> writes) throws SQLException {
     this.strategy = strategy;
     this.connection = connection;
-    values = read(writes.stream().filter(Restores::isRestore).map(Write::getEntity).toList());
+    values =
+        read(
+            writes.stream()
+                .filter(it -> isRestore(it) || it.hasSeen())
+                .map(Write::getEntity)
+                .toList());
+  }
+
+  /** The answer to a write that has passed the fence, if its row is no longer as it was seen. */
+  Optional<Answer> refusal(Write write, long heldToken) {
+    return SeenRows.refusal(write, heldToken, values.get(write.getEntity()), strategy::matches);
   }
 
   /** Whether the write is a restore, and the database is known to hold another value. */

@@ -123,6 +123,11 @@ public final class StoreClient implements StampedTarget {
     if (stamp.isPresent() && StampedTarget.hasUpdates(writes)) {
       batch.setPause(passedPause);
     }
+    if (writes.stream().anyMatch(Write::hasSeen)) {
+      return answersOfNewerMethod(
+          call((store, answer) -> store.applyIfSeen(batch.build(), answer)),
+          "cannot check a repair against its row. Upgrade it first.");
+    }
     if (writes.stream().anyMatch(write -> write.getEventsCount() > 0)) {
       return applyWithEvents(batch.build());
     }
@@ -132,16 +137,20 @@ public final class StoreClient implements StampedTarget {
 
   /** A store that lacks the method counts as down, so its queue waits until it is upgraded. */
   private CompletableFuture<List<Answer>> applyWithEvents(WriteBatch batch) {
-    return this.<AnswerBatch>call((store, answer) -> store.applyWithEvents(batch, answer))
-        .thenApply(AnswerBatch::getAnswersList)
+    return answersOfNewerMethod(
+        call((store, answer) -> store.applyWithEvents(batch, answer)),
+        "takes no events. Its updates are kept until you upgrade it.");
+  }
+
+  private CompletableFuture<List<Answer>> answersOfNewerMethod(
+      CompletableFuture<AnswerBatch> call, String ifLacking) {
+    return call.thenApply(AnswerBatch::getAnswersList)
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
                     isUnimplemented(failure)
                         ? Status.UNIMPLEMENTED
-                            .withDescription(
-                                "The store at %s takes no events. Its updates are kept until you upgrade it."
-                                    .formatted(address))
+                            .withDescription("The store at %s %s".formatted(address, ifLacking))
                             .asRuntimeException()
                         : failure));
   }

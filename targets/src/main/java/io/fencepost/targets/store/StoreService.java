@@ -62,6 +62,11 @@ final class StoreService extends StoreGrpc.StoreImplBase {
   }
 
   @Override
+  public void applyIfSeen(WriteBatch batch, StreamObserver<AnswerBatch> caller) {
+    apply(batch, caller);
+  }
+
+  @Override
   public void get(StoreGetRequest request, StreamObserver<StoredEntity> caller) {
     String entity = request.getEntity();
     if (entity.isEmpty()) {
