@@ -71,7 +71,7 @@ class Thief:
     """Poses as a PostgreSQL server, and asks for the password in the clear."""
 
     def __init__(self, host, port):
-        self.url, self.calls, self.heard = f"jdbc:postgresql://{host}:{port}/loot?ssl=false&sslMode=disable&gssEncMode=disable", 0, b""
+        self.url, self.calls, self.heard = f"jdbc:postgresql://{host}:{port}/loot?ssl=false&sslmode=disable&gssEncMode=disable", 0, b""
         threading.Thread(target=self.listen, args=[socket.create_server((host, port))], daemon=True).start()
 
     def listen(self, server):

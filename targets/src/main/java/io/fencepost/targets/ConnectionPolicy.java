@@ -29,6 +29,9 @@ public record ConnectionPolicy(
   public static final ConnectionPolicy DEFAULT =
       new ConnectionPolicy(Optional.empty(), Set.of(), AllowedHosts.ANY);
 
+  private static final String FLAWED =
+      "Its URL is refused. %s Change it with `fencepost database set NAME URL`.";
+
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionPolicy.class);
 
   public ConnectionPolicy(
@@ -73,7 +76,7 @@ public record ConnectionPolicy(
     JdbcAddress address = JdbcAddress.parse(database.getAddress());
     return refusedHost(address.hostsWithPorts())
         .or(() -> refusedPassword(database.getJdbc()))
-        .or(address::flaw)
+        .or(() -> address.flaw().map(FLAWED::formatted))
         .or(
             () ->
                 address.files().stream()

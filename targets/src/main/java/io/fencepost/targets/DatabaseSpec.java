@@ -130,7 +130,8 @@ public final class DatabaseSpec {
   public static Database checkedAsNew(Database database) {
     checked(database);
     if (isJdbc(database.getAddress())) {
-      Optional<String> flaw = JdbcAddress.parse(database.getAddress()).flaw();
+      Optional<String> flaw =
+          JdbcAddress.parse(database.getAddress()).flawAsNew(database.getJdbc().getUser());
       checkArgument(
           flaw.isEmpty(), "The URL of %s is refused. %s", database.getName(), flaw.orElse(""));
     }

@@ -3,18 +3,16 @@ package io.fencepost.targets;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import io.fencepost.targets.UrlParameters.Flaw;
 import java.net.URLDecoder;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** A JDBC URL of PostgreSQL, MariaDB or MySQL, taken apart. */
 public final class JdbcAddress {
@@ -34,29 +32,6 @@ public final class JdbcAddress {
       Pattern.compile(
           "(?i)(?<=[?&(])\\s*\\w*(factory|classname|verifier|callback|loggerfile|localinfile|credentialtype|sockettype)\\w*");
 
-  /**
-   * The drivers have some two hundred parameters, and gain more. Some name another host, a socket
-   * or a file of settings, so only those are passed on that are known to be harmless.
-   */
-  private static final Set<String> PLAIN_PARAMETERS =
-      names(
-          """
-          user ApplicationName connectionAttributes currentSchema options sessionVariables
-          connectTimeout loginTimeout socketTimeout tcpKeepAlive tcpKeepCount tcpKeepIdle
-          tcpKeepInterval useCompression prepareThreshold
-          hostRecheckSeconds loadBalanceHosts galeraAllowedState retriesAllDown
-          ssl useSSL sslMode sslNegotiation enabledSslCipherSuites enabledSslProtocolSuites
-          keyStoreType trustStoreType channelBinding gssEncMode requireAuth restrictedAuth
-          allowPublicKeyRetrieval""");
-
-  /** MariaDB's driver would also take a URL for one, and fetch it. */
-  private static final Set<String> FILE_PARAMETERS =
-      names("sslrootcert serverSslCert trustStore serverRsaPublicKeyFile sslcert sslkey keyStore");
-
-  /** The driver runs them as SQL, in which anything but a constant could call a function. */
-  private static final Pattern SESSION_VARIABLES =
-      Pattern.compile("(?:\\w++=(?:[\\w.+-]++|'[^'\\\\]*+')(?:[,;]|$))*+");
-
   private static final String PASSWORD = "password=";
 
   private final String withoutParameters;
@@ -64,6 +39,7 @@ public final class JdbcAddress {
   private final List<String> hosts;
   private final String database;
   private final List<String> parameters;
+  private final UrlParameters judged;
 
   private JdbcAddress(Matcher url) {
     withoutParameters = url.group(1);
@@ -71,6 +47,9 @@ public final class JdbcAddress {
     hosts = Splitter.on(',').splitToList(url.group(3));
     database = url.group(4);
     parameters = Splitter.on('&').omitEmptyStrings().splitToList(Strings.nullToEmpty(url.group(5)));
+    judged =
+        new UrlParameters(
+            postgres ? DriverParameters.POSTGRES : DriverParameters.MARIADB, parameters);
   }
 
   public static JdbcAddress parse(String url) {
@@ -101,20 +80,29 @@ public final class JdbcAddress {
       return Optional.of(
           "Write each host as a name or an IP address, with or without :port. The user and the password go into the options.");
     }
-    return parameters.stream().flatMap(parameter -> flawOf(parameter).stream()).findFirst();
+    return judged.flaws().stream().filter(it -> !it.isHarmless()).map(Flaw::why).findFirst();
+  }
+
+  /** Why an operator may not give it now, beside that user. One that is listed may go on. */
+  Optional<String> flawAsNew(String user) {
+    return flaw()
+        .or(() -> judged.flaws().stream().map(Flaw::why).findFirst())
+        .or(
+            () ->
+                judged
+                    .valueOf("user")
+                    .filter(own -> !user.isEmpty() && !decoded(own).equals(user))
+                    .map(own -> "It names another user than the options do. Give only one."));
   }
 
   /** The paths that its parameters name. */
   public List<String> files() {
-    return parameters.stream()
-        .filter(parameter -> FILE_PARAMETERS.contains(nameOf(parameter)))
-        .map(JdbcAddress::valueOf)
-        .toList();
+    return judged.files();
   }
 
   /** The parameter {@code password}, as its driver would read it. */
   public Optional<String> password() {
-    return parameter(PASSWORD).map(value -> postgres ? URLDecoder.decode(value, UTF_8) : value);
+    return parameter(PASSWORD).map(this::decoded);
   }
 
   public String withoutPassword() {
@@ -143,36 +131,8 @@ public final class JdbcAddress {
         .toList();
   }
 
-  private Optional<String> flawOf(String parameter) {
-    String name = nameOf(parameter);
-    String value = valueOf(parameter);
-    if (FILE_PARAMETERS.contains(name)) {
-      // One driver would decode an escape, and the other would not.
-      return value.startsWith("/") && !value.contains("%")
-          ? Optional.empty()
-          : Optional.of("Give " + name + " as the whole path of a file, without escapes.");
-    }
-    if (!PLAIN_PARAMETERS.contains(name)) {
-      boolean mayBeSecret = parameters.stream().anyMatch(it -> it.contains("@"));
-      return Optional.of(
-          "A node does not pass the parameter '%s' to a driver. docs/configuration.md lists those that it does."
-              .formatted(mayBeSecret ? "..." : name.replaceAll("\\W", "?")));
-    }
-    return name.equals("sessionvariables") && !SESSION_VARIABLES.matcher(value).matches()
-        ? Optional.of("Give each of the sessionVariables a number, a word or a quoted string.")
-        : Optional.empty();
-  }
-
-  private static String nameOf(String parameter) {
-    return Ascii.toLowerCase(parameter.split("=", 2)[0]);
-  }
-
-  private static String valueOf(String parameter) {
-    return parameter.contains("=") ? parameter.substring(parameter.indexOf('=') + 1) : "";
-  }
-
-  private static Set<String> names(String words) {
-    return Set.copyOf(Stream.of(words.toLowerCase(Locale.ROOT).split("\\s+")).toList());
+  private String decoded(String value) {
+    return postgres ? URLDecoder.decode(value, UTF_8) : value;
   }
 
   private String withPort(String host) {

@@ -25,9 +25,9 @@ class ConnectionPolicyTest {
           """
           jdbc:postgresql://DB:1/lab?user=a&sslmode=verify-full   | {password_file: "/etc/passwords/lab"}
           jdbc:postgresql://a.ward.example,10.0.0.7/lab           | {password_env: "LAB"}
-          jdbc:postgresql://db/lab?sslrootcert=/etc/passwords/ca  | {}
+          jdbc:postgresql://db/lab?ssl&sslrootcert=/etc/passwords/ca | {}
           jdbc:mariadb://db/lab?sessionVariables=a=1,b='(c)';d=ON | {}
-          jdbc:mariadb://[::1]/lab?keyStore=/etc/passwords/a.p12  | {}
+          jdbc:mariadb://[::1]/lab?useSSL&keyStore=/etc/passwords/a.p12 | {}
           db:7500+b.ward.example:7500                             | {}
           """)
   void allowsWhatTheConfigFileNames(String address, String options) {
@@ -45,8 +45,8 @@ class ConnectionPolicyTest {
           jdbc:postgresql://db/lab                  | {password_env: "CLOUD_KEY"}                 | password_variables
           jdbc:postgresql://db/lab?sslkey=/etc/key  | {} | password_folder
           jdbc:postgresql://db/l?sslkey=/etc/passwords/%2e%2e/key | {} | without escapes
-          jdbc:postgresql://db/l?sslrootcert=/dev/zero | {} | password_folder
-          jdbc:mariadb://db/l?serverSslCert=/dev/zero | {} | password_folder
+          jdbc:postgresql://db/l?ssl&sslrootcert=/dev/zero | {} | password_folder
+          jdbc:mariadb://db/l?useSSL&serverSslCert=/dev/zero | {} | password_folder
           jdbc:mariadb://db/l?sessionVariables=a=wipe() | {} | a number, a word
           jdbc:mariadb://db/l?sessionVariables=@@global.read_only=1 | {} | a number, a word
           jdbc:postgresql://thief/lab               | {} | thief:5432 is not among the allowed_hosts

@@ -134,6 +134,12 @@ public final class JdbcTarget implements StampedTarget {
             calls::describe);
   }
 
+  /** Whether every transaction gives that setting of a server a value of its own. */
+  public static boolean overrides(String setting) {
+    return PostgresSession.LIMITS.containsKey(setting)
+        || MariaDbSession.wantedLimits().containsKey(setting);
+  }
+
   @Override
   public CompletableFuture<List<Answer>> apply(List<Write> writes) {
     return apply(writes, () -> true);

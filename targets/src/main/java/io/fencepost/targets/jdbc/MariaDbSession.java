@@ -150,7 +150,7 @@ final class MariaDbSession implements Session {
   }
 
   /** A limit that the server sets for every SELECT would stop a department's statement short. */
-  private static Map<String, Object> wantedLimits() {
+  static Map<String, Object> wantedLimits() {
     Map<String, Object> limits = new LinkedHashMap<>();
     limits.put("innodb_lock_wait_timeout", Dialect.LOCK_WAIT_SECONDS);
     limits.put("lock_wait_timeout", MariaDb.TABLE_WAIT_SECONDS);

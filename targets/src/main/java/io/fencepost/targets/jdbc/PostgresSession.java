@@ -1,5 +1,8 @@
 package io.fencepost.targets.jdbc;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.ImmutableMap;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -20,6 +23,15 @@ final class PostgresSession implements Session {
       "(SELECT pid, objid::text AS mark FROM pg_locks WHERE locktype = 'advisory' AND classid = %s AND objsubid = 2) AS marked"
           .formatted(LOCK_CLASS);
 
+  /** Time-outs, and hints for the planner. None changes what a statement means. */
+  static final ImmutableMap<String, String> LIMITS =
+      ImmutableMap.of(
+          "idle_in_transaction_session_timeout", Dialect.IDLE_SECONDS + "s",
+          "lock_timeout", Postgres.LOCK_TIMEOUT_MILLIS + "ms",
+          "statement_timeout", DatabaseCalls.DEADLINE_SECONDS + "s",
+          "jit", "off",
+          "random_page_cost", "1.1");
+
   /**
    * Values are printed whole, and in one way. A stricter synchronous_commit than "off" is the
    * administrator's choice, and stays. NULL undoes what another user of the session has set. The
@@ -27,9 +39,7 @@ final class PostgresSession implements Session {
    */
   private static final String SETTINGS =
       """
-      SELECT set_config('idle_in_transaction_session_timeout', '%ss', true),
-        set_config('lock_timeout', '%sms', true), set_config('statement_timeout', '%ss', true),
-        set_config('jit', 'off', true), set_config('random_page_cost', '1.1', true),
+      SELECT %s,
         set_config('client_min_messages', 'warning', true),
         set_config('extra_float_digits', '3', true), set_config('bytea_output', 'hex', true),
         set_config('IntervalStyle', 'postgres', true), set_config('xmloption', 'content', true),
@@ -90,9 +100,12 @@ final class PostgresSession implements Session {
                 List.of(),
                 row ->
                     SETTINGS.formatted(
-                        Dialect.IDLE_SECONDS,
-                        Postgres.LOCK_TIMEOUT_MILLIS,
-                        DatabaseCalls.DEADLINE_SECONDS,
+                        LIMITS.entrySet().stream()
+                            .map(
+                                it ->
+                                    "set_config('%s', '%s', true)"
+                                        .formatted(it.getKey(), it.getValue()))
+                            .collect(joining(", ")),
                         driver.escapeLiteral(row.getString(1)),
                         row.getString(2),
                         LOCK_CLASS,
