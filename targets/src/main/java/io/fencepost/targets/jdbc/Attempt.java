@@ -83,7 +83,7 @@ final class Attempt {
       Answer answer =
           FenceRule.judge(write, held, !isTaken && rows.hasRow(write.getEntity()), differs);
       if (answer.getVerdict() == Verdict.APPLIED && !isTaken) {
-        answer = rows.refusal(write, held).orElse(answer);
+        answer = restores.refusal(write, held).or(() -> rows.refusal(write, held)).orElse(answer);
       }
       answers.add(answer);
       if (answer.getVerdict() == Verdict.APPLIED) {

@@ -141,6 +141,12 @@ interface Dialect {
   /** Rolls back, and begins a transaction whose reads all see one moment of the primary. */
   void beginSnapshot(Connection connection) throws SQLException;
 
+  /**
+   * The isolation under which a transaction cannot overwrite a change that its plain reads have
+   * missed. Either they lock their rows, or the write fails as in a deadlock.
+   */
+  Session.Isolation againstLostUpdates();
+
   /** Whether this transaction waits for a locked row. Each does, unless it is told not to. */
   void waitForLocks(Connection connection, boolean waits) throws SQLException;
 

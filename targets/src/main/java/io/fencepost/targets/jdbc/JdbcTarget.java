@@ -228,6 +228,11 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   @Override
+  public CompletableFuture<Boolean> isTied() {
+    return calls.submit(connection -> !deliveries.ties().get(connection).between().isEmpty());
+  }
+
+  @Override
   public CompletableFuture<Boolean> holdsAnything() {
     return calls.submit(
         connection -> {

@@ -318,6 +318,11 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   @Override
+  public Session.Isolation againstLostUpdates() {
+    return Session.Isolation.SERIALIZABLE;
+  }
+
+  @Override
   public void beginSnapshot(Connection connection) throws SQLException {
     Transactions.of(connection).beginSnapshot();
     requireWritable(connection);

@@ -320,6 +320,11 @@ record Postgres(String url) implements Dialect {
   }
 
   @Override
+  public Session.Isolation againstLostUpdates() {
+    return Session.Isolation.SNAPSHOT;
+  }
+
+  @Override
   public void beginSnapshot(Connection connection) throws SQLException {
     Transactions.of(connection).beginSnapshot();
   }

@@ -39,6 +39,19 @@ final class Restores {
                 .toList());
   }
 
+  /**
+   * Before a transaction's first statement. A department's {@code read} locks nothing, so only the
+   * isolation can keep what it gives true until the write.
+   */
+  static void isolate(
+      Connection connection, Dialect dialect, WriteStrategy strategy, List<Write> writes)
+      throws SQLException {
+    if (strategy.applied().isEmpty()
+        && writes.stream().anyMatch(it -> !it.getSeen().getValueHash().isEmpty())) {
+      Transactions.of(connection).begin(dialect.againstLostUpdates());
+    }
+  }
+
   /** The answer to a write that has passed the fence, if its row is no longer as it was seen. */
   Optional<Answer> refusal(Write write, long heldToken) {
     return SeenRows.refusal(write, heldToken, values.get(write.getEntity()), strategy::matches);

@@ -15,7 +15,8 @@ interface Session {
   enum Isolation {
     /** A lock must return the latest token, and must not cover the gaps between rows. */
     LATEST("read committed"),
-    SNAPSHOT("repeatable read");
+    SNAPSHOT("repeatable read"),
+    SERIALIZABLE("serializable");
 
     final String sql;
 

@@ -69,8 +69,13 @@ final class Transactions extends AbstractInvocationHandler {
 
   /** The reads of the next all see one moment. Whatever was under way is rolled back. */
   void beginSnapshot() throws SQLException {
+    begin(Isolation.SNAPSHOT);
+  }
+
+  /** Whatever was under way is rolled back. */
+  void begin(Isolation ofNext) throws SQLException {
     end(/* commits= */ false);
-    isolation = Isolation.SNAPSHOT;
+    isolation = ofNext;
   }
 
   void queue(Step step) {
