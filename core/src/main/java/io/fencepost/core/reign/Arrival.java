@@ -37,11 +37,9 @@ record Arrival(
     }
     return unqueued(
         queue,
-        queue
-            .repairNotes()
-            .lossOf(
-                entity,
-                loss -> token == ALL || (loss.getAfter() < token && token <= loss.getThrough()))
+        queue.repairNotes().lossesOf(entity).stream()
+            .filter(loss -> token == ALL || (loss.getAfter() < token && token <= loss.getThrough()))
+            .findFirst()
             .map(loss -> loss.getCause() == Loss.Cause.GIVEN_UP ? State.GIVEN_UP : State.LOST)
             .orElse(State.APPLIED));
   }

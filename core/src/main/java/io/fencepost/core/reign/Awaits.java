@@ -21,7 +21,7 @@ final class Awaits {
   private static final Failure PREDATES_RESTORE =
       Failures.ofThisCopy(
           Code.TOO_OLD,
-          "The update is from before a restore from a backup, so it is unknown what became of it. Read the entity to find out.");
+          "The update is from before a restore from a backup, so it is unknown what became of it. Look in the database to find out.");
 
   private final Context reign;
   private final DeliveryWatches watches;

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BacklogEntryId;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.ImportBookmark;
@@ -38,6 +39,7 @@ public final class ApplyQueue {
   private final Witnesses witnesses;
   private final GivenUp givenUp;
   private final RepairNotes repairNotes;
+  private final Fates fates;
   private Database database;
   private long backlogBytes;
   private long parked;
@@ -68,6 +70,7 @@ public final class ApplyQueue {
     witnesses = new Witnesses(image);
     givenUp = new GivenUp(storage, image);
     repairNotes = new RepairNotes(storage, database.getId());
+    fates = new Fates(storage, this, image.getHasLinks());
     backlogBytes = image.getBacklogBytes();
     parked = image.getParked();
     sweptTo = image.getSweptTo();
@@ -141,9 +144,19 @@ public final class ApplyQueue {
   /** What a courier offers for that entry. Only own statements treat a decision otherwise. */
   public Write toWrite(QueueEntry entry) {
     Write write = givenUp.toWrite(entry);
-    return database.getJdbc().hasStatements() && repairNotes.isDecision(entry)
-        ? write.toBuilder().setDecision(true).build()
-        : write;
+    Decision decision =
+        database.getJdbc().hasStatements() ? repairNotes.decisionOf(entry).orElse(null) : null;
+    if (decision == null) {
+      return write;
+    }
+    Write.Builder decided = write.toBuilder().setDecision(true);
+    boolean meetsWhatWasSeen =
+        decision.hasSeen() && decision.getSeen().getToken() == entry.previous();
+    return (meetsWhatWasSeen ? decided.setSeen(decision.getSeen()) : decided).build();
+  }
+
+  public Fates fates() {
+    return fates;
   }
 
   public RepairNotes repairNotes() {
@@ -266,7 +279,7 @@ public final class ApplyQueue {
       @Nullable ByteString replaced,
       long timeMillis,
       long wallMicros) {
-    line.add(
+    QueueEntry entry =
         new QueueEntry(
             line.end(),
             entity,
@@ -278,7 +291,9 @@ public final class ApplyQueue {
             part.getValue(),
             replaced,
             part.getEventsList(),
-            part.getKeepsValue()));
+            part.getKeepsValue());
+    fates.queueing(entry);
+    line.add(entry);
   }
 
   void replay(Progress progress) {
@@ -299,6 +314,7 @@ public final class ApplyQueue {
       shedTo = progress.getShed().getDone() ? null : progress.getShed().getTo();
     }
     witnesses.replay(progress);
+    progress.getUnsureGiveUpsList().forEach(fates::doubt);
     fenceMade |= progress.getFenceMade();
   }
 
@@ -325,7 +341,8 @@ public final class ApplyQueue {
       giveUp(control.getGiveUp());
     }
     witnesses.clearAlarm(control.getClearAlarmsList());
-    repairNotes.replay(control);
+    fates.replay(control);
+    control.getDecisionsList().forEach(repairNotes::add);
   }
 
   /** For a split that is not to read the backlog. */
@@ -368,6 +385,7 @@ public final class ApplyQueue {
     }
     givenUp.drop(givenAway);
     repairNotes.keepOnly(range);
+    fates.keepOnly(range);
   }
 
   /** The same database, at another address or with other options. */
@@ -383,7 +401,8 @@ public final class ApplyQueue {
   void discard() {
     backlog.clear();
     givenUp.drop(entity -> true);
-    repairNotes.clear();
+    repairNotes.keepOnly(HashRange.getDefaultInstance());
+    fates.keepOnly(HashRange.getDefaultInstance());
   }
 
   Supplier<QueueImage> image() {
@@ -399,6 +418,7 @@ public final class ApplyQueue {
             .setSweptTo(sweptTo)
             .setPaused(paused)
             .setFenceMade(fenceMade)
+            .setHasLinks(fates.hasLinks())
             .setCatchUpCap(catchUpCap);
     if (shedTo != null) {
       image.getSheddingBuilder().setKept(backlog.kept()).setTo(shedTo);
@@ -445,8 +465,7 @@ public final class ApplyQueue {
   /** A retry may have come between the leader's look and this record. */
   private void giveUp(GiveUp giveUp) {
     if (rejection(giveUp.getEntity(), giveUp.getToken()).isPresent()) {
-      givenUp.add(giveUp);
-      repairNotes.replay(giveUp);
+      fates.giveUp(giveUp);
       unpark(giveUp.getEntity());
     }
   }

@@ -7,9 +7,11 @@ import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Intent;
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.Progress;
@@ -97,6 +99,9 @@ public final class Formats {
   /** Repairs that hold only for the row that was looked at. An older node would drop the terms. */
   public static final int CONDITIONAL_REPAIRS = 8;
 
+  /** Losses that are unsure, withdrawn, or kept once accepted. An older replica would not tell. */
+  public static final int FATES = 8;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 8;
 
@@ -145,6 +150,13 @@ public final class Formats {
   }
 
   public static int neededBy(QueueControl control) {
+    if (control.getAcceptedLossesCount() + control.getWithdrawnLossesCount() > 0
+        || control.getLossesList().stream().anyMatch(Loss::getUnsure)) {
+      return FATES;
+    }
+    if (control.getDecisionsList().stream().anyMatch(Decision::hasSeen)) {
+      return CONDITIONAL_REPAIRS;
+    }
     if (control.getGiveUp().getNotesLoss()) {
       return WAITING;
     }
@@ -206,6 +218,9 @@ public final class Formats {
   }
 
   private static int neededBy(Progress progress) {
+    if (progress.getUnsureGiveUpsCount() > 0) {
+      return FATES;
+    }
     if (progress.getParkedList().stream()
         .anyMatch(chain -> chain.getReason() == ParkedChain.Reason.CONFLICT)) {
       return CONFLICTS;

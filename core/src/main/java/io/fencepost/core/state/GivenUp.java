@@ -3,6 +3,7 @@ package io.fencepost.core.state;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.protocol.GiveUp;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
@@ -40,6 +41,28 @@ public final class GivenUp {
         .map(stored -> Stored.parse(GiveUp.parser(), stored));
   }
 
+  List<GiveUp> of(String entity) {
+    List<GiveUp> found = new ArrayList<>();
+    storage.scan(
+        Table.PARKED,
+        Backlog.key(section, entity, 0),
+        Backlog.key(section, entity, Long.MAX_VALUE),
+        (key, value) -> found.add(Stored.parse(GiveUp.parser(), value)));
+    return found;
+  }
+
+  static Loss asLoss(GiveUp giveUp) {
+    return Loss.newBuilder()
+        .setEntity(giveUp.getEntity())
+        .setCause(Loss.Cause.GIVEN_UP)
+        .setAfter(giveUp.getToken() - 1)
+        .setThrough(giveUp.getToken())
+        .setUpdates(1)
+        .setAtMs(giveUp.getAtMs())
+        .setUnsure(giveUp.getUnsure())
+        .build();
+  }
+
   /** Those after that update, or from the first if the entity is empty. */
   public List<GiveUp> after(String entity, long token, int most) {
     List<GiveUp> found = new ArrayList<>();
@@ -74,6 +97,13 @@ public final class GivenUp {
       storage.put(Table.PARKED, key(giveUp), giveUp.toByteArray());
     }
     undelivered.put(giveUp.getEntity(), giveUp.getToken());
+  }
+
+  /** Returns the record as it is afterwards. */
+  Optional<GiveUp> doubt(String entity, long token) {
+    Optional<GiveUp> unsure = find(entity, token).map(it -> it.toBuilder().setUnsure(true).build());
+    unsure.ifPresent(it -> storage.put(Table.PARKED, key(it), it.toByteArray()));
+    return unsure;
   }
 
   void trimmed(QueueEntry entry) {
