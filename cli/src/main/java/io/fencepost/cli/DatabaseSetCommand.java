@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.targets.jdbc.RenamedColumns;
 import io.fencepost.client.Fencepost;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
@@ -102,6 +103,7 @@ final class DatabaseSetCommand implements Callable<Integer> {
                   .setClosed(before.getClosed() && !reopen)
                   .clearAdoptingColumns()
                   .addAllAdoptingColumns(adoptColumns));
+      after = RenamedColumns.noted(before, after);
       if (DatabaseSpec.mapsOtherRows(before, after)) {
         // Without that option, the check passes only a table that is empty.
         boolean isEmpty = after.getJdbc().hasColumns() && !overwriteColumns;

@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import java.util.Objects;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
@@ -54,29 +55,30 @@ record AppliedTable(FenceTable table, boolean isFence) {
   /**
    * Adds to each row whether it has changed since it was applied. It needs no migration.
    *
-   * @param digests of the rows as they are
+   * @param seen the rows as they are
    */
   List<HeldRow> judge(
       Connection connection,
       List<HeldRow> rows,
-      Map<String, RowDigest> digests,
+      Map<String, ? extends Baseline.Seen> seen,
       boolean beganEmpty,
       IntFunction<String> nameOfColumn)
       throws SQLException {
     Map<String, Entry> entries =
         migration(connection).isEmpty()
-            ? table.entries(connection, List.copyOf(digests.keySet()), Detail.APPLIED, false).get()
+            ? table.entries(connection, List.copyOf(seen.keySet()), Detail.APPLIED, false).get()
             : Map.of();
     List<HeldRow> judged = new ArrayList<>();
     for (HeldRow row : rows) {
       Entry entry = entries.get(row.getEntity());
       Applied applied = entry == null ? null : Applied.at(row.getToken(), entry.detail());
-      RowDigest found = digests.get(row.getEntity());
+      Baseline.Seen found = seen.get(row.getEntity());
       HeldRow.Builder result = row.toBuilder().setSince(HeldRow.Since.UNRECORDED);
       if (applied != null && found != null) {
         Baseline baseline = Baseline.of(found, applied.row(), null, beganEmpty);
+        RowDigest noted = Objects.requireNonNullElse(applied.row(), RowDigest.NO_ROW);
         baseline.changedColumns().stream()
-            .filter(place -> applied.row() != null && applied.row().covers(found, place))
+            .filter(place -> !Baseline.notesOn(found, baseline.found(), place, noted).isEmpty())
             .forEach(place -> result.addChangedColumns(nameOfColumn.apply(place)));
         result.setSince(baseline.since());
       }

@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import java.util.Optional;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.targets.jdbc.RowDigest.Cell;
 import java.util.ArrayList;
@@ -8,12 +9,28 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a row would hold if nobody but Fencepost had written it. Where nothing is known of that, the
- * row counts as unchanged, and {@link #isCertain} is false.
+ * What a row would hold if nobody but Fencepost had written it. A hash that differs is a change,
+ * unless the column is shown to hold the same value in a new type. Only for a row without a digest
+ * may nothing be known, and {@link #isCertain} is then false.
  *
  * @param expected has the columns of {@code found}, if both are rows
  */
 record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
+  /** A row as it is now. */
+  interface Seen {
+    RowDigest digest();
+
+    /** Whether the cell is about a column that had the field of the one in that place. */
+    default boolean isRenamedFrom(int place, Cell noted) {
+      return false;
+    }
+
+    /** Whether the column in that place holds what the cell's value has become in its new type. */
+    default boolean isConvertedFrom(int place, Cell noted) {
+      return false;
+    }
+  }
+
   /**
    * The part that the row was last given, or was adopted as.
    *
@@ -30,7 +47,8 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
    *     until it is written there
    */
   static Baseline of(
-      RowDigest found, @Nullable RowDigest applied, @Nullable LastPart part, boolean beganEmpty) {
+      Seen row, @Nullable RowDigest applied, @Nullable LastPart part, boolean beganEmpty) {
+    RowDigest found = row.digest();
     RowDigest witness = applied != null ? applied : part == null ? null : part.row();
     boolean awaitsRow = beganEmpty && (applied == null || applied.table() != found.table());
     if (witness == null || !found.hasRow() && witness.hasRow() && awaitsRow) {
@@ -43,15 +61,16 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
     List<Cell> expected = new ArrayList<>();
     boolean isCertain = true;
     for (Cell cell : found.cells()) {
-      Long value = applied == null ? null : recorded(cell, found, applied);
+      int place = expected.size();
+      Cell known = applied == null ? null : recorded(row, found, place, applied);
       if (part != null) {
-        long inPart = part.row().valueAt(expected.size());
-        if (inPart == cell.value() || value == null && (part.isWhole() || !cell.isNull())) {
-          value = inPart;
+        long inPart = part.row().valueAt(place);
+        if (inPart == cell.value() || known == null && (part.isWhole() || !cell.isNull())) {
+          known = cell.holding(inPart);
         }
       }
-      isCertain &= value != null;
-      expected.add(value == null ? cell : cell.holding(value));
+      isCertain &= known != null;
+      expected.add(known == null ? cell : known);
     }
     return new Baseline(found, new RowDigest(found.table(), expected), isCertain);
   }
@@ -76,18 +95,26 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
     return isCertain ? HeldRow.Since.UNCHANGED : HeldRow.Since.UNRECORDED;
   }
 
-  /** Null if the column has another type now, which may spell the same value otherwise. */
-  private static @Nullable Long recorded(Cell cell, RowDigest found, RowDigest applied) {
-    for (Cell old : applied.cells()) {
-      if (old.column() == cell.column()) {
-        return old.value() == cell.value() || old.type() == cell.type() ? old.value() : null;
-      }
-    }
-    boolean isRenamed =
-        applied.cells().stream()
-            .filter(old -> old.value() == cell.value())
-            .anyMatch(old -> found.cells().stream().noneMatch(it -> it.column() == old.column()));
+  /** What the digest says of the column in that place, under its present or a former name. */
+  static List<Cell> notesOn(Seen row, RowDigest found, int place, RowDigest applied) {
+    int column = found.cells().get(place).column();
+    return applied.cells().stream()
+        .filter(it -> it.column() == column || row.isRenamedFrom(place, it))
+        .toList();
+  }
+
+  /** A cell that differs keeps its type, so that it is known again if the change is undone. */
+  private static Cell recorded(Seen row, RowDigest found, int place, RowDigest applied) {
+    Cell cell = found.cells().get(place);
     // Fencepost has put nothing into a column that was not mapped.
-    return isRenamed ? cell.value() : 0;
+    Cell other = cell.holding(0);
+    for (Cell noted : notesOn(row, found, place, applied)) {
+      if (noted.value() == cell.value()
+          || noted.type() != cell.type() && row.isConvertedFrom(place, noted)) {
+        return cell;
+      }
+      other = new Cell(cell.column(), noted.type(), noted.value());
+    }
+    return other;
   }
 }

@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import java.util.Collections;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -12,8 +13,14 @@ import java.util.function.UnaryOperator;
  *
  * @param deleted Fencepost's own table of the keys whose rows it has deleted. Its column copies the
  *     key column, so that both tables can be paged in one order.
+ * @param formerNames for each column, those that have had its field
  */
-record Layout(String table, String key, List<String> columns, String deleted) {
+record Layout(
+    String table, String key, List<String> columns, String deleted, List<List<String>> formerNames) {
+  Layout(String table, String key, List<String> columns, String deleted) {
+    this(table, key, columns, deleted, Collections.nCopies(columns.size(), List.of()));
+  }
+
   /** The key and then the others. */
   String allColumns() {
     return key + ", " + String.join(", ", columns);

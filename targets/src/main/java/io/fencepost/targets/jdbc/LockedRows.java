@@ -11,9 +11,7 @@ import java.util.function.Function;
 /** The rows of one transaction, for a way of writing that can tell when others change them. */
 interface LockedRows {
   /** An entity's row, or the lack of one. It is valid only while it is being visited. */
-  interface Found {
-    RowDigest digest();
-
+  interface Found extends Baseline.Seen {
     /** What the digest would be if the row held that part. Equal cells mean equal values. */
     RowDigest digestWith(ByteString part) throws SQLException;
 

@@ -36,6 +36,18 @@ final class MappedRows implements LockedRows {
     }
 
     @Override
+    public boolean isRenamedFrom(int place, Cell noted) {
+      return layout.formerNames().get(place).stream().anyMatch(noted::isNamed);
+    }
+
+    @Override
+    public boolean isConvertedFrom(int place, Cell noted) {
+      return row != null
+          && FormerSpellings.of(table.columns().get(place), row.values().get(place))
+              .anyMatch(it -> Cell.hashOfValue(key, it) == noted.value());
+    }
+
+    @Override
     public RowDigest digestWith(ByteString part) {
       if (part.isEmpty()) {
         return noRow();
@@ -137,6 +149,10 @@ final class MappedRows implements LockedRows {
   void prepareFor(List<Write> writes) throws SQLException {
     table.prepareFor(
         writes.stream().map(Write::getValue).filter(it -> !it.isEmpty()).map(this::fieldsOf));
+  }
+
+  Found found(Row row) {
+    return new FoundRow(row.key(), row);
   }
 
   RowDigest noRow() {

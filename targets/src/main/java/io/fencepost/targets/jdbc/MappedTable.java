@@ -76,7 +76,11 @@ final class MappedTable implements WriteStrategy {
             Names.table(dialect, mapping.getTable()),
             Names.column(dialect, mapping.getKeyColumn()),
             columns.keySet().stream().map(name -> Names.column(dialect, name)).toList(),
-            Names.table(dialect, fenceName + "_deleted"));
+            Names.table(dialect, fenceName + "_deleted"),
+            names.stream()
+                .map(name -> RenamedColumns.formerNamesOf(name, database))
+                .map(former -> former.stream().map(dialect::quote).toList())
+                .toList());
   }
 
   @Override
@@ -175,10 +179,10 @@ final class MappedTable implements WriteStrategy {
     forms = current;
     MappedRows rows = new MappedRows(table, layout, fields, adopting);
     Map<String, HeldRow> values = new HashMap<>();
-    Map<String, RowDigest> digests = new HashMap<>();
-    entities.forEach(entity -> digests.put(entity, rows.noRow()));
+    Map<String, Baseline.Seen> seen = new HashMap<>();
+    entities.forEach(entity -> seen.put(entity, rows.noRow()));
     for (Row row : table.read(table.key().keysOf(entities), new ReadBudget(/* bounded= */ true))) {
-      digests.replace(prefix + row.key(), rows.digestOf(row));
+      seen.replace(prefix + row.key(), rows.found(row));
       values.merge(
           prefix + row.key(),
           valueOf(row, current),
@@ -191,7 +195,7 @@ final class MappedTable implements WriteStrategy {
                 row ->
                     row.toBuilder().mergeFrom(values.getOrDefault(row.getEntity(), none)).build())
             .toList();
-    return applied.judge(connection, held, digests, beganEmpty, names::get);
+    return applied.judge(connection, held, seen, beganEmpty, names::get);
   }
 
   @Override

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cells in the order of the mapping. None, if there is no row
  */
-record RowDigest(int table, List<Cell> cells) {
+record RowDigest(int table, List<Cell> cells) implements Baseline.Seen {
   static final RowDigest NO_ROW = new RowDigest(0, List.of());
 
   private static final int TYPE_BITS = 16;
@@ -30,8 +30,15 @@ record RowDigest(int table, List<Cell> cells) {
   record Cell(int column, int type, long value) {
     /** The key is hashed too, so that a digest does not show which rows have the same value. */
     static Cell of(String column, String type, String key, @Nullable String value) {
-      long hash = value == null ? 0 : hashOf(key + '\0' + value) >>> TYPE_BITS | 1;
-      return new Cell((int) hashOf(column), (char) hashOf(type), hash);
+      return new Cell((int) hashOf(column), (char) hashOf(type), hashOfValue(key, value));
+    }
+
+    static long hashOfValue(String key, @Nullable String value) {
+      return value == null ? 0 : hashOf(key + '\0' + value) >>> TYPE_BITS | 1;
+    }
+
+    boolean isNamed(String name) {
+      return column == (int) hashOf(name);
     }
 
     boolean isNull() {
@@ -71,6 +78,11 @@ record RowDigest(int table, List<Cell> cells) {
     return Base64.getEncoder().withoutPadding().encodeToString(bytes.array());
   }
 
+  @Override
+  public RowDigest digest() {
+    return this;
+  }
+
   boolean hasRow() {
     return !cells.isEmpty();
   }
@@ -78,11 +90,6 @@ record RowDigest(int table, List<Cell> cells) {
   /** Every column of a row that is missing counts as NULL. */
   long valueAt(int place) {
     return hasRow() ? cells.get(place).value : 0;
-  }
-
-  /** Whether it has the column that the other has in that place. */
-  boolean covers(RowDigest other, int place) {
-    return cells.stream().anyMatch(it -> it.column == other.cells.get(place).column);
   }
 
   private static long hashOf(String text) {

@@ -122,9 +122,12 @@ final class RowVerdict {
     Baseline.LastPart part =
         applied != null && applied.isGivenUp() ? null : lastPart(following.get(0), row);
     if (noted != null || part != null) {
-      Baseline baseline = Baseline.of(found, noted, part, beganEmpty);
+      Baseline baseline = Baseline.of(row, noted, part, beganEmpty);
       expected = baseline.expected();
       judge(baseline, row, following.stream().filter(RowVerdict::isUpdate).toList());
+    } else if (following.get(0).getRepair()) {
+      // The chain goes on from this row, so it is guarded as it stands.
+      expected = found;
     }
     if (noted == null) {
       keepLetters(row, following);

@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import io.fencepost.targets.jdbc.ValueForm.Scalar;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class Spelling {
   private static final Pattern FREE_TEXT =
       Pattern.compile("(character varying|varchar)[^\\[]*|\\w*text|enum\\(.*");
+
+  /** Another spelling for a value that has no columns' values within it, if there is one. */
+  interface OfScalar {
+    Optional<String> spell(ValueForm form, JsonNode value);
+  }
 
   private Spelling() {}
 
@@ -34,12 +40,16 @@ final class Spelling {
 
   /** Null for NULL. */
   static @Nullable String of(ValueForm form, JsonNode value) {
+    return of(form, value, (anyForm, anyValue) -> Optional.empty());
+  }
+
+  static @Nullable String of(ValueForm form, JsonNode value, OfScalar other) {
     if (value.isNull()) {
       return null;
     }
     if (form instanceof ValueForm.ArrayOf array && value.isArray()) {
       StringJoiner elements = new StringJoiner("", "[", "]");
-      value.forEach(it -> elements.add(framed(of(it.isArray() ? form : array.element(), it))));
+      value.forEach(it -> elements.add(framed(of(it.isArray() ? form : array.element(), it, other))));
       return elements.toString();
     }
     if (form instanceof ValueForm.Composite composite && value.isObject()) {
@@ -48,7 +58,7 @@ final class Spelling {
           .forEach(
               (name, inner) -> {
                 if (value.hasNonNull(name)) {
-                  attributes.add(framed(name) + framed(of(inner, value.get(name))));
+                  attributes.add(framed(name) + framed(of(inner, value.get(name), other)));
                 }
               });
       return attributes.toString();
@@ -56,8 +66,19 @@ final class Spelling {
     if (value.isMissingNode()) {
       return "too large";
     }
-    if (form == Scalar.JSON || value.isContainerNode() && Bytes.isEscaped(value)) {
-      return "json " + value;
+    if (value.isContainerNode() && Bytes.isEscaped(value)) {
+      return ofJson(value);
+    }
+    return other.spell(form, value).orElseGet(() -> ofScalar(form, value));
+  }
+
+  static String ofJson(Object json) {
+    return "json " + json;
+  }
+
+  private static String ofScalar(ValueForm form, JsonNode value) {
+    if (form == Scalar.JSON) {
+      return ofJson(value);
     }
     BigDecimal number = form == Scalar.NUMBER ? Numbers.valueOf(value) : null;
     if (number != null) {

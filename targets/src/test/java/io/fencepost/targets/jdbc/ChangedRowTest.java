@@ -238,7 +238,7 @@ class ChangedRowTest extends OnEachServer {
         "ALTER TABLE t RENAME COLUMN phone TO tel",
         "CREATE TABLE u (id int PRIMARY KEY, phone varchar(9), visits int)");
 
-    Target renamed = connect(MAPPING.formatted("tel: phone, visits: visits"));
+    Target renamed = remapped(MAPPING.formatted("tel: phone, visits: visits"));
     assertThat(verdicts(renamed, write("1", 2, 1, json("{'phone':'1'}")))).containsExactly(APPLIED);
     Target moved =
         closeLater(
@@ -252,6 +252,31 @@ class ChangedRowTest extends OnEachServer {
 
     server.execute("DELETE FROM u");
     assertThat(verdicts(moved, visit(2, 3), visit(3, 2))).containsOnly(ROW_CHANGED);
+  }
+
+  @Test
+  void anotherColumnWithTheSameValueIsNoRenamedOne() {
+    offer(target, visit(1, 1));
+    server.execute("UPDATE t SET allergy = phone", "ALTER TABLE t DROP COLUMN phone");
+    target = remapped(MAPPING.formatted("allergy: allergy, visits: visits"));
+
+    assertThat(held(1).getSince()).isEqualTo(CHANGED);
+    assertThat(verdicts(target, visit(1, 2))).containsExactly(ROW_CHANGED);
+    assertThat(verdicts(target, replacing(visit(1, 2)))).containsExactly(ROW_CHANGED);
+    assertThat(verdicts(target, write("1", 2, 1, json("{'allergy':'nuts'}"))))
+        .containsExactly(ROW_CHANGED);
+  }
+
+  @Test
+  void aRepairThatBringsOnlyATokenLeavesTheRowGuarded() {
+    offer(target, visit(1, 1), visit(2, 1));
+    server.execute("DELETE FROM fencepost_fence");
+    for (String id : List.of("1", "2")) {
+      offer(target, of(TOKEN_ONLY, write(id, 1, 0, "")).toBuilder().setRepair(true).build());
+    }
+    server.execute("UPDATE t SET phone = 'corrected' WHERE id = 1");
+
+    assertThat(verdicts(target, visit(1, 2), visit(2, 2))).containsExactly(ROW_CHANGED, APPLIED);
   }
 
   @Test
@@ -365,6 +390,13 @@ class ChangedRowTest extends OnEachServer {
               "SELECT 1 FROM information_schema.global_status WHERE variable_name = 'INNODB_ROW_LOCK_CURRENT_WAITS' AND variable_value > 0");
       return !Sql.text(admin, sql).isEmpty();
     }
+  }
+
+  private Target remapped(String options) {
+    String url = server.process().url();
+    return closeLater(
+        Targets.connect(
+            RenamedColumns.noted(Server.database(url, PLAIN), Server.database(url, options))));
   }
 
   private HeldRow held(int id) {
