@@ -1,6 +1,5 @@
 package io.fencepost.cli;
 
-import io.fencepost.targets.jdbc.RenamedColumns;
 import io.fencepost.client.Fencepost;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
@@ -8,6 +7,7 @@ import io.fencepost.protocol.DatabaseCheckRequest;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.jdbc.AdoptedColumns;
+import io.fencepost.targets.jdbc.RenamedColumns;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

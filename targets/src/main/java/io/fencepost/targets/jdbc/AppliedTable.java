@@ -1,6 +1,5 @@
 package io.fencepost.targets.jdbc;
 
-import java.util.Objects;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
@@ -11,6 +10,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 
 /**

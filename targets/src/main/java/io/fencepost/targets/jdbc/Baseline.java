@@ -1,6 +1,5 @@
 package io.fencepost.targets.jdbc;
 
-import java.util.Optional;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.targets.jdbc.RowDigest.Cell;
 import java.util.ArrayList;

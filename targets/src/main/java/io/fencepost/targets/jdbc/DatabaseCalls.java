@@ -30,6 +30,15 @@ final class DatabaseCalls implements AutoCloseable {
     private static final long serialVersionUID = 1;
   }
 
+  /** What was read does not count. Like a deadlock, it is a reason to begin again. */
+  static final class Outdated extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    Outdated() {
+      super("A table was replaced while it was being read.", "40001");
+    }
+  }
+
   private final Dialect dialect;
   private final ConnectionPool connections;
   private final ThreadPoolExecutor threads;
@@ -114,7 +123,7 @@ final class DatabaseCalls implements AutoCloseable {
         }
         wasConnected = true;
         result = runOn(connection, work, call);
-      } catch (Reconnect wanted) {
+      } catch (Reconnect | Outdated again) {
         continue;
       } catch (SQLException | RuntimeException | Error failure) {
         if (wasConnected) {
@@ -134,7 +143,11 @@ final class DatabaseCalls implements AutoCloseable {
       throws SQLException {
     cutIfLate(Transactions.of(connection), call);
     try {
-      return work.run(connection);
+      T result = work.run(connection);
+      if (Transactions.of(connection).isInSnapshot()) {
+        dialect.requireNoneReplaced(connection);
+      }
+      return result;
     } catch (Reconnect wanted) {
       Transactions.of(connection).spoil();
       throw wanted;

@@ -147,6 +147,19 @@ interface Dialect {
    */
   Session.Isolation againstLostUpdates();
 
+  /**
+   * Right after {@link #beginSnapshot}. Where a snapshot is taken only by the first read of a row,
+   * this keeps the queries' tables from being replaced after that moment. Their answers do not
+   * count.
+   */
+  default void holdTablesOf(Connection connection, List<Step> queries) throws SQLException {}
+
+  /**
+   * Where a snapshot is taken sooner, this fails as {@link DatabaseCalls.Outdated} if a table that
+   * was read is newer. It must come before any rollback of those reads.
+   */
+  default void requireNoneReplaced(Connection connection) throws SQLException {}
+
   /** Whether this transaction waits for a locked row. Each does, unless it is told not to. */
   void waitForLocks(Connection connection, boolean waits) throws SQLException;
 

@@ -53,7 +53,7 @@ public final class JdbcTarget implements StampedTarget {
     public CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues) {
       return run(
           connection -> {
-            begin(connection);
+            begin(connection, /* onlyTokens= */ !withValues);
             return withValues
                 ? reading.read(connection, entities)
                 : strategy.read(connection, entities, false);
@@ -65,7 +65,7 @@ public final class JdbcTarget implements StampedTarget {
       return run(
           connection -> {
             alterations.make(connection, mayMake);
-            begin(connection);
+            begin(connection, /* onlyTokens= */ false);
             strategy.requireOneOrder(connection);
             return withValues
                 ? reading.page(connection, after, mostRows)
@@ -77,8 +77,9 @@ public final class JdbcTarget implements StampedTarget {
       return call(work, OwnTables.NEVER_USED, mayMake);
     }
 
-    private void begin(Connection connection) throws SQLException {
+    private void begin(Connection connection, boolean onlyTokens) throws SQLException {
       reading.begin(connection);
+      reading.holdTables(connection, onlyTokens);
       if (needsStamp) {
         stamps.requireOwn(connection);
       }

@@ -1,12 +1,15 @@
 package io.fencepost.targets.jdbc;
 
-import java.util.Collections;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column mapping's names, all quoted.
@@ -16,7 +19,11 @@ import java.util.function.UnaryOperator;
  * @param formerNames for each column, those that have had its field
  */
 record Layout(
-    String table, String key, List<String> columns, String deleted, List<List<String>> formerNames) {
+    String table,
+    String key,
+    List<String> columns,
+    String deleted,
+    List<List<String>> formerNames) {
   Layout(String table, String key, List<String> columns, String deleted) {
     this(table, key, columns, deleted, Collections.nCopies(columns.size(), List.of()));
   }
@@ -46,5 +53,24 @@ record Layout(
     return "%s UNION %s ORDER BY 1 LIMIT ?"
         .formatted(
             some.formatted(key, table, condition), some.formatted(deletedKey, deleted, condition));
+  }
+
+  /**
+   * See {@link TableSql#countKeys}.
+   *
+   * @param isAfter the condition that pages use, with one parameter
+   */
+  Step countKeys(
+      String deletedKey, String isAfter, @Nullable Object after, @Nullable Object through) {
+    String some =
+        "SELECT %1$s FROM %2$s WHERE %1$s "
+            + (after == null ? "IS NOT NULL" : "%3$s")
+            + (through == null ? "" : " AND NOT (%1$s %3$s)");
+    String sql =
+        "SELECT count(*) FROM (%s UNION %s) AS stretch"
+            .formatted(
+                some.formatted(key, table, isAfter), some.formatted(deletedKey, deleted, isAfter));
+    return Step.of(
+        sql, Stream.of(after, through, after, through).filter(Objects::nonNull).toList());
   }
 }

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A part's fields go into the columns of a table that the department has. The columns' types are
@@ -199,6 +200,11 @@ final class MappedTable implements WriteStrategy {
   }
 
   @Override
+  public Optional<Step> queryOfValues() {
+    return Optional.of(Reading.noRowOf(layout.table()));
+  }
+
+  @Override
   public void requireOneOrder(Connection connection) throws SQLException {
     if (!open(connection).sortsLikeDeleted()) {
       throw new SQLException(
@@ -213,6 +219,9 @@ final class MappedTable implements WriteStrategy {
     TableSql table = open(connection);
     for (int most = mostRows; ; most = Math.max(most, LEFTOVERS_AT_ONCE)) {
       List<String> keys = table.keysAfter(from, most);
+      if (Transactions.of(connection).isInSnapshot()) {
+        requireNoneSkipped(table, from, keys);
+      }
       Set<String> leftovers = leftoversAmong(connection, table, keys);
       if (keys.isEmpty() || leftovers.size() < keys.size()) {
         Stream<String> listed = keys.stream().filter(key -> !leftovers.contains(key));
@@ -226,6 +235,24 @@ final class MappedTable implements WriteStrategy {
         return read(connection, entities, withValues);
       }
       from = keys.get(keys.size() - 1);
+    }
+  }
+
+  /**
+   * Every key lies between the two ends of some page, or after the last. So if each page agrees
+   * with a count of its stretch, all keys are listed, while rows come and go.
+   */
+  private void requireNoneSkipped(TableSql table, @Nullable String after, List<String> keys)
+      throws SQLException {
+    Step count = table.countKeys(after, keys.isEmpty() ? null : keys.get(keys.size() - 1));
+    Sql.queue(table.connection(), count.eachRow(row -> requireAgreement(keys, row.getLong(1))));
+  }
+
+  private void requireAgreement(List<String> keys, long counted) throws SQLException {
+    if (counted != keys.size()) {
+      throw new SQLException(
+          "A page of %s has %d keys where a count finds %d, so rows would be missed. Its key column does not sort as it compares. Rebuild its index, or give it another type or collation."
+              .formatted(layout.table(), keys.size(), counted));
     }
   }
 

@@ -328,6 +328,20 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     requireWritable(connection);
   }
 
+  /** The server itself refuses a table that was rebuilt, but not one that was only renamed. */
+  @Override
+  public void holdTablesOf(Connection connection, List<Step> queries) throws SQLException {
+    try {
+      Sql.await(connection, queries);
+    } catch (SQLException failure) {
+      // Any other leaves the transaction as it is, and the read itself will meet it if it matters.
+      if (List.of(FailureKind.LOST_CONNECTION, FailureKind.LOCK_TIMEOUT, FailureKind.CONFLICT)
+          .contains(troubleOf(failure))) {
+        throw failure;
+      }
+    }
+  }
+
   /** The server takes this only at a transaction's start. The settings and isolation stay. */
   @Override
   public void forbidWrites(Connection connection) throws SQLException {

@@ -161,15 +161,7 @@ final class MariaDbRows implements TableSql {
 
   @Override
   public List<String> keysAfter(@Nullable String after, int most) throws SQLException {
-    String deletedKey = deletedKey();
-    Layout paged = layout;
-    String last = keyToFind();
-    if (sortsOtherwiseThanItCompares()) {
-      String table = byBytes(layout.table(), layout.key());
-      paged = new Layout(table, layout.key(), List.of(), byBytes(layout.deleted(), deletedKey));
-      last = inOrderOfBytes("?");
-    }
-    String page = paged.pageOfKeys(deletedKey, after == null ? "IS NOT NULL" : "> " + last);
+    String page = paged().pageOfKeys(deletedKey(), after == null ? "IS NOT NULL" : isAfter());
     return Sql.query(
         connection,
         "SELECT %s FROM (%s) AS page ORDER BY page.%s"
@@ -178,6 +170,30 @@ final class MariaDbRows implements TableSql {
             ? List.of(most, most, most)
             : List.of(bound(after), most, bound(after), most, most),
         this::keyIn);
+  }
+
+  @Override
+  public Step countKeys(@Nullable String after, @Nullable String through) throws SQLException {
+    return paged()
+        .countKeys(
+            deletedKey(),
+            isAfter(),
+            after == null ? null : bound(after),
+            through == null ? null : bound(through));
+  }
+
+  private Layout paged() throws SQLException {
+    return sortsOtherwiseThanItCompares()
+        ? new Layout(
+            byBytes(layout.table(), layout.key()),
+            layout.key(),
+            List.of(),
+            byBytes(layout.deleted(), deletedKey()))
+        : layout;
+  }
+
+  private String isAfter() throws SQLException {
+    return "> " + (sortsOtherwiseThanItCompares() ? inOrderOfBytes("?") : keyToFind());
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -55,6 +56,12 @@ final class OwnReads {
     return keys;
   }
 
+  Optional<Step> ofNoEntity() {
+    return read.defect().isEmpty()
+        ? Optional.of(Step.of(read.sql(), Collections.nCopies(read.parameters().size(), null)))
+        : Optional.empty();
+  }
+
   /** The same rows, each with its part. */
   List<HeldRow> withValues(Connection connection, List<HeldRow> tokens) throws SQLException {
     ReadBudget ration = new ReadBudget(/* bounded= */ true);
@@ -73,12 +80,14 @@ final class OwnReads {
         });
   }
 
-  /** Those for which it gives anything. */
+  /** Those of one or more entities for which it gives anything. */
   Set<String> present(Connection connection, List<String> entities) throws SQLException {
     return withoutWriting(
         connection,
         read,
         statement -> {
+          // A function may wait for its tables after its statement's snapshot was taken.
+          valueOf(statement, entities.get(0));
           Set<String> found = new HashSet<>();
           for (String entity : entities) {
             if (!valueOf(statement, entity).getValue().isEmpty()) {
@@ -239,6 +248,7 @@ final class OwnReads {
       connection.rollback(before);
       throw tooMany;
     }
+    dialect.requireNoneReplaced(connection);
     connection.rollback(before);
     return answer;
   }

@@ -110,12 +110,13 @@ record Postgres(String url) implements Dialect {
 
   @Override
   public FenceTable fenceTable(String name, boolean keepsValues) {
-    return new PostgresFence(Names.table(this, name), keepsValues);
+    return new PostgresFence(Names.table(this, name), Names.table(this, name), keepsValues);
   }
 
   @Override
   public FenceTable tableBeside(String name, String ending) {
-    return fenceTable(Names.beside(name, ending), false);
+    return new PostgresFence(
+        Names.table(this, Names.beside(name, ending)), Names.table(this, name), false);
   }
 
   /** Locks on rows would let a stream of deliveries starve a stamp. Neither keeps a backup out. */
@@ -327,6 +328,11 @@ record Postgres(String url) implements Dialect {
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
     Transactions.of(connection).beginSnapshot();
+  }
+
+  @Override
+  public void requireNoneReplaced(Connection connection) throws SQLException {
+    PostgresRewrites.requireNoneReplaced(connection);
   }
 
   /** The least time-out that there is, until the transaction ends. */

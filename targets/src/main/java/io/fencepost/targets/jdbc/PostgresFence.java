@@ -32,13 +32,25 @@ final class PostgresFence implements FenceTable {
   private static final String NO_SUCH_COLUMN = "42703";
   private static final String LOCKING = " ORDER BY entity FOR NO KEY UPDATE";
 
+  /** The search path may lead to a table of this name that lies beside another schema's fence. */
+  private static final String IS_READABLE =
+      """
+      SELECT 1 FROM pg_class AS c WHERE oid = to_regclass(?) AND has_table_privilege(oid, 'SELECT')
+        AND NOT EXISTS (SELECT FROM pg_class AS own JOIN pg_class AS other USING (relname)
+          WHERE own.oid = to_regclass(?) AND other.relnamespace = c.relnamespace AND other.oid <> own.oid)""";
+
   private final String name;
+  private final String fence;
   private final boolean keepsValues;
 
   /** The database's, as of the latest statement. */
   private volatile Charset encoding = UTF_8;
 
-  PostgresFence(String name, boolean keepsValues) {
+  /**
+   * @param fence the table that this one lies beside, or its own name
+   */
+  PostgresFence(String name, String fence, boolean keepsValues) {
+    this.fence = fence;
     this.name = name;
     this.keepsValues = keepsValues;
   }
@@ -71,18 +83,14 @@ final class PostgresFence implements FenceTable {
 
   @Override
   public boolean isReadable(Connection connection) throws SQLException {
-    return Sql.text(connection, "SELECT has_table_privilege(to_regclass(?), 'SELECT')", name)
-        .equals("t");
+    return !Sql.text(connection, IS_READABLE, name, fence).isEmpty();
   }
 
   /** It asks for the table's size, since a query of a missing table would end the transaction. */
   @Override
   public boolean mayShowRows(Connection connection) throws SQLException {
-    String sql =
-        """
-        SELECT EXISTS (SELECT FROM pg_class WHERE oid = to_regclass(?)
-          AND has_table_privilege(oid, 'SELECT') AND (relkind <> 'r' OR pg_relation_size(oid) > 0))""";
-    return Sql.text(connection, sql, name).equals("t");
+    String sql = IS_READABLE + " AND (relkind <> 'r' OR pg_relation_size(oid) > 0)";
+    return !Sql.text(connection, sql, name, fence).isEmpty();
   }
 
   @Override

@@ -5,6 +5,13 @@ import java.sql.SQLException;
 
 /** Sees to it that a row which a policy hides does not pass for absent. */
 final class PostgresPolicies {
+  enum Shape {
+    /** A table to which no policy applies. */
+    PLAIN,
+    WITH_POLICIES,
+    VIEW
+  }
+
   /** A row is shown if any permissive policy shows it, and every restrictive one. */
   private static final String MAY_HIDE_ROWS =
       """
@@ -16,8 +23,8 @@ final class PostgresPolicies {
 
   private static final String KIND_OF_SUSPECT =
       """
-      SELECT relkind FROM pg_class AS c WHERE oid = to_regclass(?)
-        AND (relkind = 'v' OR row_security_active(oid) AND %s)"""
+      SELECT CASE WHEN relkind = 'v' THEN 'v' WHEN %s THEN 'hiding' ELSE 'showing' END
+      FROM pg_class AS c WHERE oid = to_regclass(?) AND (relkind = 'v' OR row_security_active(oid))"""
           .formatted(MAY_HIDE_ROWS.formatted("current_user"));
 
   /** A view reads with its owner's rights, unless it is set to use those of the account. */
@@ -38,8 +45,7 @@ final class PostgresPolicies {
 
   private PostgresPolicies() {}
 
-  /** Returns whether it is a view. */
-  static boolean requireAllRowsShown(Connection connection, String table) throws SQLException {
+  static Shape requireAllRowsShown(Connection connection, String table) throws SQLException {
     String kind = Sql.text(connection, KIND_OF_SUSPECT, table);
     if (kind.equals("v")) {
       if (!Sql.text(connection, HIDING_BEHIND_VIEW, table).isEmpty()) {
@@ -47,11 +53,11 @@ final class PostgresPolicies {
             "A policy may hide rows of a table behind the view %s, and they would pass for absent. Give BYPASSRLS to the role that reads that table, or let its policies for SELECT say USING (true)."
                 .formatted(table));
       }
-    } else if (!kind.isEmpty()) {
+    } else if (kind.equals("hiding")) {
       throw new SQLException(
           "A policy may hide rows of %s from this account, and they would pass for absent. Give it BYPASSRLS, or let its policies for SELECT say USING (true)."
               .formatted(table));
     }
-    return kind.equals("v");
+    return kind.isEmpty() ? Shape.PLAIN : kind.equals("v") ? Shape.VIEW : Shape.WITH_POLICIES;
   }
 }

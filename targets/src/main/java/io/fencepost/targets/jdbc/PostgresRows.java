@@ -11,6 +11,7 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -20,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows travel as one JSON array, which the server converts to the columns' types. */
 final class PostgresRows implements TableSql {
+  private static final String LOCKING = " ORDER BY 1 FOR NO KEY UPDATE";
 
   private final Connection connection;
   private final Layout layout;
-  private final boolean isView;
+  private final PostgresPolicies.Shape shape;
   private final KeyColumn key;
   private final String declaredKeyType;
   private final String keyType;
@@ -35,7 +37,7 @@ final class PostgresRows implements TableSql {
       throws SQLException {
     this.connection = connection;
     this.layout = layout;
-    isView = PostgresPolicies.requireAllRowsShown(connection, layout.table());
+    shape = PostgresPolicies.requireAllRowsShown(connection, layout.table());
     PostgresTypes types = new PostgresTypes(connection, layout.table());
     PostgresColumn keyColumn = types.column(layout.key(), true);
     key = new KeyColumn(prefix, kindOf(keyColumn), result.get().getPrecision(1));
@@ -91,7 +93,8 @@ final class PostgresRows implements TableSql {
         WHERE attrelid = to_regclass(?) AND '"' || attname || '"' = ?
           OR attrelid = to_regclass(?) AND attnum = 1""";
     List<String> names = List.of(layout.table(), layout.key(), layout.deleted());
-    return Sql.query(connection, sql, names, row -> true).size() <= 1;
+    return Transactions.of(connection)
+        .once(sql, Boolean.class, () -> Sql.query(connection, sql, names, row -> true).size() <= 1);
   }
 
   @Override
@@ -103,15 +106,38 @@ final class PostgresRows implements TableSql {
 
   @Override
   public void visit(List<String> keys, boolean locking, RowVisitor visitor) throws SQLException {
+    if (!locking || !canLock()) {
+      visit(keys, "", visitor);
+      return;
+    }
+    List<String> missed = visit(keys, LOCKING, visitor);
+    if (shape == PostgresPolicies.Shape.PLAIN || missed.isEmpty()) {
+      return;
+    }
+    // A lock passes over what a policy for UPDATE hides. A row may also have been inserted since.
+    List<String> shown = find(missed).stream().filter(Set.copyOf(missed)::contains).toList();
+    if (!shown.isEmpty() && !visit(shown, LOCKING, visitor).isEmpty()) {
+      throw new RejectedValue(
+          "A policy for UPDATE on %s keeps this account from locking the row, so it can be neither changed nor deleted."
+              .formatted(layout.table()));
+    }
+  }
+
+  /** Returns the keys for which it has met no row. */
+  private List<String> visit(List<String> keys, String lock, RowVisitor visitor)
+      throws SQLException {
+    Set<String> missed = new HashSet<>(keys);
     reading.run(
         connection,
-        fromKeys() + (locking && canLock() ? " ORDER BY 1 FOR NO KEY UPDATE" : ""),
+        fromKeys() + lock,
         array(keys),
         keys.size(),
-        row -> {
-          visitor.visit(rowOf(row, ReadBudget.inPassing()));
-          return true;
+        result -> {
+          Row row = rowOf(result, ReadBudget.inPassing());
+          visitor.visit(row);
+          return missed.remove(row.key());
         });
+    return List.copyOf(missed);
   }
 
   /** A long chain's rounds have one key each. For a list, the server would plan each anew. */
@@ -119,8 +145,8 @@ final class PostgresRows implements TableSql {
   public void readBack(List<String> keys, RowVisitor visitor) throws SQLException {
     String from =
         keys.size() == 1
-            ? " FROM %s WHERE %s = (?::text[]::%s[])[1]"
-                .formatted(layout.table(), layout.key(), keyType)
+            ? " FROM %s WHERE %s %s (?::text[]::%s[])[1]"
+                .formatted(layout.table(), layout.key(), ofKeys("="), keyType)
             : fromKeys();
     Sql.queue(
         connection,
@@ -131,16 +157,35 @@ final class PostgresRows implements TableSql {
   /** The server refuses to lock the rows of many a view that only its triggers can write. */
   private boolean canLock() throws SQLException {
     String sql = "SELECT pg_relation_is_updatable(?::regclass, false) & 4";
-    return !isView || Sql.text(connection, sql, layout.table()).equals("4");
+    return shape != PostgresPolicies.Shape.VIEW
+        || Sql.text(connection, sql, layout.table()).equals("4");
   }
 
   @Override
   public List<String> keysAfter(@Nullable String after, int most) throws SQLException {
     return Sql.query(
         connection,
-        layout.pageOfKeys(deletedKey(), after == null ? "IS NOT NULL" : "> ?::" + keyType),
+        layout.pageOfKeys(deletedKey(), after == null ? "IS NOT NULL" : isAfter()),
         after == null ? List.of(most, most, most) : List.of(after, most, after, most, most),
         this::keyIn);
+  }
+
+  @Override
+  public Step countKeys(@Nullable String after, @Nullable String through) throws SQLException {
+    return layout.countKeys(deletedKey(), isAfter(), after, through);
+  }
+
+  private String isAfter() {
+    return ofKeys(">") + " ?::" + keyType;
+  }
+
+  /**
+   * A type's name has a schema only if that is off the search path. Its operators are then off it
+   * too, and the server would use those of text, which follow neither its order nor its index.
+   */
+  private String ofKeys(String operator) {
+    String schema = keyType.substring(0, keyType.lastIndexOf('.') + 1);
+    return schema.isEmpty() ? operator : "OPERATOR(" + schema + operator + ")";
   }
 
   @Override
@@ -207,8 +252,8 @@ final class PostgresRows implements TableSql {
   private String updateSql(int rows, Set<Integer> unchanged) {
     String changes =
         eachColumn(i -> nameOf(i) + " = " + (unchanged.contains(i) ? "t." + nameOf(i) : given(i)));
-    return "UPDATE %s AS t SET %s FROM %s WHERE t.%s = w.k"
-        .formatted(layout.table(), changes, givenRows(rows), layout.key());
+    return "UPDATE %s AS t SET %s FROM %s WHERE t.%s %s w.k"
+        .formatted(layout.table(), changes, givenRows(rows), layout.key(), ofKeys("="));
   }
 
   private String fromKeys() {
@@ -216,7 +261,8 @@ final class PostgresRows implements TableSql {
   }
 
   private String fromKeys(String table, String column) {
-    return " FROM %s WHERE %s = ANY(?::text[]::%s[])".formatted(table, column, keyType);
+    return " FROM %s WHERE %s %s ANY(?::text[]::%s[])"
+        .formatted(table, column, ofKeys("="), keyType);
   }
 
   private String deletedKey() throws SQLException {

@@ -84,6 +84,7 @@ final class PostgresTypes {
   PostgresColumn column(String name, boolean isKey) throws SQLException {
     Attribute column = columns.get(name);
     if (column == null) {
+      PostgresRewrites.requireNoneReplaced(connection);
       throw Column.refusal(name, "it is a system column, or the table has just been altered.");
     }
     if (column.isGenerated() || (column.isIdentity() && !isKey)) {

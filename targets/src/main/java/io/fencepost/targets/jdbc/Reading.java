@@ -18,6 +18,19 @@ record Reading(Dialect dialect, WriteStrategy strategy) {
     strategy.beginReading(connection);
   }
 
+  /** Right after {@link #begin}. Tokens can be read while the department's tables are locked. */
+  void holdTables(Connection connection, boolean onlyTokens) throws SQLException {
+    List<Step> queries = new ArrayList<>(List.of(noRowOf(strategy.fence().name())));
+    if (!onlyTokens) {
+      strategy.queryOfValues().ifPresent(queries::add);
+    }
+    dialect.holdTablesOf(connection, queries);
+  }
+
+  static Step noRowOf(String table) {
+    return Step.of("SELECT 1 FROM " + table + " WHERE 1 = 0");
+  }
+
   /** Within a snapshot. After a failure it goes on in others, each row's token and value in one. */
   List<HeldRow> read(Connection connection, List<String> entities) throws SQLException {
     Optional<List<HeldRow>> all = attempt(connection, it -> strategy.read(it, entities, true));
@@ -31,6 +44,7 @@ record Reading(Dialect dialect, WriteStrategy strategy) {
     }
     List<HeldRow> rows =
         new ArrayList<>(read(connection, entities.subList(0, entities.size() / 2)));
+    dialect.requireNoneReplaced(connection);
     rows.addAll(read(connection, entities.subList(entities.size() / 2, entities.size())));
     return rows;
   }
@@ -42,6 +56,7 @@ record Reading(Dialect dialect, WriteStrategy strategy) {
       return all.get();
     }
     List<HeldRow> keys = strategy.page(connection, after, mostRows, false);
+    dialect.requireNoneReplaced(connection);
     return read(connection, keys.stream().map(HeldRow::getEntity).toList());
   }
 

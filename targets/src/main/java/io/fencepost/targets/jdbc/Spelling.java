@@ -1,10 +1,10 @@
 package io.fencepost.targets.jdbc;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import io.fencepost.targets.jdbc.ValueForm.Scalar;
 import java.math.BigDecimal;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -49,7 +49,8 @@ final class Spelling {
     }
     if (form instanceof ValueForm.ArrayOf array && value.isArray()) {
       StringJoiner elements = new StringJoiner("", "[", "]");
-      value.forEach(it -> elements.add(framed(of(it.isArray() ? form : array.element(), it, other))));
+      value.forEach(
+          it -> elements.add(framed(of(it.isArray() ? form : array.element(), it, other))));
       return elements.toString();
     }
     if (form instanceof ValueForm.Composite composite && value.isObject()) {

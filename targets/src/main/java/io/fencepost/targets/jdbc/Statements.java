@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
@@ -114,6 +115,11 @@ final class Statements implements WriteStrategy {
     if (reads != null) {
       dialect.forbidWrites(connection);
     }
+  }
+
+  @Override
+  public Optional<Step> queryOfValues() {
+    return Optional.ofNullable(reads).flatMap(OwnReads::ofNoEntity);
   }
 
   @Override

@@ -54,6 +54,9 @@ interface TableSql {
   /** Those of deleted rows too. Some are skipped unless {@link #sortsLikeDeleted}. */
   List<String> keysAfter(@Nullable String key, int most) throws SQLException;
 
+  /** A count of the keys that {@link #keysAfter} lists, between two of them. Null is no bound. */
+  Step countKeys(@Nullable String after, @Nullable String through) throws SQLException;
+
   /**
    * Asks at once whatever writing rows with these values would have to ask the server in between.
    */

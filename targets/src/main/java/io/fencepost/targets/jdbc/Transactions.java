@@ -78,6 +78,10 @@ final class Transactions extends AbstractInvocationHandler {
     isolation = ofNext;
   }
 
+  boolean isInSnapshot() {
+    return isUnderWay && isolation == Isolation.SNAPSHOT;
+  }
+
   void queue(Step step) {
     queued.add(step);
   }

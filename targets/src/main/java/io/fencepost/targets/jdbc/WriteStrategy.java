@@ -67,6 +67,11 @@ interface WriteStrategy {
   /** At the very start of a transaction that only reads. */
   default void beginReading(Connection connection) throws SQLException {}
 
+  /** One that finds nothing, in the tables beyond the fence that values are read from. */
+  default Optional<Step> queryOfValues() {
+    return Optional.empty();
+  }
+
   /** See {@link io.fencepost.targets.Target#ownKeys}. */
   default List<String> ownKeys(Connection connection, String after, int most) throws SQLException {
     return List.of();

@@ -1,0 +1,126 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.REJECTED;
+import static io.fencepost.protocol.Answer.Verdict.ROW_CHANGED;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.targets.Target;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neither PostgreSQL's policies nor its search path make a row pass for absent, or another's. */
+class UnseenRowsTest extends OnEachServer {
+  private static final String MAPPED = "{columns: {table: %s, key_column: id, fields: {n: n}}}";
+
+  UnseenRowsTest() {
+    super(Server.POSTGRES);
+  }
+
+  @BeforeEach
+  void createSchema() {
+    server.execute("CREATE SCHEMA clinic");
+  }
+
+  @AfterEach
+  void dropSchema() {
+    server.execute("DROP SCHEMA clinic CASCADE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "v"})
+  void aRowThatMayNotBeLockedRejectsItsUpdateAndItsDeletion(String mapped) {
+    server.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, n int)",
+        "CREATE VIEW v AS TABLE t",
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+        "CREATE POLICY everything ON t USING (true)",
+        "CREATE POLICY signed ON t AS RESTRICTIVE FOR UPDATE USING (id > 2)");
+    Target target = connect(MAPPED.formatted(mapped));
+    offer(target, write("1", 1, 0, "{}"), write("2", 1, 0, "{}"), write("3", 1, 0, "{}"));
+
+    List<Answer> answers =
+        offer(target, write("1", 2, 1, ""), write("2", 2, 1, "{\"n\":1}"), write("3", 2, 1, ""));
+
+    assertThat(answers).extracting(Answer::getVerdict).containsExactly(REJECTED, REJECTED, APPLIED);
+    assertThat(answers.get(1).getMessage()).contains("policy");
+    assertThat(server.query("SELECT id FROM t ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"citext", "clinic.login"})
+  void pagesListEveryKeyOfATypeWhoseOperatorsAreOffThePath(String type) throws SQLException {
+    server.executeAsAdmin("CREATE EXTENSION citext");
+    server.execute(
+        "CREATE DOMAIN clinic.login AS citext",
+        "CREATE TABLE clinic.t (id %s COLLATE \"C\" PRIMARY KEY, n int)".formatted(type),
+        "INSERT INTO clinic.t VALUES ('a'), ('B'), ('c'), ('D'), ('e')");
+    Target target = onPath("clinic", MAPPED.formatted("t"));
+
+    for (int size = 1; size <= 3; size++) {
+      assertThat(listed(target, size)).containsExactly("a", "B", "c", "D", "e");
+    }
+  }
+
+  @Test
+  void aPageThatDisagreesWithACountFails() {
+    server.execute(
+        "CREATE FUNCTION clinic.after(text, text) RETURNS boolean LANGUAGE sql AS 'SELECT reverse($2) < reverse($1)'",
+        "CREATE OPERATOR clinic.> (LEFTARG = text, RIGHTARG = text, FUNCTION = clinic.after)",
+        "CREATE TABLE clinic.t (id text PRIMARY KEY, n int)",
+        "INSERT INTO clinic.t VALUES ('a2'), ('b3'), ('c1'), ('d4')");
+    Target target = onPath("clinic,pg_catalog", MAPPED.formatted("t"));
+
+    assertThatThrownBy(() -> listed(target, 2)).hasMessageContaining("a count");
+  }
+
+  @Test
+  void aFenceNeverUsesTheDigestsOfAnotherThatIsLaterOnItsPath() {
+    Target clinic = onPath("clinic,public", "{}");
+    offer(clinic, write("a", 1, 0, "1"));
+    server.execute("DROP TABLE clinic.fencepost_parts_applied");
+    Target records = connect("{}");
+    offer(records, write("a", 1, 0, "-1"));
+
+    for (int token = 2; token <= 3; token++) {
+      assertThat(verdicts(clinic, write("a", token, token - 1, "" + token))).containsOnly(APPLIED);
+      assertThat(verdicts(records, write("a", token, token - 1, "-1"))).containsOnly(APPLIED);
+    }
+  }
+
+  @Test
+  void digestsThatLieAloneInAnotherSchemaStillCount() {
+    Target target = onPath("clinic,public", "{}");
+    offer(target, write("a", 1, 0, "1"));
+    server.execute(
+        "ALTER TABLE clinic.fencepost_parts_applied SET SCHEMA public",
+        "UPDATE clinic.fencepost_parts SET value = '9'");
+
+    assertThat(verdicts(target, write("a", 2, 1, "2"))).containsOnly(ROW_CHANGED);
+  }
+
+  private Target onPath(String schemas, String options) {
+    String url = server.process().url();
+    return connect(url + (url.contains("?") ? "&" : "?") + "currentSchema=" + schemas, options);
+  }
+
+  private static List<String> listed(Target target, int size) {
+    List<String> keys = new ArrayList<>();
+    List<HeldRow> page = target.page("", size, false).join();
+    while (!page.isEmpty() && keys.size() < 20) {
+      page.forEach(row -> keys.add(row.getEntity()));
+      page = target.page(keys.get(keys.size() - 1), size, false).join();
+    }
+    return keys;
+  }
+}
