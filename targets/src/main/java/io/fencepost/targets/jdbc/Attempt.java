@@ -17,20 +17,31 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * One transaction: hold the stamp, lock the fences and the rows, judge the writes, advance the
- * fences, change the data, run the events, note what was applied, commit.
+ * One transaction: hold the stamp, lock the fences and the rows, judge the writes, run them in
+ * {@link Succession}, note what was applied, commit.
  *
- * <p>Couriers cannot deadlock on PostgreSQL, since each locks existing rows in order, then makes
- * first rows in order, and only then changes any row. A first row has no lock to take; the primary
- * key lets one courier make it, and the other begins again.
+ * <p>Each courier locks the existing rows in one order before it changes any. A first row has no
+ * lock to take; the primary key lets one courier make it, and the other begins again.
  */
 final class Attempt {
+  /** How its writes stand to each other. */
+  enum Manner {
+    /** Those of different entities may change places, and share statements. */
+    IN_ANY_ORDER,
+    IN_ORDER,
+    /** In order, and with one commit whatever that runs, since a key refuses each of them alone. */
+    AS_ONE
+  }
+
+  private static final Set<Verdict> BY_THE_ROW = Set.of(Verdict.ROW_CHANGED, Verdict.UNADOPTED);
+
   private final WriteStrategy strategy;
   private final EventStatements events;
   private final StampTable stamps;
   private final Atomicity atomicity;
   private final List<Write> writes;
   private final LockedTokens tokens;
+  private final Manner manner;
   private boolean inDoubt;
 
   Attempt(
@@ -38,7 +49,9 @@ final class Attempt {
       EventStatements events,
       StampTable stamps,
       Atomicity atomicity,
-      List<Write> writes) {
+      List<Write> writes,
+      Manner manner) {
+    this.manner = manner;
     this.events = events;
     this.stamps = stamps;
     this.atomicity = atomicity;
@@ -65,8 +78,8 @@ final class Attempt {
     Restores restores = new Restores(strategy, connection, writes);
     Map<String, Long> advanced = new HashMap<>();
     List<Answer> answers = new ArrayList<>(writes.size());
-    List<Write> passed = new ArrayList<>(writes.size());
-    Set<Write> withData = Sets.newIdentityHashSet();
+    SideEffects sideEffects = strategy.fence().sideEffects(connection);
+    Succession succession = new Succession(connection, tokens, rows, restores, events, sideEffects);
     Set<String> taken = tokens.takenByRivals(connection, rows.doubted());
     Set<Write> unlike =
         unlikeTheirRows(
@@ -91,13 +104,15 @@ final class Attempt {
         // A resync may find that another has given the entity a token, and so a row.
         Write passing =
             write.getFirst() && held > 0 ? write.toBuilder().clearFirst().build() : write;
-        passed.add(passing);
-        if (restores.pass(write, held) && write.getKind() != Write.Kind.TOKEN_ONLY) {
-          withData.add(passing);
-        }
+        boolean isNeeded = restores.pass(write, held) || tokens.areWithValues();
+        succession.addPassed(passing, isNeeded && write.getKind() != Write.Kind.TOKEN_ONLY);
+      } else if (BY_THE_ROW.contains(answer.getVerdict())) {
+        succession.addRefused(write);
       }
     }
-    write(connection, rows, passed, withData);
+    succession.run(manner == Manner.IN_ANY_ORDER);
+    List<Write> passed = succession.passed();
+    anticipateCommit(sideEffects, rows, passed);
     tokens.note(connection, rows.finish(passed));
     events.finish(connection);
     restores.requireRepaired();
@@ -130,21 +145,16 @@ final class Attempt {
     return tokens.of(write.getEntity());
   }
 
-  private void write(
-      Connection connection, RowChanges rows, List<Write> passed, Set<Write> withData)
+  private void anticipateCommit(SideEffects sideEffects, RowChanges rows, List<Write> passed)
       throws SQLException {
-    if (!tokens.areWithValues()) {
-      tokens.advance(connection, passed);
-      // MariaDB would run the department's statements even if a rival had won a first row.
-      Sql.flush(connection);
+    if (passed.isEmpty() || !sideEffects.awaitCommit()) {
+      return;
     }
-    for (List<Write> stage : EventStages.of(passed)) {
-      if (tokens.areWithValues()) {
-        tokens.advance(connection, stage);
-      }
-      rows.write(stage.stream().filter(withData::contains).toList());
-      events.run(connection, stage);
+    if (writes.size() > 1 && manner != Manner.AS_ONE) {
+      throw new Entangled(Entangled.By.COMMIT);
     }
+    sideEffects.runDeferredTriggers();
+    rows.readBackAgain();
   }
 
   private Set<Write> unlikeTheirRows(Connection connection, List<Write> some) throws SQLException {

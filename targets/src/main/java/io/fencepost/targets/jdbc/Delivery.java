@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Answers one batch, in one transaction if all goes well. If that fails for a reason that lies with
  * some of its writes, each half is tried in a transaction of its own, until those writes stand
  * alone. A failure that looks like an outage makes {@link Suspects} of them instead. Writes that a
- * key refuses get {@link SecondTries}.
+ * key refuses get {@link SecondTries}, and those that are {@link Entangled} are run further apart.
  *
  * <p>A batch in the order of commits takes effect in that order, but for the entities that fail.
  */
@@ -100,6 +100,7 @@ final class Delivery {
   private final long startNanos = System.nanoTime();
   private boolean waitsForLocks;
   private long waitedNanos;
+  private boolean mayShareStatements = true;
   private boolean hasMetLock;
   private boolean hasCommitted;
   private int conflicts;
@@ -183,7 +184,8 @@ final class Delivery {
     List<Write> writes = writesOf(piece);
     Atomicity atomicity = isTesting ? new Rehearsal(shared.atomicity()) : shared.atomicity();
     Attempt attempt =
-        new Attempt(shared.strategy(), shared.events(), shared.stamps(), atomicity, writes);
+        new Attempt(
+            shared.strategy(), shared.events(), shared.stamps(), atomicity, writes, manner());
     long sentNanos = System.nanoTime();
     try {
       if (!waitsForLocks) {
@@ -211,6 +213,15 @@ final class Delivery {
         answers.mayHaveCommitted(piece);
       }
     }
+  }
+
+  private Attempt.Manner manner() {
+    if (turns.getFirst().split() == Suspects.Split.NEVER) {
+      return Attempt.Manner.AS_ONE;
+    }
+    return mayShareStatements && !inOrder && !requireNonNull(ties).needOrder()
+        ? Attempt.Manner.IN_ANY_ORDER
+        : Attempt.Manner.IN_ORDER;
   }
 
   /** As much as one transaction may take, without the entities that can go no further. */
@@ -246,6 +257,11 @@ final class Delivery {
       rejectAsHalfDone(piece, attempt);
       return;
     }
+    if (failure instanceof Entangled entangled) {
+      disentangle(piece, entangled.by());
+      connection.rollback();
+      return;
+    }
     if (failure instanceof Rehearsal.Passed) {
       connection.rollback();
       shared.suspects().acquit(writesOf(piece));
@@ -271,8 +287,7 @@ final class Delivery {
           if (trouble == FailureKind.DUPLICATE && attempt.lostRace(connection)) {
             pieces.addFirst(piece);
           } else if (turns.getFirst().split() == Suspects.Split.NEVER) {
-            answers.putBack(piece, withdrawn);
-            pieces.clear();
+            abandonGroup(piece);
           } else if (shared.ties().noteIfConflict(failure) && piece.size() == 1) {
             long held = attempt.tokenBefore(batch.get(piece.get(0)));
             shared.suspects().forget(writesOf(piece));
@@ -288,6 +303,26 @@ final class Delivery {
       }
       throw another;
     }
+  }
+
+  private void disentangle(List<Integer> piece, Entangled.By cause) {
+    if (turns.getFirst().split() == Suspects.Split.NEVER) {
+      abandonGroup(piece);
+      return;
+    }
+    switch (cause) {
+      case STATEMENT -> {
+        mayShareStatements = false;
+        pieces.addFirst(piece);
+      }
+      case ROW -> divide(piece, piece.size() / 2);
+      case COMMIT -> Lists.reverse(piece).forEach(place -> pieces.addFirst(List.of(place)));
+    }
+  }
+
+  private void abandonGroup(List<Integer> piece) {
+    answers.putBack(piece, withdrawn);
+    pieces.clear();
   }
 
   /** One time-out is all that a batch waits. It finds its locked rows without waiting again. */

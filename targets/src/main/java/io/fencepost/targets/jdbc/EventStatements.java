@@ -6,8 +6,6 @@ import io.fencepost.protocol.Write;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,11 +14,6 @@ import java.util.TreeMap;
 final class EventStatements {
   private static final String NO_STATEMENT =
       "The options have no statement for events of the type '%s'. Add it with `fencepost database set`, and then retry the update.";
-
-  /**
-   * @param round how many of its entity's events come before it
-   */
-  private record Step(int round, String type, StatementRunner.Run run) {}
 
   private final Map<String, NamedStatement> byType = new TreeMap<>();
   private final StatementRunner runner;
@@ -44,33 +37,19 @@ final class EventStatements {
         : runner.check(connection, "events", List.copyOf(byType.values()));
   }
 
-  /**
-   * Runs the events of writes that have passed the fence. Each entity's keep their order. Unless
-   * the writes are in the order of commits, different entities' are sorted so that like ones travel
-   * together.
-   */
-  void run(Connection connection, List<Write> passed) throws SQLException {
-    List<Step> steps = new ArrayList<>();
-    Map<String, Integer> seen = new HashMap<>();
-    for (Write write : passed) {
-      long lastToken = 0;
-      int index = 0;
-      for (QueuedEvent event : write.getEventsList()) {
-        Write own = asWrite(event, write);
-        index = own.getToken() == lastToken ? index + 1 : 0;
-        lastToken = own.getToken();
-        NamedStatement statement = statementFor(event);
-        steps.add(
-            new Step(
-                seen.merge(write.getEntity(), 1, Integer::sum) - 1,
-                event.getType(),
-                new StatementRunner.Run(statement, statement.arguments(own, index))));
-      }
+  /** Queues the events of a write that has passed the fence, in their order. */
+  void run(Connection connection, Write write) throws SQLException {
+    List<StatementRunner.Run> runs = new ArrayList<>();
+    long lastToken = 0;
+    int index = 0;
+    for (QueuedEvent event : write.getEventsList()) {
+      Write own = asWrite(event, write);
+      index = own.getToken() == lastToken ? index + 1 : 0;
+      lastToken = own.getToken();
+      NamedStatement statement = statementFor(event);
+      runs.add(new StatementRunner.Run(statement, statement.arguments(own, index)));
     }
-    if (!steps.isEmpty() && passed.get(0).getCommittedUs() == 0) {
-      steps.sort(Comparator.comparingInt(Step::round).thenComparing(Step::type));
-    }
-    runner.run(connection, steps.stream().map(Step::run).toList());
+    runner.run(connection, runs);
   }
 
   void finish(Connection connection) throws SQLException {

@@ -1,6 +1,5 @@
 package io.fencepost.targets.jdbc;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
@@ -33,10 +32,13 @@ interface FenceTable {
      */
     APPLIED,
     /** The SHA-256 of the value in UTF-8, in hexadecimal digits. Null if there is no value. */
-    HASH_OF_VALUE
+    HASH_OF_VALUE,
+    VALUE
   }
 
-  record Entry(long token, @Nullable String detail) {}
+  record Entry(long token, @Nullable String detail) {
+    static final Entry NONE = new Entry(0, null);
+  }
 
   /** As quoted. */
   String name();
@@ -64,18 +66,30 @@ interface FenceTable {
   /** The statements that a delivery needs the rights for. */
   List<String> statements();
 
+  /** Those of the present transaction, in its server. */
+  default SideEffects sideEffects(Connection connection) {
+    return SideEffects.ROW_BY_ROW;
+  }
+
   /** At the start of a delivery: queues the questions whose answers make the rest cheaper. */
   default void lookAhead(Connection connection) throws SQLException {}
 
   /** Of the rows that exist. Sorted entities are locked in one order for all couriers. */
-  Sql.Reply<Map<String, Entry>> entries(
+  default Sql.Reply<Map<String, Entry>> entries(
+      Connection connection, List<String> entities, Detail detail, boolean locking)
+      throws SQLException {
+    return Sql.onceAnswered(connection, queueEntries(connection, entities, detail, locking));
+  }
+
+  /** The same, as a map that is filled when the answers come. */
+  Map<String, Entry> queueEntries(
       Connection connection, List<String> entities, Detail detail, boolean locking)
       throws SQLException;
 
-  /** The rows that this transaction has written, as they are now, with their values' hashes. */
+  /** Queues the reading of the rows that were written last, with their values. */
   default Map<String, Entry> readBack(Connection connection, List<String> entities)
       throws SQLException {
-    return entries(connection, entities, Detail.HASH_OF_VALUE, /* locking= */ false).get();
+    return queueEntries(connection, entities, Detail.VALUE, /* locking= */ false);
   }
 
   /** The statement with which {@link #note} writes that many rows. */
@@ -88,12 +102,12 @@ interface FenceTable {
   void insert(Connection connection, List<Write> writes) throws SQLException;
 
   /**
-   * Changes locked rows, round after round. No entity comes twice in a round. Fails unless each row
-   * holds its write's {@code previous}.
+   * Changes locked rows. No entity comes twice. Fails unless each row holds its write's {@code
+   * previous}.
    *
    * @param column which gets each write's value, if any does
    */
-  void update(Connection connection, List<List<Write>> rounds, @Nullable String column)
+  void update(Connection connection, List<Write> round, @Nullable String column)
       throws SQLException;
 
   /** Makes the commit of a transaction that advanced no token wait until what it saw is durable. */
@@ -120,34 +134,25 @@ interface FenceTable {
   Comparator<String> order();
 
   /**
-   * Gives each write's token to its entity's row, or only the last write's if there are no values
-   * for a trigger to see. Takes the tokens of the rows that were locked.
+   * Gives each write's token to its entity's row. No entity comes twice.
+   *
+   * @param held the tokens of the rows that exist
    */
-  default void advance(Connection connection, Map<String, Entry> locked, List<Write> writes)
+  default void advance(Connection connection, Map<String, Entry> held, List<Write> round)
       throws SQLException {
-    List<Write> sorted = new ArrayList<>(writes);
-    // The sort is stable, so each entity's writes keep their order.
-    sorted.sort(Comparator.comparing(Write::getEntity));
     List<Write> firsts = new ArrayList<>();
     List<Write> others = new ArrayList<>();
-    Map<String, Long> held = new HashMap<>(Maps.transformValues(locked, Entry::token));
-    for (int i = 0; i < sorted.size(); i++) {
-      Write write = sorted.get(i);
-      if (!keepsValues()
-          && i + 1 < sorted.size()
-          && sorted.get(i + 1).getEntity().equals(write.getEntity())) {
-        continue;
-      }
-      Long before = held.put(write.getEntity(), write.getToken());
+    for (Write write : round.stream().sorted(Comparator.comparing(Write::getEntity)).toList()) {
+      Entry before = held.get(write.getEntity());
       if (before == null) {
         firsts.add(write);
       } else {
         // A restore, or the update after one that was given up, names another than the row's.
-        others.add(write.toBuilder().setPrevious(before).build());
+        others.add(write.toBuilder().setPrevious(before.token()).build());
       }
     }
     insert(connection, firsts);
-    update(connection, Rounds.of(others), keepsValues() ? PartsRows.COLUMN : null);
+    update(connection, others, keepsValues() ? PartsRows.COLUMN : null);
   }
 
   /** Null for a deletion. */

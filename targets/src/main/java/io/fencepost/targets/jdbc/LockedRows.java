@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Write;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one transaction, for a way of writing that can tell when others change them. */
 interface LockedRows {
@@ -21,6 +21,11 @@ interface LockedRows {
     }
   }
 
+  /** It is told as the answers come, and so must not use the connection. */
+  interface Listener {
+    void found(String entity, RowDigest row) throws SQLException;
+  }
+
   interface Visitor {
     void visit(String entity, Found row) throws SQLException;
   }
@@ -31,17 +36,30 @@ interface LockedRows {
    */
   void visit(List<String> entities, boolean locking, Visitor visitor) throws SQLException;
 
+  /** Queues a plain reading of each entity's row. */
+  void readAgain(List<String> entities, Listener listener) throws SQLException;
+
   /**
-   * Changes the rows of entities that were locked, each in the order of its writes.
+   * Queues the change of rows that were locked, and their reading back. No entity comes twice.
    *
    * @param spared the places of the columns that a write is to leave as they are
    */
   void write(List<Write> writes, Function<Write, Set<Integer>> spared) throws SQLException;
 
-  /**
-   * Takes all that was written, after the last of it. Returns those entities' rows, as read back.
-   */
-  Map<String, RowDigest> finish(List<Write> writes) throws SQLException;
+  /** As of the answers so far. Null if it has not been written. */
+  @Nullable RowDigest asReadBack(String entity);
+
+  /** See {@link RowChanges#readBackAgain}. */
+  void readBackAgain() throws SQLException;
+
+  /** See {@link RowChanges#rowsWritten}. */
+  long rowsWritten();
+
+  /** Awaits the answers to all that was queued. */
+  void finish() throws SQLException;
+
+  /** As quoted. */
+  String table();
 
   String nameOfColumn(int place);
 

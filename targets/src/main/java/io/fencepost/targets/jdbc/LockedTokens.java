@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import static io.fencepost.targets.jdbc.FenceTable.Entry.NONE;
+
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.FenceTable.Detail;
@@ -9,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The tokens of one transaction's entities, as it found them under their locks. */
 final class LockedTokens {
-  private static final Entry NONE = new Entry(0, null);
-
   private final WriteStrategy strategy;
   private final FenceTable fence;
   private final @Nullable FenceTable givenUp;
@@ -32,6 +33,7 @@ final class LockedTokens {
   private List<String> soughtInGivenUp = List.of();
   private Map<String, Entry> inGivenUp = Map.of();
   private Map<String, Entry> inApplied = Map.of();
+  private List<String> madeInApplied = List.of();
 
   LockedTokens(WriteStrategy strategy, List<Write> writes) {
     this.strategy = strategy;
@@ -117,7 +119,7 @@ final class LockedTokens {
           Entry held = advancedInFence.getOrDefault(entity, inFence.getOrDefault(entity, NONE));
           notes.add(fact.asWrite(entity, held.token()));
         });
-    fence.update(connection, List.of(notes), Applied.COLUMN);
+    fence.update(connection, notes, Applied.COLUMN);
   }
 
   /** Whether advancing a token is what writes its value. */
@@ -125,27 +127,51 @@ final class LockedTokens {
     return givenUp != null;
   }
 
-  /** It may be called again, with later writes. */
-  void advance(Connection connection, List<Write> passed) throws SQLException {
-    List<Write> withData =
-        passed.stream().filter(it -> it.getKind() != Write.Kind.TOKEN_ONLY).toList();
-    // A row that is locked need not be written twice, so it gets its token with its note.
-    boolean isNoted = applied != null && applied.isFence();
-    List<Write> due =
-        passed.stream().filter(it -> !isNoted || !inFence.containsKey(it.getEntity())).toList();
-    advance(connection, fence, inFence, advancedInFence, givenUp == null ? due : withData);
-    List<Write> beside = passed.stream().filter(LockedTokens::goesBesideValue).toList();
-    if (givenUp != null && !beside.isEmpty()) {
-      advance(connection, givenUp, inGivenUp, advancedInGivenUp, beside);
+  /**
+   * Gives each entity that had no row to lock one in a table without values. That is done in one
+   * order and before any data is changed, so that rival couriers meet here and cannot deadlock.
+   */
+  void makeFirstRows(Connection connection, List<Write> passed) throws SQLException {
+    Set<String> seen = new HashSet<>(inFence.keySet());
+    List<Write> firsts = passed.stream().filter(it -> seen.add(it.getEntity())).toList();
+    if (!areWithValues() && !firsts.isEmpty()) {
+      advance(connection, firsts);
+      // MariaDB would run the department's statements even if a rival had won a first row.
+      Sql.flush(connection);
+    } else if (areWithValues() && applied != null) {
+      List<Write> unnoted =
+          firsts.stream().filter(it -> !inApplied.containsKey(it.getEntity())).toList();
+      madeInApplied = unnoted.stream().map(Write::getEntity).toList();
+      applied.table().advance(connection, Map.of(), unnoted);
     }
     List<String> rowless =
-        beside.stream().filter(LockedTokens::mayLeaveNoRow).map(Write::getEntity).toList();
+        passed.stream().filter(LockedTokens::mayLeaveNoRow).map(Write::getEntity).toList();
     if (!rowless.isEmpty()) {
       strategy.keepListed(connection, rowless);
     }
   }
 
-  private static void advance(
+  /** Advances the tokens that are not written with a value. No entity comes twice. */
+  void advance(Connection connection, List<Write> round) throws SQLException {
+    if (givenUp == null) {
+      List<Write> due = round.stream().filter(it -> !hasItsToken(it)).toList();
+      advanceIn(connection, fence, inFence, advancedInFence, due);
+    } else {
+      List<Write> beside = round.stream().filter(LockedTokens::goesBesideValue).toList();
+      advanceIn(connection, givenUp, inGivenUp, advancedInGivenUp, beside);
+    }
+  }
+
+  /** Writes the ready-made table. No entity comes twice. */
+  void advanceWithValues(Connection connection, List<Write> round) throws SQLException {
+    advanceIn(connection, fence, inFence, advancedInFence, round);
+  }
+
+  private boolean hasItsToken(Write write) {
+    return new Entry(write.getToken(), null).equals(advancedInFence.get(write.getEntity()));
+  }
+
+  private static void advanceIn(
       Connection connection,
       FenceTable table,
       Map<String, Entry> locked,
@@ -163,7 +189,8 @@ final class LockedTokens {
   /** After a failure: whether a row that was missing is there now. */
   boolean lostRace(Connection connection) throws SQLException {
     return hasAppeared(connection, fence, entities, inFence)
-        || (givenUp != null && hasAppeared(connection, givenUp, soughtInGivenUp, inGivenUp));
+        || (givenUp != null && hasAppeared(connection, givenUp, soughtInGivenUp, inGivenUp))
+        || (applied != null && hasAppeared(connection, applied.table(), madeInApplied, Map.of()));
   }
 
   private static boolean hasAppeared(

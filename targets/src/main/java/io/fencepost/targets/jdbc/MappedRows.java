@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.RowDigest.Cell;
@@ -10,10 +11,8 @@ import io.fencepost.targets.jdbc.TableSql.Row;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -21,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A mapped table's rows within one transaction. */
 final class MappedRows implements LockedRows {
+  /** A small update may replace megabytes. */
+  private static final int UNKNOWN_ROWS_AT_ONCE = 16;
+
   private final class FoundRow implements Found {
     private final String key;
     private final @Nullable Row row;
@@ -118,21 +120,72 @@ final class MappedRows implements LockedRows {
   }
 
   @Override
-  public void write(List<Write> writes, Function<Write, Set<Integer>> spared) throws SQLException {
-    for (List<Write> round : Rounds.of(writes)) {
-      writeRound(round, spared);
+  public void readAgain(List<String> entities, Listener listener) throws SQLException {
+    for (List<String> some : Lists.partition(entities, UNKNOWN_ROWS_AT_ONCE)) {
+      Set<String> unseen = new HashSet<>(some);
+      table.readBack(
+          table.key().keysOf(some),
+          row -> {
+            String entity = table.key().prefix() + row.key();
+            if (unseen.remove(entity)) {
+              listener.found(entity, digestOf(row));
+            }
+          });
+      table.afterQueued(
+          () -> {
+            for (String entity : unseen) {
+              listener.found(entity, noRow());
+            }
+          });
     }
   }
 
   @Override
-  public Map<String, RowDigest> finish(List<Write> writes) throws SQLException {
-    Map<String, RowDigest> byKey = writer.finish();
-    Map<String, RowDigest> written = new HashMap<>();
-    for (Write write : writes) {
+  public void write(List<Write> round, Function<Write, Set<Integer>> spared) throws SQLException {
+    List<String> deletes = new ArrayList<>();
+    List<Row> rows = new ArrayList<>();
+    for (Write write : round) {
       String key = table.key().keyOf(write.getEntity());
-      written.put(write.getEntity(), byKey.getOrDefault(key, RowDigest.NO_ROW));
+      if (write.getValue().isEmpty()) {
+        if (key != null) {
+          deletes.add(key);
+        }
+      } else if (key == null) {
+        throw new RejectedValue(
+            "For %s, an entity's key must be %s.".formatted(layout.table(), table.key().rule()));
+      } else {
+        rows.add(new Row(key, Fields.split(write.getValue(), fields)));
+        writer.spare(key, spared.apply(write));
+      }
     }
-    return written;
+    writer.delete(deletes);
+    writer.put(rows);
+  }
+
+  @Override
+  public @Nullable RowDigest asReadBack(String entity) {
+    String key = table.key().keyOf(entity);
+    return key == null ? null : writer.asReadBack(key);
+  }
+
+  @Override
+  public void readBackAgain() throws SQLException {
+    writer.readBackAgain();
+  }
+
+  @Override
+  public long rowsWritten() {
+    return writer.rowsWritten();
+  }
+
+  @Override
+  public void finish() throws SQLException {
+    Sql.flush(table.connection());
+  }
+
+  @Override
+  public String table() {
+    return layout.table();
   }
 
   @Override
@@ -149,6 +202,10 @@ final class MappedRows implements LockedRows {
   void prepareFor(List<Write> writes) throws SQLException {
     table.prepareFor(
         writes.stream().map(Write::getValue).filter(it -> !it.isEmpty()).map(this::fieldsOf));
+    if (writes.stream()
+        .anyMatch(it -> it.getKind() != Write.Kind.TOKEN_ONLY && it.getValue().isEmpty())) {
+      table.prepareToDelete();
+    }
   }
 
   Found found(Row row) {
@@ -175,28 +232,5 @@ final class MappedRows implements LockedRows {
     } catch (RejectedValue unreadable) {
       return new ArrayList<>(Collections.nCopies(fields.size(), MissingNode.getInstance()));
     }
-  }
-
-  /** Deletions go first, since they may free a unique value for the others. */
-  private void writeRound(List<Write> round, Function<Write, Set<Integer>> spared)
-      throws SQLException {
-    List<String> deletes = new ArrayList<>();
-    List<Row> rows = new ArrayList<>();
-    for (Write write : round) {
-      String key = table.key().keyOf(write.getEntity());
-      if (write.getValue().isEmpty()) {
-        if (key != null) {
-          deletes.add(key);
-        }
-      } else if (key == null) {
-        throw new RejectedValue(
-            "For %s, an entity's key must be %s.".formatted(layout.table(), table.key().rule()));
-      } else {
-        rows.add(new Row(key, Fields.split(write.getValue(), fields)));
-        writer.spare(key, spared.apply(write));
-      }
-    }
-    writer.delete(deletes);
-    writer.put(rows);
   }
 }

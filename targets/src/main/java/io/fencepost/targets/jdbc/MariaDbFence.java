@@ -111,11 +111,12 @@ final class MariaDbFence implements FenceTable {
   }
 
   @Override
-  public Sql.Reply<Map<String, Entry>> entries(
+  public Map<String, Entry> queueEntries(
       Connection connection, List<String> entities, Detail detail, boolean locking) {
     String third =
         switch (detail) {
           case NONE -> "NULL";
+          case VALUE -> PartsRows.COLUMN;
           case APPLIED -> Applied.COLUMN;
           case HASH_OF_VALUE ->
               "IF(LENGTH(value) > 0, SHA2(CONVERT(value USING utf8mb4), 256), NULL)";
@@ -132,7 +133,7 @@ final class MariaDbFence implements FenceTable {
                   row -> entries.put(entityOf(row), new Entry(row.getLong(2), row.getString(3))))
               .failingAs(failure -> explained(failure, detail)));
     }
-    return Sql.onceAnswered(connection, entries);
+    return entries;
   }
 
   private SQLException explained(SQLException failure, Detail detail) {
@@ -167,14 +168,12 @@ final class MariaDbFence implements FenceTable {
 
   /** Not an upsert, which would fire the table's BEFORE INSERT triggers too. */
   @Override
-  public void update(Connection connection, List<List<Write>> rounds, @Nullable String column) {
+  public void update(Connection connection, List<Write> round, @Nullable String column) {
     Map<Integer, String> bySize = new HashMap<>();
-    for (List<Write> round : rounds) {
-      for (List<Write> some : Lists.partition(round, MAX_CASES)) {
-        for (List<Write> piece : Sql.pieces(some)) {
-          String sql = bySize.computeIfAbsent(piece.size(), rows -> update(rows, column));
-          Sql.queue(connection, Step.of(sql, cases(piece, column != null)));
-        }
+    for (List<Write> some : Lists.partition(round, MAX_CASES)) {
+      for (List<Write> piece : Sql.pieces(some)) {
+        String sql = bySize.computeIfAbsent(piece.size(), rows -> update(rows, column));
+        Sql.queue(connection, Step.of(sql, cases(piece, column != null)));
       }
     }
   }

@@ -150,6 +150,11 @@ final class MariaDbRows implements TableSql {
   }
 
   @Override
+  public void prepareToDelete() throws SQLException {
+    deletedKey();
+  }
+
+  @Override
   public boolean sortsLikeDeleted() throws SQLException {
     // This query waits for a node that is just making the table, where a description would fail.
     String deletedKey = deletedKey();

@@ -1,25 +1,28 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The ready-made table's rows within one transaction. They are the fence's own, and so are locked
- * and written with it. The server hashes their values, which therefore need not be fetched.
+ * and written with it. The server hashes the values that it finds, which therefore need not be
+ * fetched.
  */
-record PartsRows(Connection connection, FenceTable fence, LockedTokens tokens)
-    implements LockedRows {
+final class PartsRows implements LockedRows {
   static final String COLUMN = "value";
 
   private final class FoundRow implements Found {
@@ -44,12 +47,21 @@ record PartsRows(Connection connection, FenceTable fence, LockedTokens tokens)
         return exact;
       }
       HeldRow row = fence.readEach(connection, List.of(entity), /* withValues= */ true).get(0);
-      boolean isSame =
-          JsonText.same(
-              JsonText.fieldOf(part.toStringUtf8()),
-              JsonText.fieldOf(row.getValue().toStringUtf8()));
-      return isSame ? digest : exact;
+      return isSameJson(part.toStringUtf8(), row.getValue().toStringUtf8()) ? digest : exact;
     }
+  }
+
+  private final Connection connection;
+  private final FenceTable fence;
+  private final LockedTokens tokens;
+  private final Map<String, Write> lastWrites = new HashMap<>();
+  private final Map<String, RowDigest> asReadBack = new HashMap<>();
+  private long rowsWritten;
+
+  PartsRows(Connection connection, FenceTable fence, LockedTokens tokens) {
+    this.connection = connection;
+    this.fence = fence;
+    this.tokens = tokens;
   }
 
   static RowDigest digestOfValue(String entity, ByteString value) {
@@ -68,32 +80,88 @@ record PartsRows(Connection connection, FenceTable fence, LockedTokens tokens)
     }
   }
 
-  /** Advancing the fence has written them. */
   @Override
-  public void write(List<Write> writes, Function<Write, Set<Integer>> spared) {}
+  public void readAgain(List<String> entities, Listener listener) throws SQLException {
+    Map<String, Entry> held =
+        fence.queueEntries(connection, entities, Detail.HASH_OF_VALUE, /* locking= */ false);
+    Sql.afterQueued(
+        connection,
+        () -> {
+          for (String entity : entities) {
+            listener.found(
+                entity, digestOf(entity, held.getOrDefault(entity, Entry.NONE).detail()));
+          }
+        });
+  }
 
-  /** A trigger may have put the old row back unnoticed. */
   @Override
-  public Map<String, RowDigest> finish(List<Write> writes) throws SQLException {
-    Map<String, Long> wanted = new HashMap<>();
-    writes.forEach(write -> wanted.put(write.getEntity(), write.getToken()));
-    Map<String, Entry> held = fence.readBack(connection, List.copyOf(wanted.keySet()));
-    Map<String, RowDigest> written = new HashMap<>();
-    for (Map.Entry<String, Long> each : wanted.entrySet()) {
-      Entry row = held.getOrDefault(each.getKey(), new Entry(0, null));
-      if (row.token() < each.getValue()) {
-        throw new RejectedValue(
-            "After the write, %s did not have its token. A trigger or rule kept the old row without an error."
-                .formatted(fence.name()));
-      }
-      written.put(each.getKey(), digestOf(each.getKey(), row.detail()));
-    }
-    return written;
+  public void write(List<Write> writes, Function<Write, Set<Integer>> spared) throws SQLException {
+    tokens.advanceWithValues(connection, writes);
+    Sql.afterQueued(connection, () -> rowsWritten += writes.size());
+    readBack(writes);
+    writes.forEach(write -> lastWrites.put(write.getEntity(), write));
+  }
+
+  @Override
+  public @Nullable RowDigest asReadBack(String entity) {
+    return asReadBack.get(entity);
+  }
+
+  @Override
+  public void readBackAgain() throws SQLException {
+    readBack(List.copyOf(lastWrites.values()));
+  }
+
+  @Override
+  public long rowsWritten() {
+    return rowsWritten;
+  }
+
+  @Override
+  public void finish() throws SQLException {
+    Sql.flush(connection);
+  }
+
+  @Override
+  public String table() {
+    return fence.name();
   }
 
   @Override
   public String nameOfColumn(int place) {
     return COLUMN;
+  }
+
+  private void readBack(List<Write> writes) throws SQLException {
+    Map<String, Entry> held = fence.readBack(connection, Lists.transform(writes, Write::getEntity));
+    Sql.afterQueued(
+        connection,
+        () -> {
+          for (Write write : writes) {
+            confirm(write, held.getOrDefault(write.getEntity(), Entry.NONE));
+          }
+          held.clear();
+        });
+  }
+
+  private void confirm(Write write, Entry row) throws RejectedValue {
+    if (row.token() < write.getToken()) {
+      throw new RejectedValue(
+          "After the write, %s did not have its token. A trigger or rule kept the old row without an error."
+              .formatted(fence.name()));
+    }
+    String text = Objects.toString(row.detail(), "");
+    ByteString value = ByteString.copyFromUtf8(text);
+    if (!value.equals(write.getValue()) && !isSameJson(write.getValue().toStringUtf8(), text)) {
+      throw new RejectedValue(
+          "After the write, %s did not hold the part. A trigger, a rule or the column's type changes its value."
+              .formatted(fence.name()));
+    }
+    asReadBack.put(write.getEntity(), digestOfValue(write.getEntity(), value));
+  }
+
+  private static boolean isSameJson(String part, String held) {
+    return JsonText.same(JsonText.fieldOf(part), JsonText.fieldOf(held));
   }
 
   private static RowDigest digestOf(String entity, @Nullable String hashOfValue) {

@@ -39,6 +39,9 @@ final class PostgresFence implements FenceTable {
         AND NOT EXISTS (SELECT FROM pg_class AS own JOIN pg_class AS other USING (relname)
           WHERE own.oid = to_regclass(?) AND other.relnamespace = c.relnamespace AND other.oid <> own.oid)""";
 
+  /** Finding this many rows by their places saves more than waiting for the places costs. */
+  private static final int ROWS_WORTH_A_TRIP = 256;
+
   private final String name;
   private final String fence;
   private final boolean keepsValues;
@@ -103,7 +106,12 @@ final class PostgresFence implements FenceTable {
     return List.of(
         selectEntries(Detail.NONE) + fromKeys() + LOCKING,
         insertSql(),
-        updateSql(keepsValues ? PartsRows.COLUMN : null, /* byPlace= */ false));
+        updateSql(1, keepsValues ? PartsRows.COLUMN : null, /* byPlace= */ false));
+  }
+
+  @Override
+  public SideEffects sideEffects(Connection connection) {
+    return new PostgresSideEffects(connection);
   }
 
   @Override
@@ -112,13 +120,16 @@ final class PostgresFence implements FenceTable {
   }
 
   @Override
-  public Sql.Reply<Map<String, Entry>> entries(
+  public Map<String, Entry> queueEntries(
       Connection connection, List<String> entities, Detail detail, boolean locking)
       throws SQLException {
     encoding = PostgresEncoding.of(connection);
     PostgresPlaces places = PostgresPlaces.of(connection, this);
     boolean withPlaces = places.areUsable();
-    String sql = selectEntries(detail) + (withPlaces ? ", ctid" : "") + fromKeys();
+    String sql =
+        selectEntries(detail)
+            + (withPlaces ? ", ctid" : "")
+            + (entities.size() == 1 ? fromKey() : fromKeys());
     Map<String, Entry> entries = new HashMap<>();
     Step.RowVisitor keep =
         row -> {
@@ -132,25 +143,27 @@ final class PostgresFence implements FenceTable {
         Step.of(sql + (locking ? LOCKING : ""), Collections.singletonList(keys(entities)))
             .eachRow(keep)
             .failingAs(failure -> explained(failure, detail)));
-    return Sql.onceAnswered(connection, entries);
+    return entries;
   }
 
   /** A row that shows at the place where it was written has not been changed since. */
   @Override
   public Map<String, Entry> readBack(Connection connection, List<String> entities)
       throws SQLException {
+    PostgresPlaces places = PostgresPlaces.of(connection, this);
+    if (entities.size() < ROWS_WORTH_A_TRIP || !places.areUsable()) {
+      return FenceTable.super.readBack(connection, entities);
+    }
     Sql.flush(connection);
     Map<String, Entry> entries = new HashMap<>();
-    String[] places = PostgresPlaces.of(connection, this).ofWritten();
-    if (places.length > 0) {
-      String sql =
-          "%s FROM unnest(%s) AS place JOIN %s AS f ON f.ctid = place.place"
-              .formatted(selectEntries(Detail.HASH_OF_VALUE), arrayOf("tid"), name);
-      Sql.query(connection, sql, Collections.singletonList(places), row -> keepEntry(row, entries));
-    }
+    String sql =
+        "%s FROM unnest(%s) AS place JOIN %s AS f ON f.ctid = place.place"
+            .formatted(selectEntries(Detail.VALUE), arrayOf("tid"), name);
+    List<String[]> written = Collections.singletonList(places.ofWritten(entities));
+    Sql.query(connection, sql, written, row -> keepEntry(row, entries));
     List<String> moved = entities.stream().filter(it -> !entries.containsKey(it)).toList();
     if (!moved.isEmpty()) {
-      entries.putAll(FenceTable.super.readBack(connection, moved));
+      entries.putAll(entries(connection, moved, Detail.VALUE, /* locking= */ false).get());
     }
     return entries;
   }
@@ -195,11 +208,11 @@ final class PostgresFence implements FenceTable {
   }
 
   @Override
-  public void update(Connection connection, List<List<Write>> rounds, @Nullable String column)
+  public void update(Connection connection, List<Write> round, @Nullable String column)
       throws SQLException {
     encoding = PostgresEncoding.of(connection);
     PostgresPlaces places = PostgresPlaces.of(connection, this);
-    for (List<Write> round : rounds) {
+    if (!round.isEmpty()) {
       Sql.queue(connection, updateOf(round, column, places).counting(rows -> expect(round, rows)));
     }
   }
@@ -283,11 +296,11 @@ final class PostgresFence implements FenceTable {
             .map(Sighting::place)
             .toArray(String[]::new);
     round.forEach(write -> places.moving(write.getEntity()));
-    boolean byPlace = known.length == round.size();
+    boolean byPlace = known.length == round.size() && round.size() > 1;
     if (byPlace) {
       arrays.add(known);
     }
-    return noticing(updateSql(column, byPlace), arrays, places);
+    return noticing(updateSql(round.size(), column, byPlace), arrays, places);
   }
 
   /** A write that tells where its rows went, if they will be read back. */
@@ -308,27 +321,34 @@ final class PostgresFence implements FenceTable {
   }
 
   /** By place, the key is compared in a way for which the planner cannot choose the index. */
-  private String updateSql(@Nullable String column, boolean byPlace) {
-    List<String> arrays = new ArrayList<>(List.of(arrayOf("text"), arrayOf("bigint")));
+  private String updateSql(int rows, @Nullable String column, boolean byPlace) {
+    List<String> types = new ArrayList<>(List.of("text", "bigint"));
     String names = "entity, token";
     String changes = "token = w.token";
     if (column != null) {
-      arrays.add(arrayOf("text"));
+      types.add("text");
       names += ", value";
       changes += ", " + column + " = w.value" + (keepsValues ? "::json" : "");
     }
-    arrays.add(arrayOf("bigint"));
+    types.add("bigint");
     names += ", previous";
     if (byPlace) {
-      arrays.add(arrayOf("tid"));
+      types.add("tid");
       names += ", place";
     }
     String isItsRow =
         byPlace
             ? "f.ctid = w.place AND f.entity IS NOT DISTINCT FROM w.entity"
             : "f.entity = w.entity";
-    return "UPDATE %s AS f SET %s FROM unnest(%s) AS w(%s) WHERE %s AND f.token = w.previous"
-        .formatted(name, changes, String.join(", ", arrays), names, isItsRow);
+    return "UPDATE %s AS f SET %s FROM %s AS w(%s) WHERE %s AND f.token = w.previous"
+        .formatted(name, changes, givenRows(rows, types), names, isItsRow);
+  }
+
+  /** The planner takes any set for several rows, and might scan a small table for each update. */
+  private static String givenRows(int rows, List<String> types) {
+    return rows == 1
+        ? types.stream().map(it -> "(?::" + it + "[])[1]").collect(joining(", ", "(SELECT ", ")"))
+        : types.stream().map(PostgresFence::arrayOf).collect(joining(", ", "unnest(", ")"));
   }
 
   /** The planner cannot see this array's length, so one plan serves all the rounds of a chain. */
@@ -347,6 +367,7 @@ final class PostgresFence implements FenceTable {
     String third =
         switch (detail) {
           case NONE -> "NULL";
+          case VALUE -> PartsRows.COLUMN;
           case APPLIED -> Applied.COLUMN;
           case HASH_OF_VALUE ->
               "encode(sha256(convert_to(NULLIF(value::text, ''), 'UTF8')), 'hex')";
@@ -359,6 +380,11 @@ final class PostgresFence implements FenceTable {
     String entity = entityOf(row.getString(1));
     entries.put(entity, new Entry(row.getLong(2), row.getString(3)));
     return entity;
+  }
+
+  /** For a list, the server would plan the statement anew for each update. */
+  private String fromKey() {
+    return " FROM " + name + " WHERE entity = (?::text[])[1]";
   }
 
   private String fromKeys() {

@@ -57,7 +57,7 @@ final class PostgresPlaces {
   }
 
   /** A trigger may have moved some of these rows on since. */
-  String[] ofWritten() {
-    return written.values().toArray(String[]::new);
+  String[] ofWritten(List<String> entities) {
+    return entities.stream().map(written::get).toArray(String[]::new);
   }
 }

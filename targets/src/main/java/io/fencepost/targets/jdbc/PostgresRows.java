@@ -212,15 +212,6 @@ final class PostgresRows implements TableSql {
   }
 
   @Override
-  public boolean runDeferredTriggers() throws SQLException {
-    if (Sql.text(connection, "SELECT 1 FROM pg_trigger WHERE tgdeferrable LIMIT 1").isEmpty()) {
-      return false;
-    }
-    Sql.run(connection, PostgresAtomicity.RUN_DEFERRED);
-    return true;
-  }
-
-  @Override
   public List<String> statements() {
     return List.of(
         findSql(),

@@ -25,6 +25,9 @@ final class Restores {
   /** Of the entities to restore, as of the writes that have passed. Empty if it is not known. */
   private final Map<String, ByteString> values;
 
+  /** The same as they were found, where no digest guards them, until their turn has come. */
+  private final Map<String, ByteString> unguarded;
+
   /** What was held by the rows that are written again under the token that they have. */
   private final Map<String, ByteString> repaired = new HashMap<>();
 
@@ -37,6 +40,7 @@ final class Restores {
                 .filter(it -> isRestore(it) || it.hasSeen())
                 .map(Write::getEntity)
                 .toList());
+    unguarded = new HashMap<>(strategy.applied().isEmpty() ? values : Map.of());
   }
 
   /**
@@ -88,6 +92,17 @@ final class Restores {
     return write.getValue().isEmpty()
         ? strategy.deletesStrangers() || (isNeeded && (heldToken > 0 || write.getMayBeHeld()))
         : isNeeded;
+  }
+
+  /** As {@link RowChanges#requireUnchanged}, for a department's own statements. */
+  void requireUnchanged(List<Write> writes) throws SQLException {
+    List<String> due =
+        writes.stream().map(Write::getEntity).filter(unguarded::containsKey).toList();
+    for (Map.Entry<String, ByteString> now : read(due).entrySet()) {
+      if (!unguarded.remove(now.getKey(), now.getValue())) {
+        throw new Entangled(Entangled.By.ROW);
+      }
+    }
   }
 
   /** Otherwise every resync would fire the triggers of a row whose column rounds its value. */

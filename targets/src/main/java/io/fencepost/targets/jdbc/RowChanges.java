@@ -26,8 +26,27 @@ interface RowChanges {
     return Optional.empty();
   }
 
-  /** Changes the data. It is called for each of the {@link EventStages}, perhaps with no write. */
+  /** The table in which one statement can write several entities, if there is one. As quoted. */
+  default Optional<String> table() {
+    return Optional.empty();
+  }
+
+  /** How many rows of that table it has written, as of the answers so far. */
+  default long rowsWritten() {
+    return 0;
+  }
+
+  /**
+   * Fails as {@link Entangled}, now or when the answers come, unless the data that these writes
+   * were judged by has been changed only by their own entities' earlier parts.
+   */
+  void requireUnchanged(List<Write> writes) throws SQLException;
+
+  /** Queues the change of the data, and its reading back. No entity comes twice. */
   void write(List<Write> withData) throws SQLException;
+
+  /** Queues a check that each row still holds what was last written to it. */
+  default void readBackAgain() throws SQLException {}
 
   /**
    * After the last write. Returns what is to be noted of each entity, if anything is.

@@ -28,7 +28,7 @@ final class RowGuard implements RowChanges {
   private final boolean beganEmpty;
   private final LockedTokens tokens;
   private final Map<String, RowVerdict> looks = new HashMap<>();
-  private final List<Write> withData = new ArrayList<>();
+  private final Set<String> read = new HashSet<>();
 
   /**
    * Locks the rows that the writes may change. Their tokens are locked already. An update may have
@@ -56,6 +56,8 @@ final class RowGuard implements RowChanges {
             looks.put(entity, RowVerdict.unread(rows, applied));
           }
         });
+    read.addAll(toWrite);
+    read.addAll(toRead);
     LockedRows.Visitor visitor =
         (entity, row) -> looks.put(entity, judge(entity, row, requireNonNull(chains.get(entity))));
     if (!toWrite.isEmpty()) {
@@ -115,14 +117,43 @@ final class RowGuard implements RowChanges {
   }
 
   @Override
+  public Optional<String> table() {
+    return Optional.of(rows.table());
+  }
+
+  @Override
+  public long rowsWritten() {
+    return rows.rowsWritten();
+  }
+
+  @Override
+  public void requireUnchanged(List<Write> writes) throws SQLException {
+    List<String> entities = writes.stream().map(Write::getEntity).filter(read::contains).toList();
+    if (entities.isEmpty()) {
+      return;
+    }
+    rows.readAgain(
+        entities,
+        (entity, row) -> {
+          if (!row.cells().equals(lastSeen(entity).cells())) {
+            throw new Entangled(Entangled.By.ROW);
+          }
+        });
+  }
+
+  @Override
+  public void readBackAgain() throws SQLException {
+    rows.readBackAgain();
+  }
+
+  @Override
   public void write(List<Write> some) throws SQLException {
-    withData.addAll(some);
     rows.write(some, this::sparedBy);
   }
 
   @Override
   public SortedMap<String, Applied> finish(List<Write> passed) throws SQLException {
-    Map<String, RowDigest> written = withData.isEmpty() ? Map.of() : rows.finish(withData);
+    rows.finish();
     SortedMap<String, Applied> applied = new TreeMap<>();
     for (Write write : passed) {
       String entity = write.getEntity();
@@ -133,11 +164,17 @@ final class RowGuard implements RowChanges {
         long dataToken = lacksData ? before.dataToken() : write.getToken();
         applied.put(entity, new Applied(write.getToken(), dataToken, before.row()));
       } else {
-        RowDigest row = look.toNote(write, written.getOrDefault(entity, look.found()));
+        RowDigest row = look.toNote(write, lastSeen(entity));
         applied.put(entity, new Applied(write.getToken(), write.getToken(), row));
       }
     }
     return applied;
+  }
+
+  /** It was read before the update's events ran, so what they change counts as another's. */
+  private RowDigest lastSeen(String entity) {
+    RowDigest written = rows.asReadBack(entity);
+    return written != null ? written : requireNonNull(looks.get(entity)).found();
   }
 
   private Applied before(String entity, RowVerdict look) {

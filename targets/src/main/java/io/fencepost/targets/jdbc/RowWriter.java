@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * if the row is then gone, and neither if it met another row too.
  *
  * <p>Writes and reads are queued, each write as if the one before it had passed. If that has not,
- * the transaction fails when the answers come, by {@link #finish} at the latest.
+ * the transaction fails when the answers come.
  */
 final class RowWriter {
   private final TableSql table;
@@ -40,6 +40,7 @@ final class RowWriter {
   private final Map<String, Set<Integer>> spared = new HashMap<>();
   private final Map<String, RowDigest> asReadBack = new HashMap<>();
   private final Function<Row, RowDigest> digestOf;
+  private long rowsWritten;
 
   RowWriter(TableSql table, String name, Function<Row, RowDigest> digestOf) {
     this.table = table;
@@ -61,20 +62,23 @@ final class RowWriter {
     spared.put(key, places);
   }
 
-  /** An empty statement would still fire a statement's triggers, so none is sent. */
+  /**
+   * An empty statement would still fire a statement's triggers, so none is sent. A row that the
+   * locking read did not show may be there all the same, so every key is read back.
+   */
   void delete(List<String> keys) throws SQLException {
-    if (!keys.isEmpty()) {
-      table.noteDeleted(keys);
+    if (keys.isEmpty()) {
+      return;
     }
+    table.noteDeleted(keys);
     List<String> present = keys.stream().filter(held::containsKey).toList();
     if (!present.isEmpty()) {
-      table.delete(present, this::requireOneRowEach);
-      requireGone(present);
-      present.forEach(held::remove);
-      present.forEach(lastPut::remove);
-      present.forEach(asReadBack::remove);
-      deleted.addAll(present);
+      table.delete(present, this::countMet);
     }
+    requireGone(keys);
+    present.forEach(held::remove);
+    present.forEach(lastPut::remove);
+    deleted.addAll(keys);
   }
 
   /** No key comes twice. */
@@ -91,10 +95,11 @@ final class RowWriter {
       }
     }
     for (Map.Entry<Set<Integer>, List<Row>> alike : updates.entrySet()) {
-      table.update(alike.getValue(), alike.getKey(), this::requireOneRowEach);
+      table.update(alike.getValue(), alike.getKey(), this::countMet);
     }
     if (!inserts.isEmpty()) {
       table.insert(inserts);
+      table.afterQueued(() -> rowsWritten += inserts.size());
     }
     if (!rows.isEmpty()) {
       readBack(rows);
@@ -108,18 +113,17 @@ final class RowWriter {
     }
   }
 
-  /**
-   * After the last write, since a deferred trigger that has been run is deferred no longer.
-   *
-   * @return by their keys, the rows that were put and not deleted again
-   */
-  Map<String, RowDigest> finish() throws SQLException {
-    if (table.runDeferredTriggers()) {
-      requireGone(List.copyOf(deleted));
-      readBack(List.copyOf(lastPut.values()));
-    }
-    Sql.flush(table.connection());
-    return asReadBack;
+  void readBackAgain() throws SQLException {
+    requireGone(List.copyOf(deleted));
+    readBack(List.copyOf(lastPut.values()));
+  }
+
+  @Nullable RowDigest asReadBack(String key) {
+    return asReadBack.get(key);
+  }
+
+  long rowsWritten() {
+    return rowsWritten;
   }
 
   /** An outdated field that means what its column holds is written as the column gives it. */
@@ -162,14 +166,24 @@ final class RowWriter {
     return new Row(row.key(), values);
   }
 
+  /** A row that the collation finds under another spelling is not the entity's. */
   private void requireGone(List<String> keys) throws SQLException {
+    Set<String> exact = Set.copyOf(keys);
     table.readBack(
         keys,
         row -> {
-          throw new RejectedValue(
-              "After the deletion, %s still had the row. A trigger, rule or policy kept it without an error."
-                  .formatted(name));
+          if (exact.contains(row.key())) {
+            throw new RejectedValue(
+                "After the deletion, %s still had the row. A trigger, rule or policy kept it without an error, or someone has just inserted it."
+                    .formatted(name));
+          }
         });
+    table.afterQueued(() -> keys.forEach(key -> asReadBack.put(key, RowDigest.NO_ROW)));
+  }
+
+  private void countMet(long rows, int keys) throws RejectedValue {
+    requireOneRowEach(rows, keys);
+    rowsWritten += rows;
   }
 
   private void requireOneRowEach(long rows, int keys) throws RejectedValue {
@@ -235,7 +249,7 @@ final class RowWriter {
     }
     if (row.equals(lastPut.get(row.key()))) {
       noteHeld(found);
-      asReadBack.put(row.key(), digestOf.apply(found));
     }
+    asReadBack.put(row.key(), digestOf.apply(found));
   }
 }

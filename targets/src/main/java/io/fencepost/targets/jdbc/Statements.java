@@ -79,6 +79,20 @@ final class Statements implements WriteStrategy {
       }
 
       @Override
+      public void requireUnchanged(List<Write> some) throws SQLException {
+        for (Write each : some) {
+          String entity = each.getEntity();
+          if (reads != null
+              && each.getFirst()
+              && each.getPrevious() == 0
+              && tokens.of(entity) == 0
+              && reads.present(connection, List.of(entity)).contains(entity) != hasRow(entity)) {
+            throw new Entangled(Entangled.By.ROW);
+          }
+        }
+      }
+
+      @Override
       public void write(List<Write> withData) throws SQLException {
         List<StatementRunner.Run> runs = new ArrayList<>();
         for (Write each : withUpdatesApart(withData)) {

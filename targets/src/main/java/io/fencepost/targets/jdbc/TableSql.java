@@ -62,6 +62,9 @@ interface TableSql {
    */
   default void prepareFor(Stream<List<JsonNode>> rows) throws SQLException {}
 
+  /** The same for deleting rows. */
+  default void prepareToDelete() throws SQLException {}
+
   /** The visitor must not use the connection. */
   void readBack(List<String> keys, RowVisitor visitor) throws SQLException;
 
@@ -78,13 +81,6 @@ interface TableSql {
   void delete(List<String> keys, MetCheck check) throws SQLException;
 
   void noteDeleted(List<String> keys) throws SQLException;
-
-  /**
-   * Runs the triggers that would otherwise change rows at the commit. False if there can be none.
-   */
-  default boolean runDeferredTriggers() throws SQLException {
-    return false;
-  }
 
   /** The statements on the department's table that a delivery needs the rights for. */
   List<String> statements();

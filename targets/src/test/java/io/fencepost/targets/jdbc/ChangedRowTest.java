@@ -357,7 +357,7 @@ class ChangedRowTest extends OnEachServer {
   }
 
   @Test
-  void aTriggerThatAltersTheReadyMadeTablesValueIsNoStranger() {
+  void anUpdateIsRejectedIfATriggerAltersTheReadyMadeTablesValue() {
     Target parts = connect("{}");
     offer(parts, write("a", 1, 0));
     server.execute(
@@ -366,8 +366,9 @@ class ChangedRowTest extends OnEachServer {
                 + "CREATE TRIGGER f BEFORE UPDATE ON fencepost_parts FOR EACH ROW EXECUTE FUNCTION f()",
             "CREATE TRIGGER f BEFORE UPDATE ON fencepost_parts FOR EACH ROW SET NEW.value = '0'"));
 
-    assertThat(verdicts(parts, write("a", 2, 1))).containsExactly(APPLIED);
-    assertThat(verdicts(parts, write("a", 3, 2))).containsExactly(APPLIED);
+    assertThat(verdicts(parts, write("a", 2, 1))).containsExactly(Answer.Verdict.REJECTED);
+    assertThat(server.query("SELECT value FROM fencepost_parts")).containsExactly("1");
+    assertThat(verdicts(parts, write("a", 2, 1, "0"))).containsExactly(APPLIED);
   }
 
   /** Any change of this would make every row that has a digest pass for a changed one. */

@@ -45,9 +45,10 @@ class FirstWriteTest extends OnEachServer {
         "IF NEW.applied IS NULL THEN INSERT INTO beds VALUES (NEW.token, 99); END IF");
 
     assertThat(verdicts(target, first(write("1", 1, 0, "5")))).doesNotContain(APPLIED);
-    offer(target, first(write("2", 2, 0, "")));
+    Answer deletion = offer(target, first(write("2", 2, 0, ""))).get(0);
 
-    assertThat(server.query("SELECT concat(id, ' ', bed) FROM beds")).containsExactly("2 99");
+    assertThat(deletion.getVerdict()).isEqualTo(Answer.Verdict.REJECTED);
+    assertThat(deletion.getMessage()).contains("still had the row");
   }
 
   @Test

@@ -237,7 +237,7 @@ class OnceTest extends OnEachServer {
             "DO 0"),
         "CREATE TRIGGER spoil BEFORE UPDATE ON fencepost_parts FOR EACH ROW "
             + server.either("EXECUTE FUNCTION spoil()", "SET NEW.value = '7'"));
-    offer(target, write("a", 2, 1));
+    server.execute("UPDATE fencepost_parts SET token = 2");
 
     assertThat(verdicts(target, restore("a", 2, "2"))).containsExactly(REJECTED);
 

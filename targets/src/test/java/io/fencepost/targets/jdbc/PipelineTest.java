@@ -3,10 +3,10 @@ package io.fencepost.targets.jdbc;
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.protocol.Answer.Verdict.GAP;
 import static io.fencepost.protocol.Answer.Verdict.REJECTED;
-import static io.fencepost.protocol.Answer.Verdict.ROW_CHANGED;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.JdbcOptions;
@@ -115,9 +115,9 @@ class PipelineTest extends OnEachServer {
   }
 
   @Test
-  void aRowThatATriggerAltersIsNotedAsTheTriggerLeftIt() {
+  void aPartThatATriggerAltersInTheMiddleOfAChainIsRejected() {
     Target target = connect("{}");
-    offer(target);
+    offer(target, write("a", 1, 0));
     if (server == Server.POSTGRES) {
       addTrigger(
           "fencepost_parts",
@@ -127,11 +127,23 @@ class PipelineTest extends OnEachServer {
           "CREATE TRIGGER zero BEFORE UPDATE ON fencepost_parts FOR EACH ROW SET NEW.value = IF(NEW.token < 3, '0', NEW.value)");
     }
 
-    for (int token = 1; token <= 3; token++) {
-      assertThat(verdicts(target, write("a", token, token - 1, "1" + token)))
-          .containsExactly(APPLIED);
-    }
-    server.execute("UPDATE fencepost_parts SET value = '99'");
-    assertThat(verdicts(target, write("a", 4, 3, "14"))).containsExactly(ROW_CHANGED);
+    assertThat(verdicts(target, write("a", 2, 1), write("a", 3, 2))).containsExactly(REJECTED, GAP);
+    assertThat(server.query("SELECT value FROM fencepost_parts")).containsExactly("1");
+  }
+
+  @Test
+  void aPartThatItsColumnOnlySpellsAnewIsApplied() {
+    assumeThat(server).isEqualTo(Server.POSTGRES);
+    Target target = connect("{}");
+    offer(target);
+    server.execute("ALTER TABLE fencepost_parts ALTER value TYPE jsonb");
+
+    assertThat(
+            verdicts(
+                target,
+                write("a", 1, 0, json("{'b':1e2,'a':null}")),
+                write("a", 2, 1, json("{'b':2}")),
+                write("a", 3, 2, "")))
+        .containsOnly(APPLIED);
   }
 }

@@ -243,7 +243,7 @@ class WholeEffectTest extends OnEachServer {
   }
 
   @Test
-  void aDeferredTriggerStaysDeferredThroughoutABatch() {
+  void aDeferredTriggerRunsAtTheEndOfItsOwnUpdate() {
     if (server == Server.POSTGRES) {
       server.execute(
           "CREATE TABLE t (id int PRIMARY KEY, v int)",
@@ -261,7 +261,7 @@ class WholeEffectTest extends OnEachServer {
       offer(
           connect(MAPPING), write("1", 1, 0, json("{'v':10}")), write("1", 2, 1, json("{'v':20}")));
 
-      assertThat(server.query("SELECT max(n) FROM totals")).containsExactly("30");
+      assertThat(server.query("SELECT n FROM totals ORDER BY n")).containsExactly("10", "30");
     }
   }
 

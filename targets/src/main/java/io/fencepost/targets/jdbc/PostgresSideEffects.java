@@ -1,0 +1,90 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.primitives.Longs;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Each transaction asks anew, so that a new trigger counts at once. Any account may ask. */
+final class PostgresSideEffects implements SideEffects {
+  /**
+   * The table and its partitions. Rules, cascades and the triggers that come after a row all run
+   * only once the statement has written every row. A key's mere check changes and records nothing.
+   */
+  private static final String TABLES_AND_WHETHER_ROW_BY_ROW =
+      """
+      WITH RECURSIVE family(id) AS (
+        SELECT to_regclass(?)::oid UNION SELECT inhrelid FROM pg_inherits, family WHERE inhparent = id)
+      SELECT id, (SELECT relkind IN ('r', 'p') AND NOT relhasrules FROM pg_class WHERE oid = id)
+        AND current_setting('track_counts')::bool
+        AND (SELECT count(*) = 0 FROM pg_trigger
+          WHERE tgrelid = id AND tgtype & 3 = 1 AND tgenabled <> 'D'
+            AND NOT (tgisinternal AND tgfoid::regproc::text ~ 'check|noaction|restrict'))
+      FROM family""";
+
+  private static final String ROWS_WRITTEN =
+      """
+      SELECT sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
+        + pg_stat_get_xact_tuples_deleted(id))
+      FROM unnest(?::bigint[]::oid[]) AS id""";
+
+  /** Listing the locks is dear, so it is done only if there is such a table. */
+  private static final String AWAITS_COMMIT =
+      """
+      WITH awaiting(id) AS (
+        SELECT tgrelid FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal AND tgenabled <> 'D'
+        UNION ALL SELECT objid FROM pg_depend
+        WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema())
+      SELECT CASE WHEN EXISTS (SELECT FROM awaiting) THEN EXISTS (
+        SELECT FROM pg_locks JOIN awaiting ON relation = id
+        WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')) END""";
+
+  private final Connection connection;
+  private final List<Long> tables = new ArrayList<>();
+  private boolean areRowByRow = true;
+  private long writtenByOthers;
+
+  PostgresSideEffects(Connection connection) {
+    this.connection = connection;
+  }
+
+  @Override
+  public Sql.Reply<Boolean> allowSharing(String table) {
+    Step.RowVisitor keep =
+        row -> {
+          tables.add(row.getLong(1));
+          areRowByRow &= row.getBoolean(2);
+        };
+    Sql.queue(connection, Step.of(TABLES_AND_WHETHER_ROW_BY_ROW, List.of(table)).eachRow(keep));
+    return () -> Sql.onceAnswered(connection, this).get().areRowByRow;
+  }
+
+  @Override
+  public void writeAlone(Sql.Action writing, LongSupplier rowsWritten) throws SQLException {
+    count(all -> writtenByOthers = all - rowsWritten.getAsLong());
+    writing.run();
+    count(
+        all -> {
+          if (all - rowsWritten.getAsLong() != writtenByOthers) {
+            throw new Entangled(Entangled.By.STATEMENT);
+          }
+        });
+  }
+
+  @Override
+  public boolean awaitCommit() throws SQLException {
+    return Sql.text(connection, AWAITS_COMMIT).equals("t");
+  }
+
+  @Override
+  public void runDeferredTriggers() throws SQLException {
+    Sql.run(connection, PostgresAtomicity.RUN_DEFERRED);
+  }
+
+  private void count(Step.CountCheck check) {
+    Step question = Step.of(ROWS_WRITTEN, List.of(Longs.toArray(tables)));
+    Sql.queue(connection, question.eachRow(row -> check.check(row.getLong(1))));
+  }
+}

@@ -1,0 +1,32 @@
+package io.fencepost.targets.jdbc;
+
+import java.sql.SQLException;
+import java.util.function.LongSupplier;
+
+/** What the server does within one transaction, beyond what each statement says of each row. */
+interface SideEffects {
+  /** MariaDB runs each row's triggers with that row, and lets none of them write its table. */
+  SideEffects ROW_BY_ROW = new SideEffects() {};
+
+  /** Whether a statement on that table is done with each row before it writes the next. */
+  default Sql.Reply<Boolean> allowSharing(String table) {
+    return () -> true;
+  }
+
+  /**
+   * Queues writes to that table. They fail as {@link Entangled} if anything else writes it too.
+   *
+   * @param rowsWritten how many rows Fencepost itself has written, as of the answers so far
+   */
+  default void writeAlone(Sql.Action writing, LongSupplier rowsWritten) throws SQLException {
+    writing.run();
+  }
+
+  /** Whether the commit may run triggers, or empty a temporary table. */
+  default boolean awaitCommit() throws SQLException {
+    return false;
+  }
+
+  /** After the last write, since a trigger that has been run is deferred no longer. */
+  default void runDeferredTriggers() throws SQLException {}
+}

@@ -1,0 +1,146 @@
+package io.fencepost.targets.jdbc;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import io.fencepost.protocol.Write;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Gives a transaction's writes the effects that they would have one after another. For each in turn
+ * it checks that the row is still the one that was judged, advances the token, writes the part,
+ * reads it back and runs the events. All of that is only queued, and fails when the answers come.
+ *
+ * <p>Neighbours without events may take those steps together, in {@link Rounds}, where the table's
+ * {@link SideEffects} allow it. See journal/batches-in-succession.md.
+ */
+final class Succession {
+  private final Connection connection;
+  private final LockedTokens tokens;
+  private final RowChanges rows;
+  private final Restores restores;
+  private final EventStatements events;
+  private final SideEffects sideEffects;
+
+  /** The writes whose verdicts rest on their rows, in order. */
+  private final List<Write> judged = new ArrayList<>();
+
+  private final Set<Write> refused = Sets.newIdentityHashSet();
+  private final Set<Write> withData = Sets.newIdentityHashSet();
+
+  /** Whether an entity's row has been read since the last statement that might change it. */
+  private Predicate<String> isJustRead = entity -> true;
+
+  Succession(
+      Connection connection,
+      LockedTokens tokens,
+      RowChanges rows,
+      Restores restores,
+      EventStatements events,
+      SideEffects sideEffects) {
+    this.connection = connection;
+    this.tokens = tokens;
+    this.rows = rows;
+    this.restores = restores;
+    this.events = events;
+    this.sideEffects = sideEffects;
+  }
+
+  void addPassed(Write write, boolean changesData) {
+    judged.add(write);
+    if (changesData) {
+      withData.add(write);
+    }
+  }
+
+  /** Its row is in its way, and must still be so when its turn comes. */
+  void addRefused(Write write) {
+    Write own = write.toBuilder().build(); // The same object may pass later in the batch.
+    judged.add(own);
+    refused.add(own);
+  }
+
+  List<Write> passed() {
+    return passedAmong(judged);
+  }
+
+  /**
+   * @param inAnyOrder whether the writes of different entities may change places
+   */
+  void run(boolean inAnyOrder) throws SQLException {
+    List<List<Write>> stretches = stretches();
+    Sql.Reply<Boolean> mayShare =
+        rows.table()
+            .filter(table -> inAnyOrder && stretches.size() < judged.size())
+            .map(sideEffects::allowSharing)
+            .orElse(() -> false);
+    tokens.makeFirstRows(connection, passed());
+    if (!mayShare.get()) {
+      runSingly(judged);
+      return;
+    }
+    for (List<Write> stretch : stretches) {
+      if (isSharable(stretch.get(0)) && stretch.size() > 1) {
+        sideEffects.writeAlone(() -> runInRounds(stretch), rows::rowsWritten);
+      } else {
+        runSingly(stretch);
+      }
+    }
+  }
+
+  /** Neighbours of which either all or none are sharable. */
+  private List<List<Write>> stretches() {
+    List<List<Write>> stretches = new ArrayList<>();
+    for (int from = 0, until = 1; from < judged.size(); until++) {
+      if (until == judged.size() || isSharable(judged.get(until)) != isSharable(judged.get(from))) {
+        stretches.add(judged.subList(from, until));
+        from = until;
+      }
+    }
+    return stretches;
+  }
+
+  private boolean isSharable(Write write) {
+    return write.getEventsCount() == 0 && !refused.contains(write);
+  }
+
+  private void runInRounds(List<Write> writes) throws SQLException {
+    for (List<Write> round : Rounds.of(writes)) {
+      runTogether(round);
+    }
+  }
+
+  private void runSingly(List<Write> writes) throws SQLException {
+    for (Write write : writes) {
+      runTogether(List.of(write));
+    }
+  }
+
+  private void runTogether(List<Write> writes) throws SQLException {
+    List<Write> unsure = writes.stream().filter(it -> !isJustRead.test(it.getEntity())).toList();
+    rows.requireUnchanged(unsure);
+    restores.requireUnchanged(unsure);
+    List<Write> passing = passedAmong(writes);
+    tokens.advance(connection, passing);
+    List<Write> changing = writes.stream().filter(withData::contains).toList();
+    if (!changing.isEmpty()) {
+      rows.write(changing);
+      isJustRead = changing.stream().map(Write::getEntity).collect(toSet())::contains;
+    }
+    for (Write write : passing) {
+      if (write.getEventsCount() > 0) {
+        events.run(connection, write);
+        isJustRead = entity -> false;
+      }
+    }
+  }
+
+  private List<Write> passedAmong(List<Write> writes) {
+    return writes.stream().filter(it -> !refused.contains(it)).toList();
+  }
+}
