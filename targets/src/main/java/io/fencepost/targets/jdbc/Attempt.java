@@ -74,6 +74,7 @@ final class Attempt {
     tokens.lookAhead(connection);
     boolean neverHadRows = stamps.holdFor(connection, writes);
     tokens.lock(connection);
+    tokens.requireNonePassedOver(connection);
     RowChanges rows = strategy.changes(connection, tokens, writes);
     Restores restores = new Restores(strategy, connection, writes);
     Map<String, Long> advanced = new HashMap<>();

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a row would hold if nobody but Fencepost had written it. A hash that differs is a change,
- * unless the column is shown to hold the same value in a new type. Only for a row without a digest
- * may nothing be known, and {@link #isCertain} is then false.
+ * unless the column is shown to hold the same value in a new type. Only for a row with neither a
+ * digest nor a part is nothing known, and {@link #isCertain} is then false.
  *
  * @param expected has the columns of {@code found}, if both are rows
  */
@@ -31,47 +31,36 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
   }
 
   /**
-   * The part that the row was last given, or was adopted as.
-   *
-   * @param row what the row would be if it held that part
-   * @param isWhole whether each of its fields was in its column. Otherwise a column that is NULL
-   *     may have been mapped since
-   */
-  record LastPart(RowDigest row, boolean isWhole) {}
-
-  /**
    * A column that agrees with either of the two witnesses has lost nothing.
    *
+   * @param part what the row would be if it held the part that it was last given, or was adopted as
    * @param beganEmpty whether the mapping has moved to a table that was empty. That lacks each row
    *     until it is written there
    */
   static Baseline of(
-      Seen row, @Nullable RowDigest applied, @Nullable LastPart part, boolean beganEmpty) {
+      Seen row, @Nullable RowDigest applied, @Nullable RowDigest part, boolean beganEmpty) {
     RowDigest found = row.digest();
-    RowDigest witness = applied != null ? applied : part == null ? null : part.row();
+    RowDigest witness = applied != null ? applied : part;
     boolean awaitsRow = beganEmpty && (applied == null || applied.table() != found.table());
     if (witness == null || !found.hasRow() && witness.hasRow() && awaitsRow) {
       return new Baseline(found, found, /* isCertain= */ false);
     }
     if (witness.hasRow() != found.hasRow()) {
-      boolean partAgrees = part != null && part.row().hasRow() == found.hasRow();
+      boolean partAgrees = part != null && part.hasRow() == found.hasRow();
       return partAgrees ? of(found, null, part, beganEmpty) : new Baseline(found, witness, true);
     }
     List<Cell> expected = new ArrayList<>();
-    boolean isCertain = true;
     for (Cell cell : found.cells()) {
       int place = expected.size();
-      Cell known = applied == null ? null : recorded(row, found, place, applied);
-      if (part != null) {
-        long inPart = part.row().valueAt(place);
-        if (inPart == cell.value() || known == null && (part.isWhole() || !cell.isNull())) {
-          known = cell.holding(inPart);
-        }
-      }
-      isCertain &= known != null;
-      expected.add(known == null ? cell : known);
+      boolean partAgrees = part != null && part.valueAt(place) == cell.value();
+      expected.add(
+          partAgrees
+              ? cell
+              : applied == null
+                  ? witness.cells().get(place)
+                  : recorded(row, found, place, applied));
     }
-    return new Baseline(found, new RowDigest(found.table(), expected), isCertain);
+    return new Baseline(found, new RowDigest(found.table(), expected), /* isCertain= */ true);
   }
 
   /** Whether someone else has deleted the row, or inserted it. */

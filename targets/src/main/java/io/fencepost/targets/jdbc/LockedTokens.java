@@ -75,6 +75,22 @@ final class LockedTokens {
     }
   }
 
+  /**
+   * A lock passes over a row that a policy for UPDATE hides, so its token would pass for a lost
+   * one. It asks nothing unless a token is missed.
+   */
+  void requireNonePassedOver(Connection connection) throws SQLException {
+    Map<String, Long> follows = new HashMap<>();
+    writes.forEach(write -> follows.putIfAbsent(write.getEntity(), write.getPrevious()));
+    follows.values().removeIf(token -> token == 0);
+    List<String> shown = takenByRivals(connection, follows.keySet()).stream().sorted().toList();
+    if (!shown.isEmpty()
+        && fence.entries(connection, shown, Detail.NONE, /* locking= */ true).get().size()
+            < shown.size()) {
+      throw PostgresPolicies.unlockable(fence.name());
+    }
+  }
+
   long of(String entity) {
     return Math.max(
         inFence.getOrDefault(entity, NONE).token(), inGivenUp.getOrDefault(entity, NONE).token());

@@ -45,6 +45,12 @@ final class PostgresPolicies {
 
   private PostgresPolicies() {}
 
+  static RejectedValue unlockable(String table) {
+    return new RejectedValue(
+        "A policy for UPDATE on %s keeps this account from locking the row, so it can be neither changed nor deleted."
+            .formatted(table));
+  }
+
   static Shape requireAllRowsShown(Connection connection, String table) throws SQLException {
     String kind = Sql.text(connection, KIND_OF_SUSPECT, table);
     if (kind.equals("v")) {

@@ -117,9 +117,7 @@ final class PostgresRows implements TableSql {
     // A lock passes over what a policy for UPDATE hides. A row may also have been inserted since.
     List<String> shown = find(missed).stream().filter(Set.copyOf(missed)::contains).toList();
     if (!shown.isEmpty() && !visit(shown, LOCKING, visitor).isEmpty()) {
-      throw new RejectedValue(
-          "A policy for UPDATE on %s keeps this account from locking the row, so it can be neither changed nor deleted."
-              .formatted(layout.table()));
+      throw PostgresPolicies.unlockable(layout.table());
     }
   }
 

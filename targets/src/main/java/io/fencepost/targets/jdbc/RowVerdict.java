@@ -119,7 +119,7 @@ final class RowVerdict {
       expected = noted;
       return;
     }
-    Baseline.LastPart part =
+    RowDigest part =
         applied != null && applied.isGivenUp() ? null : lastPart(following.get(0), row);
     if (noted != null || part != null) {
       Baseline baseline = Baseline.of(row, noted, part, beganEmpty);
@@ -155,13 +155,13 @@ final class RowVerdict {
     }
   }
 
-  private static Baseline.@Nullable LastPart lastPart(Write write, LockedRows.Found row)
+  private static @Nullable RowDigest lastPart(Write write, LockedRows.Found row)
       throws SQLException {
     if (write.getAfterGiveUp() || !write.getFirst() && !write.hasReplaces()) {
       return null;
     }
     ByteString part = write.getFirst() ? ByteString.EMPTY : write.getReplaces();
-    return new Baseline.LastPart(row.digestWith(part), /* isWhole= */ write.getPrevious() == 0);
+    return row.digestWith(part);
   }
 
   private void judge(Baseline baseline, LockedRows.Found row, List<Write> updates)

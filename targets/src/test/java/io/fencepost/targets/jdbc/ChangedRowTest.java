@@ -199,6 +199,8 @@ class ChangedRowTest extends OnEachServer {
     assertThat(held(1).getSince()).isEqualTo(UNRECORDED);
     assertThat(verdicts(target, visit(1, 3), replacing(visit(2, 3)), replacing(visit(3, 3))))
         .containsExactly(APPLIED, APPLIED, ROW_CHANGED);
+    server.execute("UPDATE t SET phone = NULL WHERE id = 3");
+    assertThat(verdicts(target, replacing(visit(3, 3)))).containsExactly(ROW_CHANGED);
   }
 
   @Test

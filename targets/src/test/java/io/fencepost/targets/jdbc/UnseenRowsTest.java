@@ -57,6 +57,19 @@ class UnseenRowsTest extends OnEachServer {
     assertThat(server.query("SELECT id FROM t ORDER BY id")).containsExactly("1", "2");
   }
 
+  @Test
+  void soDoesOneOfTheReadyMadeTable() {
+    Target target = connect("{}");
+    offer(target, write("a", 1, 0), write("b", 1, 0));
+    server.execute(
+        "ALTER TABLE fencepost_parts ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+        "CREATE POLICY everything ON fencepost_parts USING (true)",
+        "CREATE POLICY signed ON fencepost_parts AS RESTRICTIVE FOR UPDATE USING (entity > 'a')");
+
+    assertThat(verdicts(target, write("a", 2, 1, ""), write("b", 2, 1)))
+        .containsExactly(REJECTED, APPLIED);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"citext", "clinic.login"})
   void pagesListEveryKeyOfATypeWhoseOperatorsAreOffThePath(String type) throws SQLException {
