@@ -160,6 +160,14 @@ interface Dialect {
    */
   default void requireNoneReplaced(Connection connection) throws SQLException {}
 
+  /**
+   * After a savepoint and some reads: whether a policy may have hidden rows from them. If so, any
+   * read that a policy applies to fails from now on, until the rollback.
+   */
+  default boolean refusePoliciesIfInDoubt(Connection connection) throws SQLException {
+    return false;
+  }
+
   /** Whether this transaction waits for a locked row. Each does, unless it is told not to. */
   void waitForLocks(Connection connection, boolean waits) throws SQLException;
 

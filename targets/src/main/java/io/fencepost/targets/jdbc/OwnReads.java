@@ -64,11 +64,11 @@ final class OwnReads {
 
   /** The same rows, each with its part. */
   List<HeldRow> withValues(Connection connection, List<HeldRow> tokens) throws SQLException {
-    ReadBudget ration = new ReadBudget(/* bounded= */ true);
     return withoutWriting(
         connection,
         read,
         statement -> {
+          ReadBudget ration = new ReadBudget(/* bounded= */ true);
           List<HeldRow> rows = new ArrayList<>();
           for (HeldRow token : tokens) {
             ration.requireRoom();
@@ -244,6 +244,9 @@ final class OwnReads {
     T answer;
     try (PreparedStatement statement = connection.prepareStatement(query.sql())) {
       answer = asking.ask(statement);
+      if (dialect.refusePoliciesIfInDoubt(connection)) {
+        answer = asking.ask(statement);
+      }
     } catch (ReadBudget.Exceeded tooMany) {
       connection.rollback(before);
       throw tooMany;

@@ -335,6 +335,11 @@ record Postgres(String url) implements Dialect {
     PostgresRewrites.requireNoneReplaced(connection);
   }
 
+  @Override
+  public boolean refusePoliciesIfInDoubt(Connection connection) throws SQLException {
+    return PostgresPolicies.refuseIfInDoubt(connection);
+  }
+
   /** The least time-out that there is, until the transaction ends. */
   @Override
   public void waitForLocks(Connection connection, boolean waits) throws SQLException {

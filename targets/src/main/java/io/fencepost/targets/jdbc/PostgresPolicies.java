@@ -43,7 +43,26 @@ final class PostgresPolicies {
         AND (relforcerowsecurity OR NOT pg_has_role(reader, relowner, 'USAGE')) AND %s"""
           .formatted(MAY_HIDE_ROWS.formatted("reader"));
 
+  /**
+   * Only the server knows as whom a view or a function has read a table. So a table is beyond doubt
+   * only if its policies show all rows to the account, and to the owner of each view that was read.
+   */
+  private static final String REFUSE_IF_ANY_MAY_HIDE =
+      """
+      WITH met AS (SELECT oid, relkind, relowner, relrowsecurity FROM pg_class
+        WHERE oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())))
+      SELECT set_config('row_security', 'off', true) WHERE EXISTS (
+        SELECT FROM met AS c, (SELECT current_user AS reader
+          UNION SELECT pg_get_userbyid(relowner) FROM met WHERE relkind = 'v') AS readers
+        WHERE relrowsecurity AND %s)"""
+          .formatted(MAY_HIDE_ROWS.formatted("reader"));
+
   private PostgresPolicies() {}
+
+  /** See {@link Dialect#refusePoliciesIfInDoubt}. */
+  static boolean refuseIfInDoubt(Connection connection) throws SQLException {
+    return !Sql.text(connection, REFUSE_IF_ANY_MAY_HIDE).isEmpty();
+  }
 
   static RejectedValue unlockable(String table) {
     return new RejectedValue(

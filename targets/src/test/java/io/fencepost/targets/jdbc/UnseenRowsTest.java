@@ -71,6 +71,29 @@ class UnseenRowsTest extends OnEachServer {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"t", "v", "f()"})
+  void aDepartmentsReadsFailOnlyWhileAPolicyMayHideRows(String source) {
+    server.execute(
+        "CREATE TABLE t AS SELECT 'a' AS id, 1 AS n",
+        "CREATE VIEW v AS TABLE t",
+        "CREATE FUNCTION f() RETURNS SETOF t LANGUAGE sql SECURITY DEFINER AS 'TABLE t'",
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY few ON t USING (n > 1)");
+    Target target =
+        connect(
+            "{statements: {write: 'SELECT :entity::text', read: 'SELECT n FROM %1$s WHERE id = :entity', keys: 'SELECT id FROM %1$s WHERE id > :after'}}"
+                .formatted(source));
+    assertThat(target.ownKeys("", 9).join()).containsExactly("a");
+
+    server.execute("ALTER TABLE t FORCE ROW LEVEL SECURITY");
+    assertThatThrownBy(target.ownKeys("", 9)::join).hasMessageContaining("policy");
+    assertThatThrownBy(target.read(List.of("a"), true)::join).hasMessageContaining("policy");
+
+    server.execute("ALTER POLICY few ON t USING (true)");
+    assertThat(target.ownKeys("", 9).join()).containsExactly("a");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"citext", "clinic.login"})
   void pagesListEveryKeyOfATypeWhoseOperatorsAreOffThePath(String type) throws SQLException {
     server.executeAsAdmin("CREATE EXTENSION citext");
