@@ -59,7 +59,9 @@ final class ColumnAdoption {
     this.calls = calls;
     this.database = database;
     this.columns = columns;
-    rows = new Reconciliation(client, Options.DEFAULTS, calls, database, Set.of());
+    rows =
+        new Reconciliation(
+            client, Options.DEFAULTS, calls, database, Set.of(), ShownSides.ofAll(found -> {}));
   }
 
   Result run() throws InterruptedException, ExecutionException {
@@ -100,8 +102,11 @@ final class ColumnAdoption {
       for (int look = 0; look < LOOKS_UNDER_LOCK && !waiting.isEmpty(); look++) {
         Thread.sleep(look == 0 ? 0 : PAUSE_MILLIS);
         for (ComparedEntity found : rows.look(List.copyOf(waiting.keySet()))) {
-          Grant grant =
-              found.getStanding() == Standing.LAGGING ? null : waiting.remove(found.getEntity());
+          boolean lags =
+              found.getStanding() == Standing.LAGGING
+                  || (found.getStanding() == Standing.DIFFERENT
+                      && found.getDatabaseToken() < found.getToken());
+          Grant grant = lags ? null : waiting.remove(found.getEntity());
           if (grant != null) {
             adopt(found, grant, commits);
           }

@@ -107,7 +107,7 @@ final class ComparisonCalls implements AutoCloseable {
     return described(database).map(Listing::allOf).orElse(List.of(Listing.ROWS));
   }
 
-  private Optional<Database> described(String database) {
+  Optional<Database> described(String database) {
     return described(database, charter());
   }
 
@@ -125,10 +125,10 @@ final class ComparisonCalls implements AutoCloseable {
         database, status.databases().stream().map(ClusterStatus.Database::name).toList());
   }
 
-  /** A leader of an earlier version would pass over updates, and keep no list of them. */
+  /** A leader of an earlier version would overwrite values that nobody has seen. */
   void requireRepairable(String database) {
     requireListed(database);
-    if (!keepsLosses()) {
+    if (Formats.reachedBy(charter()) < Formats.CONDITIONAL_REPAIRS) {
       throw new IllegalStateException(
           Formats.NOT_REACHED.getDetail() + " Upgrade all the nodes first.");
     }

@@ -61,6 +61,7 @@ record ComparisonReport(
       sources.put(Standing.RESTORED, restoring);
       sources.put(Standing.REJECTED, restoring);
       sources.put(Standing.UNDECIDED, restoring);
+      sources.put(Standing.LEFT, restoring);
     }
     VERIFIED.forEach(standing -> sources.put(standing, verified));
     Map<String, Long> counts = new LinkedHashMap<>();
@@ -72,7 +73,7 @@ record ComparisonReport(
         });
     return new ComparisonReport(
         database,
-        verified.differences() > 0,
+        verified.differences() > 0 || (restoring != null && restoring.count(Standing.LEFT) > 0),
         heldBack,
         lost,
         counts,
@@ -160,6 +161,8 @@ record ComparisonReport(
       case UNDECIDED ->
           "deleted, but the database may still have them; decide with --deletions run|skip"
               + " or --only-fence-lost";
+      case LEFT ->
+          "a repair could have done harm, so they wait for your decision; see their messages";
       case LAGGING -> "their updates are on the way";
       case PARKED ->
           "their updates are held back; see `fencepost database parked " + database + "`";
@@ -184,7 +187,9 @@ record ComparisonReport(
         name(entity.getStanding()),
         entity.getToken(),
         entity.getDatabaseToken(),
-        withMessage && !entity.getMessage().isEmpty() ? entity.getMessage() : null);
+        (withMessage || entity.getStanding() == Standing.LEFT) && !entity.getMessage().isEmpty()
+            ? entity.getMessage()
+            : null);
   }
 
   private static String name(Standing standing) {

@@ -8,6 +8,7 @@ import io.fencepost.client.Fencepost;
 import io.fencepost.node.compare.Comparer;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain.Reason;
 import io.fencepost.protocol.QueueControl;
@@ -47,7 +48,7 @@ import picocli.CommandLine.Parameters;
       "0:Both sides were shown, and any decision has reached the database.",
       "1:There is nothing to reconcile in that entity, the version is another, or it could not be finished.",
       "2:The command line is wrong.",
-      "3:With --all: some entities could not be settled, or need an import."
+      "3:The decision could have done harm, and was refused. With --all: some entities could not be settled, or need an import."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -127,7 +128,12 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     try (Fencepost fencepost = client.connect();
         ComparisonCalls calls = new ComparisonCalls(client.endpoints())) {
       calls.requireRepairable(name);
-      Reconciliation work = new Reconciliation(fencepost, client.options(), calls, name, reasons);
+      ShownSides shown =
+          all
+              ? ShownSides.ofAll(DatabaseReconcileCommand::printWithTokens)
+              : ShownSides.ofOne(found -> printWithVersion(fencepost, found));
+      Reconciliation work =
+          new Reconciliation(fencepost, client.options(), calls, name, reasons, shown);
       return entity == null
           ? reconcileAll(calls, work, reasons)
           : reconcile(entity, fencepost, calls, work);
@@ -172,14 +178,16 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
           "There is nothing to reconcile: %s is %s. See `fencepost database verify %s`."
               .formatted(one, found.getStanding().name().toLowerCase(Locale.ROOT), name));
     }
-    EntityRecord record = fencepost.get(one, client.options());
-    Sides.print(line().put("version", record.version()), record.part(name).orElse("null"), found);
+    work.show(found);
     if (decision == null) {
       return ExitCode.OK;
     }
-    requireVersion(record);
-    Map<String, String> unsettled = settle(work, decision, List.of(one));
-    if (!unsettled.isEmpty()) {
+    requireVersion(fencepost.get(one, client.options()));
+    Map<String, String> unsettled = settle(calls, work, decision, List.of(one));
+    if (work.hasRefused(one)) {
+      System.err.println(unsettled.get(one));
+      return UNSETTLED;
+    } else if (!unsettled.isEmpty()) {
       throw new IllegalStateException(unsettled.get(one));
     }
     retry(calls, QueueControl.newBuilder().setRetryEntity(one));
@@ -212,11 +220,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
       question.confirm(consequenceOf(decision));
     }
     for (List<String> some : Lists.partition(entities, Comparer.MAX_RECONCILED)) {
-      for (ComparedEntity found : work.look(some)) {
-        ObjectNode line = line().put("entity", found.getEntity());
-        line.put("token", found.getToken()).put("database_token", found.getDatabaseToken());
-        Sides.print(line.put("reason", nameOf(found.getReason())), Sides.partOf(found), found);
-      }
+      work.look(some).forEach(work::show);
     }
     if (decision == null) {
       return ExitCode.OK;
@@ -224,7 +228,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     if (keepsRow()) {
       work.finishEarlier(entities);
     }
-    Map<String, String> unsettled = settle(work, decision, entities);
+    Map<String, String> unsettled = settle(calls, work, decision, entities);
     // Also if there were none: a run that was cut short may have left them parked, and unlisted.
     retry(calls, QueueControl.newBuilder().setRetryParked(true));
     Set<String> met = Set.copyOf(entities);
@@ -259,21 +263,24 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     return ahead > 0;
   }
 
-  private Map<String, String> settle(Reconciliation work, Decision decided, List<String> entities)
+  private Map<String, String> settle(
+      ComparisonCalls calls, Reconciliation work, Decision decided, List<String> entities)
       throws InterruptedException {
+    Database database = calls.described(name).orElseThrow();
     Reconciliation.Choice choice =
         (record, found) -> {
           requireVersion(record);
           return decided.value != null
               ? RecordJson.checkedValue(decided.value)
-              : Sides.keepable(keepsRow() ? Sides.rowOf(found) : Sides.partOf(found));
+              : Sides.keepable(
+                  keepsRow() ? Sides.withRowKept(database, found) : Sides.partOf(found));
         };
     if (decided.bridge) {
       return work.bridge(entities);
     }
     return decided.side == Side.part
         ? work.keepPart(entities, choice)
-        : work.decide(entities, choice);
+        : work.decide(entities, choice, /* restsOnRow= */ keepsRow());
   }
 
   private boolean keepsRow() {
@@ -285,7 +292,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
       return "Their rows get the parked updates, on top of what they hold.";
     }
     return keepsRow()
-        ? "THEIR PARTS ARE REPLACED by their rows, and so lose every field that no column holds. Their queued updates never reach the database. Only the output keeps the parts."
+        ? "THEIR PARTS ARE REPLACED by their rows, but for the fields that no column holds. Their queued updates never reach the database. Only the output keeps the parts."
         : "THEIR ROWS ARE OVERWRITTEN, and queued updates that the database cannot take are passed over. Only the output keeps the rows.";
   }
 
@@ -318,6 +325,17 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
       System.err.printf(
           "%1$s never gets those updates. `fencepost database lost %1$s` keeps the list.%n", name);
     }
+  }
+
+  private void printWithVersion(Fencepost fencepost, ComparedEntity found) {
+    EntityRecord record = fencepost.get(found.getEntity(), client.options());
+    Sides.print(line().put("version", record.version()), record.part(name).orElse("null"), found);
+  }
+
+  private static void printWithTokens(ComparedEntity found) {
+    ObjectNode line = line().put("entity", found.getEntity());
+    line.put("token", found.getToken()).put("database_token", found.getDatabaseToken());
+    Sides.print(line.put("reason", nameOf(found.getReason())), Sides.partOf(found), found);
   }
 
   private static String byReason(Collection<ComparedEntity> found) {

@@ -21,11 +21,14 @@ import io.fencepost.protocol.ReconcileRequest;
 import io.fencepost.protocol.ReconcileRequest.Step;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -71,10 +74,17 @@ final class Reconciliation {
   private final ComparisonCalls calls;
   private final String database;
   private final Set<Reason> reasons;
+  private final ShownSides shown;
   private final Map<String, Obstacle> unsettled = new LinkedHashMap<>();
 
   /** The tokens of the decisions that this has committed. */
   private final Map<String, Long> decided = new HashMap<>();
+
+  /** Those whose rows have changed since this committed a decision to keep them. */
+  private final Set<String> outdated = new HashSet<>();
+
+  /** Those that a node has left, since the repair could have done harm. */
+  private final Set<String> harmful = new HashSet<>();
 
   /** The database's token of each entity, when that was first seen to lag. */
   private final Map<String, Long> laggedAt = new HashMap<>();
@@ -89,17 +99,28 @@ final class Reconciliation {
       Options options,
       ComparisonCalls calls,
       String database,
-      Set<Reason> reasons) {
+      Set<Reason> reasons,
+      ShownSides shown) {
     this.client = client;
     this.options = options.withLease(LEASE).withAutoRenew(false);
     this.calls = calls;
     this.database = database;
     this.reasons = reasons;
+    this.shown = shown;
   }
 
   /** Both sides of each, in any order. It changes nothing. */
   List<ComparedEntity> look(List<String> entities) throws InterruptedException {
-    return ask(Step.LOOK, entities);
+    return ask(Step.LOOK, named(entities), reasons);
+  }
+
+  /** An entity must be shown before it can be settled. */
+  void show(ComparedEntity found) {
+    shown.show(found);
+  }
+
+  boolean hasRefused(String entity) {
+    return harmful.contains(entity) && unsettled.containsKey(entity);
   }
 
   /**
@@ -143,14 +164,22 @@ final class Reconciliation {
     return inRounds(entities, some -> keepPartOf(some, part));
   }
 
-  /** Commits a value for each, and overwrites the row with it. */
-  Map<String, String> decide(List<String> entities, Choice choice) throws InterruptedException {
-    return inRounds(entities, some -> decideFor(some, choice));
+  /**
+   * Commits a value for each, and overwrites the row with it.
+   *
+   * @param restsOnRow whether a decision must be made anew if the row changes before it arrives
+   */
+  Map<String, String> decide(List<String> entities, Choice choice, boolean restsOnRow)
+      throws InterruptedException {
+    return inRounds(entities, some -> decideFor(some, choice, restsOnRow));
   }
 
-  /** Delivers the decisions that a command which was cut short has committed. */
+  /**
+   * Delivers the decisions that a command which was cut short has committed, where they leave the
+   * row as it is.
+   */
   void finishEarlier(List<String> entities) throws InterruptedException {
-    ask(Step.FINISH, entities);
+    ask(Step.FINISH, named(entities), reasons);
   }
 
   Map<String, String> bridge(List<String> entities) throws InterruptedException {
@@ -159,7 +188,7 @@ final class Reconciliation {
     return inRounds(
         entities,
         some ->
-            ask(Step.BRIDGE, some).stream()
+            repair(Step.BRIDGE, some, reasons).stream()
                 .filter(this::isOpen)
                 .forEach(it -> leave(it, why, /* mayPass= */ false)));
   }
@@ -174,7 +203,7 @@ final class Reconciliation {
       unsettled.clear();
       for (int done = 0; done < before; ) {
         List<String> some = left.subList(done, Math.min(before, done + batchSize.get()));
-        round.take(some);
+        round.take(some.stream().filter(this::mayReplace).toList());
         done += some.size();
       }
       left = List.copyOf(unsettled.keySet());
@@ -196,10 +225,9 @@ final class Reconciliation {
   private void keepPartOf(List<String> entities, Choice part) throws InterruptedException {
     List<String> refused = new ArrayList<>();
     List<String> ahead = new ArrayList<>(entities.stream().filter(decided::containsKey).toList());
-    List<Decision> undecided =
-        named(entities.stream().filter(it -> !decided.containsKey(it)).toList());
+    List<String> undecided = entities.stream().filter(it -> !decided.containsKey(it)).toList();
     Set<Reason> gentle = Sets.difference(reasons, Set.of(Reason.CONFLICT));
-    for (ComparedEntity found : ask(Step.KEEP_PART, undecided, gentle)) {
+    for (ComparedEntity found : repair(Step.KEEP_PART, undecided, gentle)) {
       if (found.getStanding() == Standing.AHEAD && found.getDatabaseToken() >= found.getToken()) {
         ahead.add(found.getEntity());
       } else if (found.getStanding() == Standing.REJECTED || found.getReason() == Reason.CONFLICT) {
@@ -210,27 +238,36 @@ final class Reconciliation {
         leave(found, ON_THE_WAY, /* mayPass= */ true);
       }
     }
-    for (ComparedEntity found : ask(Step.PASS_OVER, refused)) {
+    for (ComparedEntity found : repair(Step.PASS_OVER, refused, reasons)) {
       if (isOpen(found)) {
         leave(found, "", found.getStanding() != Standing.REJECTED);
       }
     }
-    decideFor(ahead, part);
+    decideFor(ahead, part, /* restsOnRow= */ false);
   }
 
-  private void decideFor(List<String> entities, Choice choice) throws InterruptedException {
+  private void decideFor(List<String> entities, Choice choice, boolean restsOnRow)
+      throws InterruptedException {
     List<String> undecided = entities.stream().filter(it -> !decided.containsKey(it)).toList();
     try (HeldLocks locks = new HeldLocks(client, options, undecided)) {
       locks.missed().forEach((entity, why) -> unsettled.put(entity, new Obstacle(why, true)));
       commit(locks.grants(), choice);
     }
-    for (ComparedEntity now :
-        ask(Step.FINISH, entities.stream().filter(decided::containsKey).toList())) {
+    List<String> saved = entities.stream().filter(decided::containsKey).toList();
+    List<ComparedEntity> answers =
+        ask(Step.FINISH, Lists.transform(saved, shown::asShown), reasons);
+    for (ComparedEntity now : answers) {
+      if (restsOnRow && now.getStanding() == Standing.OVERTAKEN) {
+        decided.remove(now.getEntity());
+        outdated.add(now.getEntity());
+      }
+    }
+    for (ComparedEntity now : withoutStopped(answers)) {
       long token = decided.getOrDefault(now.getEntity(), 0L);
       if (!hasReached(now, token)) {
-        String saved =
+        String why =
             "The decision is saved, and queued as the update %d. Look again, and decide again.";
-        leave(now, saved.formatted(token), now.getStanding() != Standing.REJECTED);
+        leave(now, why.formatted(token), now.getStanding() != Standing.REJECTED);
       }
     }
   }
@@ -242,11 +279,15 @@ final class Reconciliation {
     List<Decision> intended = new ArrayList<>();
     grants.forEach(
         (entity, grant) ->
-            intended.add(Decision.newBuilder().setEntity(entity).setToken(grant.token()).build()));
+            intended.add(shown.asShown(entity).toBuilder().setToken(grant.token()).build()));
     Map<String, CompletableFuture<Long>> commits = new LinkedHashMap<>();
-    for (ComparedEntity found : ask(Step.PREPARE, intended, reasons)) {
+    for (ComparedEntity found : withoutStopped(prepare(intended))) {
       Grant grant = grants.get(found.getEntity());
       if (grant != null && found.getPrepared()) {
+        shown.show(found);
+        if (!mayReplace(found.getEntity())) {
+          continue;
+        }
         try {
           Change change = Change.put(database, choice.valueFor(grant.record(), found));
           commits.put(found.getEntity(), grant.commitAsync(change).thenApply(it -> grant.token()));
@@ -270,6 +311,19 @@ final class Reconciliation {
     } else {
       batchSize.shrink();
     }
+  }
+
+  /** An outdated decision is replaced whatever its entity's reason is now, and if it has none. */
+  private List<ComparedEntity> prepare(List<Decision> intended) throws InterruptedException {
+    List<ComparedEntity> found = new ArrayList<>();
+    for (boolean again : List.of(false, true)) {
+      found.addAll(
+          ask(
+              Step.PREPARE,
+              intended.stream().filter(it -> outdated.contains(it.getEntity()) == again).toList(),
+              again ? EnumSet.complementOf(EnumSet.of(Reason.UNRECOGNIZED)) : reasons));
+    }
+    return found;
   }
 
   private void await(String entity, CompletableFuture<Long> commit) {
@@ -308,8 +362,37 @@ final class Reconciliation {
     return entities.stream().map(it -> Decision.newBuilder().setEntity(it).build()).toList();
   }
 
-  private List<ComparedEntity> ask(Step step, List<String> entities) throws InterruptedException {
-    return ask(step, named(entities), reasons);
+  private List<ComparedEntity> repair(Step step, List<String> entities, Set<Reason> wanted)
+      throws InterruptedException {
+    return withoutStopped(ask(step, Lists.transform(entities, shown::asShown), wanted));
+  }
+
+  /** Those that a node would not write are unsettled. A row that has changed is shown again. */
+  private List<ComparedEntity> withoutStopped(List<ComparedEntity> answers)
+      throws InterruptedException {
+    List<ComparedEntity> others = new ArrayList<>();
+    Map<String, String> overtaken = new LinkedHashMap<>();
+    for (ComparedEntity found : answers) {
+      switch (found.getStanding()) {
+        case LEFT -> {
+          harmful.add(found.getEntity());
+          unsettled.put(found.getEntity(), new Obstacle(found.getMessage(), false));
+        }
+        case OVERTAKEN -> overtaken.put(found.getEntity(), found.getMessage());
+        default -> others.add(found);
+      }
+    }
+    for (ComparedEntity now : look(List.copyOf(overtaken.keySet()))) {
+      String why = overtaken.getOrDefault(now.getEntity(), "");
+      unsettled.put(now.getEntity(), new Obstacle(why, /* mayPass= */ shown.show(now)));
+    }
+    return others;
+  }
+
+  private boolean mayReplace(String entity) {
+    Optional<String> objection = shown.objectionTo(entity);
+    objection.ifPresent(why -> unsettled.put(entity, new Obstacle(why, false)));
+    return objection.isEmpty();
   }
 
   private List<ComparedEntity> ask(Step step, List<Decision> entities, Set<Reason> wanted)

@@ -3,7 +3,9 @@ package io.fencepost.cli;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Json;
+import io.fencepost.core.compare.RowOverlay;
 import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.Database;
 
 /** An entity's part and its row, as {@code database reconcile} prints and keeps them. */
 final class Sides {
@@ -31,11 +33,12 @@ final class Sides {
     return textOf(found.getPart());
   }
 
-  static String rowOf(ComparedEntity found) {
+  /** The part that keeping the row makes. */
+  static String withRowKept(Database database, ComparedEntity found) {
     if (!found.hasRow()) {
       throw new IllegalArgumentException("This database gives no values back. Give --value.");
     }
-    return textOf(found.getRow());
+    return textOf(RowOverlay.of(database, found.getPart(), found.getRow()));
   }
 
   /** An earlier version, or the database's own writers, may have left what no commit takes. */

@@ -158,7 +158,10 @@ class RepairsTest {
     CommandRun decided = deciding.get().assertSucceeded();
     put("wards", busy, 100);
 
-    assertThat(decided.out().lines()).hasSize(entities.size());
+    assertThat(decided.out().lines())
+        .anyMatch(it -> it.contains('"' + busy + '"'))
+        .filteredOn(it -> !it.contains('"' + busy + '"'))
+        .hasSize(entities.size() - 1);
     assertThat(decided.err()).contains("Reconciled: 1200. Not settled: 0.");
     eventually().until(() -> cluster.completeStatusOf("wards").pending() == 1);
     assertThat(query("SELECT n || ' ' || count(*) FROM beds GROUP BY n ORDER BY n"))

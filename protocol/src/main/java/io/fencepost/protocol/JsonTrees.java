@@ -2,6 +2,7 @@ package io.fencepost.protocol;
 
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -43,6 +44,13 @@ public final class JsonTrees {
   }
 
   private JsonTrees() {}
+
+  /** Takes a field's name, or a JSON pointer. The empty pointer is the whole part. */
+  public static JsonPointer pointer(String field) {
+    return field.isEmpty() || field.startsWith("/")
+        ? JsonPointer.compile(field)
+        : JsonPointer.empty().appendProperty(field);
+  }
 
   /**
    * Reads all the input, which must be one value or none, and closes the parser.

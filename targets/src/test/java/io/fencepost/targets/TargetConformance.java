@@ -16,6 +16,7 @@ import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.Finding.Level;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.SeenRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.Write.Kind;
 import java.time.Duration;
@@ -44,6 +45,22 @@ public abstract class TargetConformance extends TargetFixture {
     assertThat(offer(write("a", 5, 0))).containsExactly(answer(APPLIED, 5));
     assertThat(offer(write("a", 9, 5))).containsExactly(answer(APPLIED, 9));
     assertThat(valueOf("a")).isEqualTo("9");
+  }
+
+  @Test
+  void aRepairHoldsOnlyForTheTokenAndTheValueThatItSaw() {
+    offer(write("a", 1, 0, "1"));
+    SeenRow seen = SeenRows.of(target.read(List.of("a"), true).join().get(0));
+    Write repair = of(Kind.RESTORE, write("a", 9, 0, "9")).toBuilder().setSeen(seen).build();
+
+    if (givesValuesBack()) {
+      offer(of(Kind.RESTORE, write("a", 1, 0, "7")));
+      assertThat(offer(repair).get(0).getVerdict()).isEqualTo(Verdict.ROW_CHANGED);
+    }
+    offer(write("a", 2, 1, "1"));
+
+    assertThat(offer(repair).get(0).getVerdict()).isEqualTo(GAP);
+    assertThat(valueOf("a")).isEqualTo("1");
   }
 
   @Test

@@ -25,6 +25,7 @@ final class ChainWalk implements Predicate<QueueEntry> {
   private long carriedBytes;
   private boolean leavesEvents;
   private long reached;
+  private long lastPart;
   private Passed before = Passed.NONE;
   private Passed upToLastCarried = Passed.NONE;
   private @Nullable QueueEntry found;
@@ -40,7 +41,7 @@ final class ChainWalk implements Predicate<QueueEntry> {
                 token ->
                     line.stream().anyMatch(entry -> entry.token() == token)
                         || queue.backlog().entry(search.entity(), token) != null)
-            .reduce(0L, Math::max);
+            .reduce(search.intended(), Math::max);
   }
 
   /** An entry that was shelved meanwhile comes twice. */
@@ -52,7 +53,12 @@ final class ChainWalk implements Predicate<QueueEntry> {
       reached = entry.token();
       if (isWanted(entry)) {
         found = entry;
-      } else if (!decisions.contains(entry.token())) {
+        return false;
+      }
+      if (!entry.keepsValue()) {
+        lastPart = entry.token();
+      }
+      if (!decisions.contains(entry.token())) {
         pass(entry);
       }
     }
@@ -64,18 +70,20 @@ final class ChainWalk implements Predicate<QueueEntry> {
     boolean onlyEventsBefore = !carried.isEmpty() && before.updates() == 0 && !isDecision;
     // The courier can bring the rest, and no event is to run after a deletion that it came before.
     if (onlyEventsBefore && (found == null || found.value().isEmpty())) {
-      return new NextUpdate(Optional.empty(), false, before, List.of(carried.get(0)));
+      return new NextUpdate(Optional.empty(), false, before, List.of(carried.get(0)), false);
     }
+    boolean leavesParts = leavesEvents && lastPart > carried.get(carried.size() - 1).token();
     if (found != null && leavesEvents) {
       // The state goes ahead under an earlier token, which frees the rest of the chain to follow.
       QueueEntry early = carried.get(carried.size() - 1).withOnly(found.value());
-      return new NextUpdate(Optional.of(early), true, upToLastCarried, carried);
+      return new NextUpdate(Optional.of(early), true, upToLastCarried, carried, leavesParts);
     }
     return new NextUpdate(
         Optional.ofNullable(found),
         isDecision,
         found == null && !carried.isEmpty() ? upToLastCarried : before,
-        carried);
+        carried,
+        leavesParts);
   }
 
   private boolean isWanted(QueueEntry entry) {

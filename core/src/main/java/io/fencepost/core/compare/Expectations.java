@@ -51,9 +51,10 @@ public final class Expectations {
   public record Page(Database database, List<Expected> expected, int records, RecordCursor next) {}
 
   /**
+   * @param valueToken as in {@link Expected}
    * @param givenUp present if the database was meant to get this token without its data
    */
-  public record Latest(long token, Optional<GiveUp> givenUp) {}
+  public record Latest(long token, long valueToken, Optional<GiveUp> givenUp) {}
 
   private static final class Parts {
     final Map<String, StoredPart> byEntity = new LinkedHashMap<>();
@@ -320,7 +321,12 @@ public final class Expectations {
     Map<String, Latest> latest = new HashMap<>();
     for (String entity : entities) {
       partOf(state.records().read(entity), database)
-          .map(part -> new Latest(part.getToken(), givenUpOf(givenUp, entity, part)))
+          .map(
+              part ->
+                  new Latest(
+                      part.getToken(),
+                      RecordDraft.valueTokenOf(part),
+                      givenUpOf(givenUp, entity, part)))
           .ifPresent(found -> latest.put(entity, found));
     }
     return latest;

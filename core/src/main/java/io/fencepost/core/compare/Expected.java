@@ -54,6 +54,12 @@ public record Expected(
     if (held < confirmed) {
       return Standing.BEHIND;
     }
+    if (held == confirmed
+        && !hasQueuedPart()
+        && row.hasValue()
+        && !matches.test(value, row.getValue())) {
+      return Standing.DIFFERENT;
+    }
     return parked
         .map(chain -> isForeign(held, chain) ? Standing.AHEAD : Standing.PARKED)
         .orElse(Standing.LAGGING);
@@ -64,7 +70,22 @@ public record Expected(
    * replace or delete.
    */
   public boolean isOwnAndOutdated() {
-    return confirmed > 0 && awaitsChange;
+    return confirmed > 0 && awaitsChange && hasQueuedPart();
+  }
+
+  /** Otherwise at most events are queued, and those will not write the row. */
+  public boolean hasQueuedPart() {
+    return valueToken > confirmed;
+  }
+
+  /** As if nothing were queued. A value that is still queued keeps its later token. */
+  public Expected asConfirmed() {
+    return new Expected(entity, confirmed, valueToken, value, adopted, confirmed, false, parked);
+  }
+
+  /** The same, where the queued updates are to go on from that part. */
+  public Expected asConfirmed(ByteString part) {
+    return new Expected(entity, confirmed, confirmed, part, adopted, confirmed, false, parked);
   }
 
   public boolean hasNeverHadValue() {

@@ -1,12 +1,17 @@
 package io.fencepost.core.compare;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.QueueEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queued update that a repair would write for one entity, and what that would go past. Updates
@@ -16,11 +21,17 @@ import java.util.Optional;
  * @param isDecision whether that is an operator's decision, and so only sets the state
  * @param carried earlier updates whose events must go with the write, since no later state stands
  *     for those
+ * @param leavesParts whether those events are too many for one write, so that parts which it should
+ *     go past would follow it
  */
 public record NextUpdate(
-    Optional<QueueEntry> update, boolean isDecision, Passed before, List<QueueEntry> carried) {
+    Optional<QueueEntry> update,
+    boolean isDecision,
+    Passed before,
+    List<QueueEntry> carried,
+    boolean leavesParts) {
   public static final NextUpdate NONE =
-      new NextUpdate(Optional.empty(), false, Passed.NONE, List.of());
+      new NextUpdate(Optional.empty(), false, Passed.NONE, List.of(), false);
 
   /**
    * Looks for the oldest update above a token. A decision stands for all before it, so none is
@@ -28,36 +39,50 @@ public record NextUpdate(
    *
    * @param delivered the database has had the updates up to this token
    * @param held the database's own token, below which it takes nothing
+   * @param intended the token of a decision that is about to be committed, or 0
    */
-  public record Search(String entity, long delivered, long held, long above) {}
+  public record Search(String entity, long delivered, long held, long above, long intended) {}
 
   /**
-   * That many queued updates, with tokens above {@code after} and up to {@code through}.
+   * That many consecutive queued updates, with tokens above {@code after} and up to {@code
+   * through}.
    *
    * @param events how many of their events are not carried
+   * @param earlier the run before this one. The updates between the two are not passed over
    */
-  public record Passed(long updates, long after, long through, long events) {
-    public static final Passed NONE = new Passed(0, 0, 0, 0);
+  public record Passed(
+      long updates, long after, long through, long events, @Nullable Passed earlier) {
+    public static final Passed NONE = new Passed(0, 0, 0, 0, null);
 
-    /** With the entity's next update. */
+    /** With a later update of the entity. */
     public Passed and(QueueEntry entry) {
-      return new Passed(
-          updates + 1, updates == 0 ? entry.previous() : after, entry.token(), events);
+      return updates > 0 && entry.previous() == through
+          ? new Passed(updates + 1, after, entry.token(), events, earlier)
+          : new Passed(1, entry.previous(), entry.token(), 0, this);
+    }
+
+    /** This and the earlier runs, latest first. */
+    public Stream<Passed> runs() {
+      return Stream.iterate(this, run -> run.updates > 0, run -> requireNonNull(run.earlier));
     }
 
     Passed andEventsOf(QueueEntry entry) {
-      return new Passed(updates, after, through, events + entry.events().size());
+      return new Passed(updates, after, through, events + entry.events().size(), earlier);
     }
   }
 
-  /**
-   * For a row that is as the carried events should find it, so that no later part need go ahead of
-   * them. The courier brings the rest.
-   */
-  public NextUpdate withEventsFirst() {
-    return carried.isEmpty() || before.updates() > 0 || isDecision
-        ? this
-        : new NextUpdate(Optional.empty(), false, before, List.of(carried.get(0)));
+  /** The entity's oldest queued update, unless that is to be passed over. */
+  public Optional<QueueEntry> oldest() {
+    return before.updates() > 0 ? Optional.empty() : carried.stream().findFirst().or(() -> update);
+  }
+
+  public boolean beginsWithEvents() {
+    return oldest().filter(QueueEntry::keepsValue).isPresent();
+  }
+
+  /** The part that the oldest began from. Few updates keep that. */
+  public Optional<ByteString> replacedPart() {
+    return oldest().map(QueueEntry::replaces).filter(part -> !part.isEmpty());
   }
 
   /**

@@ -1,6 +1,9 @@
 package io.fencepost.core.reign;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.fencepost.core.compare.RowOverlay;
+import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.Records;
 import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Database;
@@ -29,7 +32,7 @@ import java.util.function.Consumer;
  *
  * <p>After a restore, a part from the backup counts only once its row is seen not to be ahead of
  * it. That is not logged, since it would cost a write for every part. A row that is ahead replaces
- * the part.
+ * those of the part's fields that it holds.
  */
 final class Adopter {
   private static final int MAX_CHECKS_IN_FLIGHT = 2;
@@ -52,7 +55,7 @@ final class Adopter {
   /**
    * @param previous the token that the entity's next update for this database is to follow
    */
-  private record Judged(long baseVersion, long previous, Adoption adoption) {}
+  private record Judged(long baseVersion, long previous, ByteString part, Adoption adoption) {}
 
   /** What a request waits for goes before what the import command does. */
   private static final class Lanes {
@@ -314,10 +317,24 @@ final class Adopter {
     long own = new PartTokens(record).of(database.getId());
     // Without a part, that is the token of an event, which may still be queued.
     boolean followsRow = own == 0 || Adoption.isAhead(turn.row(), own, database);
+    HeldRow row = withRestOfPart(turn.row(), record);
     return new Judged(
         record.getVersion(),
         followsRow ? turn.row().getToken() : own,
-        Adoption.of(turn.row(), record, database));
+        row.getValue(),
+        Adoption.of(row, record, database));
+  }
+
+  private HeldRow withRestOfPart(HeldRow row, StoredRecord record) {
+    if (!row.hasValue() || !Adoption.hasPart(record, database.getId())) {
+      return row;
+    }
+    ByteString part = new RecordDraft(record).value(database.getId());
+    try {
+      return row.toBuilder().setValue(RowOverlay.of(database, part, row.getValue())).build();
+    } catch (IllegalArgumentException unreadable) {
+      return row.toBuilder().setUnfit(String.valueOf(unreadable.getMessage())).build();
+    }
   }
 
   private void settle(List<Turn> turns, List<Judged> judged) {
@@ -357,7 +374,7 @@ final class Adopter {
             .setDatabase(database.getId())
             .setAdopted(true)
             .setPrevious(judged.previous())
-            .setValue(turn.row().getValue());
+            .setValue(judged.part());
     Intent intent =
         Intent.newBuilder()
             .setEntity(turn.wanted().entity())

@@ -60,9 +60,7 @@ public final class Comparer {
 
   public CompletableFuture<ComparedPage> compare(CompareRequest request) {
     if (!request.getUnknownFields().asMap().isEmpty()) {
-      return CompletableFuture.failedFuture(
-          new Refused(
-              "Nothing was changed. Use the `fencepost` command of the nodes' own version."));
+      return CompletableFuture.failedFuture(Refused.otherVersion());
     }
     int most = Ints.constrainToRange(request.getMostRecords(), 1, MAX_PAGE_RECORDS);
     return leader
@@ -155,8 +153,8 @@ public final class Comparer {
     return judge(page, request.getAsOnlooker() ? target.onlooker() : target)
         .thenComposeAsync(
             pairs ->
-                restorer
-                    .resync(pairs, request)
+                new Resync(request, page.database())
+                    .run(pairs, restorer, target)
                     .thenApply(open -> summarize(page, pairs, doneOf(pairs, open), request)),
             worker);
   }

@@ -11,6 +11,7 @@ import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedChain.Reason;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 
 /** One entity's part and its row, and how they stand. One step of a call at a time works on it. */
@@ -19,12 +20,14 @@ final class Pair {
 
   final Expected expected;
   final HeldRow row;
+  private final BiPredicate<ByteString, ByteString> matches;
   private final ComparedEntity.Builder result;
   private boolean isGivenUp;
 
   Pair(Expected expected, HeldRow row, BiPredicate<ByteString, ByteString> matches) {
     this.expected = expected;
     this.row = row;
+    this.matches = matches;
     result =
         ComparedEntity.newBuilder()
             .setEntity(expected.entity())
@@ -62,7 +65,11 @@ final class Pair {
     long held = row.getToken();
     result.setToken(latest.token());
     if (held < latest.token()) {
-      standAs(Standing.LAGGING);
+      if (!is(Standing.DIFFERENT)) {
+        standAs(Standing.LAGGING);
+      } else if (held < latest.valueToken() || latest.givenUp().isPresent()) {
+        standAs(expected.parked().isPresent() ? Standing.PARKED : Standing.LAGGING);
+      }
     } else if (held == latest.token() && latest.givenUp().isPresent()) {
       isGivenUp = true;
       standAs(standingAfter(latest.givenUp().get()));
@@ -77,10 +84,21 @@ final class Pair {
     return isGivenUp && !row.getValue().isEmpty();
   }
 
-  /** Whether its row may be the only copy of what someone else has written. */
+  /**
+   * Whether its row may be the only copy of what someone else has written. A database that keeps no
+   * digests shows that only by a row that has had the part, and differs from it.
+   */
   boolean mayHoldAnothersValues() {
-    return !row.getValue().isEmpty()
-        && (row.getSince() == HeldRow.Since.CHANGED || row.getSince() == HeldRow.Since.UNRECORDED);
+    boolean mayBeChanged =
+        row.getSince() == HeldRow.Since.SINCE_UNSPECIFIED
+            ? row.getToken() >= expected.valueToken()
+            : row.getSince() != HeldRow.Since.UNCHANGED;
+    return mayBeChanged && !row.getValue().isEmpty() && !holds(expected.value());
+  }
+
+  /** Whether its row is known to be what writing that part leaves. */
+  boolean holds(ByteString part) {
+    return row.hasValue() && matches.test(part, row.getValue());
   }
 
   /** Why it needs a decision, if it does. */
@@ -105,29 +123,31 @@ final class Pair {
     };
   }
 
-  /**
-   * Takes the answer to a repair's write. Returns whether that is known to have changed nothing.
-   */
-  boolean isRefusedBy(Answer answer) {
+  /** Takes the answer to a repair's write. */
+  void take(Answer answer) {
     switch (answer.getVerdict()) {
       case APPLIED -> standAs(Standing.RESTORED);
       // A later update, or another repair, came first.
       case STALE -> standAs(Standing.IN_STEP);
       case UNADOPTED -> standAs(Standing.UNADOPTED);
-      case REJECTED, CONFLICT, ROW_CHANGED -> reject(answer.getMessage());
-      // Something has arrived since the row was read.
-      case GAP -> {
-        return true;
-      }
-      default -> {
-        return false;
-      }
+      case REJECTED, CONFLICT -> reject(answer.getMessage());
+      case ROW_CHANGED -> noteOvertaken(answer.getMessage());
+      default -> {}
     }
-    return is(Standing.UNADOPTED) || is(Standing.REJECTED);
   }
 
-  void reject(String why) {
+  private void reject(String why) {
     result.setStanding(Standing.REJECTED).setMessage(Ascii.truncate(why, MAX_MESSAGE_CHARS, "..."));
+  }
+
+  /** No repair is made. The reason quotes no data. */
+  <T> Optional<T> leave(String why) {
+    result.setStanding(Standing.LEFT).setMessage(why);
+    return Optional.empty();
+  }
+
+  void noteOvertaken(String why) {
+    result.setStanding(Standing.OVERTAKEN).setMessage(why);
   }
 
   void notePrepared() {
@@ -147,7 +167,7 @@ final class Pair {
     if (row.hasValue()) {
       shown.setRow(row.getValue());
     }
-    return (is(Standing.REJECTED) ? shown : shown.setMessage(row.getUnfit())).build();
+    return (shown.getMessage().isEmpty() ? shown.setMessage(row.getUnfit()) : shown).build();
   }
 
   /** Giving an update up leaves the earlier value, which only the database's digest remembers. */

@@ -1,5 +1,7 @@
 package io.fencepost.node.compare;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import io.fencepost.core.compare.NextUpdate;
 import io.fencepost.protocol.CompareRequest;
@@ -12,6 +14,7 @@ import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReconcileRequest;
 import io.fencepost.protocol.ReconcileRequest.Step;
 import io.fencepost.protocol.ReconciledEntities;
+import io.fencepost.targets.SeenRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,9 @@ final class Reconciler {
   /** With one more entity, the answer still fits the 4 MiB that a caller takes. */
   private static final int MAX_ANSWER_BYTES = 1 << 20;
 
+  private static final String NO_PART =
+      "No update has ever written or deleted its part, so keeping the part would delete a row that nobody deleted. Keep the row, or delete it with `--value null`.";
+
   private static final CompareRequest NO_WORD = CompareRequest.getDefaultInstance();
 
   private final ReconcileRequest request;
@@ -31,12 +37,18 @@ final class Reconciler {
   private final Database database;
   private final Executor worker;
   private final Restorer restorer;
+  private final Map<String, Decision> asked;
 
   Reconciler(ReconcileRequest request, Leader leader, Database database, Executor worker) {
     restorer = new Restorer(leader, database, worker);
     if (request.getStep() != Step.LOOK && request.getStep() != Step.BRIDGE) {
       restorer.requireRestorable();
     }
+    boolean needsShown = request.getStep() != Step.LOOK && request.getStep() != Step.FINISH;
+    if (needsShown && !request.getEntitiesList().stream().allMatch(Decision::hasSeen)) {
+      throw Refused.otherVersion();
+    }
+    asked = Maps.uniqueIndex(request.getEntitiesList(), Decision::getEntity);
     this.request = request;
     this.leader = leader;
     this.database = database;
@@ -60,7 +72,7 @@ final class Reconciler {
         bytes += pair.expected.value().size() + pair.row.getValue().size();
       }
     }
-    return act(taken, found)
+    return act(found)
         .thenApplyAsync(
             done -> {
               ReconciledEntities.Builder answer = ReconciledEntities.newBuilder();
@@ -70,26 +82,34 @@ final class Reconciler {
             worker);
   }
 
-  private CompletableFuture<?> act(List<Decision> taken, List<Pair> pairs) {
+  private CompletableFuture<?> act(List<Pair> pairs) {
     List<Pair> wanted =
-        pairs.stream()
-            .filter(it -> it.reason() != Reason.REASON_UNSPECIFIED)
-            .filter(it -> request.getReasonsList().contains(it.reason()))
-            .toList();
+        pairs.stream().filter(it -> request.getReasonsList().contains(it.reason())).toList();
     return switch (request.getStep()) {
       case KEEP_PART -> restorer.repair(wanted, Reconciler::held, this::keepPart);
       case PASS_OVER ->
           restorer.repair(
               wanted, it -> Math.max(held(it), it.expected.valueToken() - 1), this::passOver);
-      case BRIDGE -> restorer.repair(wanted, Reconciler::held, Reconciler::bridge);
-      case PREPARE -> prepare(taken, wanted);
+      case BRIDGE -> restorer.repair(wanted, Reconciler::held, this::bridge);
+      case PREPARE -> restorer.decidable(wanted, this::intendedFor).thenCompose(this::prepare);
       case FINISH -> restorer.repair(pairs, Reconciler::held, this::finish);
       case LOOK, UNRECOGNIZED -> CompletableFuture.allOf();
     };
   }
 
   private Optional<Repair> keepPart(Pair pair, NextUpdate next) {
-    return restore(pair, next, /* asEvent= */ true);
+    boolean mayHaveRow =
+        pair.row.hasValue() ? !pair.row.getValue().isEmpty() : pair.is(Standing.AHEAD);
+    if (pair.expected.hasNeverHadValue() && mayHaveRow) {
+      return pair.leave(NO_PART);
+    }
+    boolean canResume =
+        (pair.is(Standing.BEHIND) || pair.is(Standing.DIFFERENT)) && next.beginsWithEvents();
+    Optional<Repair> resuming =
+        canResume ? Repair.resuming(pair, next, database, NO_WORD) : Optional.empty();
+    return resuming.isPresent()
+        ? ifShown(resuming.get())
+        : restore(pair, next, /* asEvent= */ true);
   }
 
   /** A table gets the latest update by its value. A department's `write` may be what fails. */
@@ -110,27 +130,36 @@ final class Reconciler {
   private Optional<Repair> restore(Pair pair, NextUpdate next, boolean asEvent) {
     return pair.is(Standing.AHEAD) && next.update().isEmpty() && pair.expected.token() <= held(pair)
         ? Optional.empty()
-        : Optional.of(Repair.restoring(pair, next, asEvent, database, NO_WORD));
+        : ifShown(Repair.restoring(pair, next, asEvent, database, NO_WORD));
   }
 
-  private static Optional<Repair> bridge(Pair pair, NextUpdate next) {
+  private Optional<Repair> bridge(Pair pair, NextUpdate next) {
     boolean losesNothing = !next.isDecision() && next.before().updates() == 0;
     return next.carried().stream()
         .findFirst()
         .or(next::update)
         .filter(update -> pair.is(Standing.AHEAD) && losesNothing)
-        .map(update -> Repair.bridging(pair, update));
+        .flatMap(update -> ifShown(Repair.bridging(pair, update)));
+  }
+
+  /** The repair, unless it would replace a value that the operator was not shown. */
+  private Optional<Repair> ifShown(Repair repair) {
+    Pair pair = repair.pair();
+    if (decisionFor(pair).getSeen().getValueHash().equals(repair.write().getSeen().getValueHash())
+        || pair.holds(repair.write().getValue())) {
+      return Optional.of(repair);
+    }
+    pair.noteOvertaken("Someone else has changed the row since it was shown.");
+    return Optional.empty();
   }
 
   /** A database takes no token below its own. */
-  private CompletableFuture<?> prepare(List<Decision> taken, List<Pair> wanted) {
-    Map<String, Decision> decisions = Maps.uniqueIndex(taken, Decision::getEntity);
+  private CompletableFuture<?> prepare(List<Pair> wanted) {
     QueueControl.Builder notes = QueueControl.newBuilder().setDatabase(request.getDatabase());
     List<CompletableFuture<?>> steps = new ArrayList<>();
     for (Pair pair : wanted) {
-      Decision decision = decisions.get(pair.expected.entity());
-      if (decision != null && decision.getToken() > held(pair)) {
-        notes.addDecisions(decision);
+      if (intendedFor(pair) > held(pair)) {
+        notes.addDecisions(decisionFor(pair).toBuilder().setSeen(SeenRows.of(pair.row)));
         pair.notePrepared();
       } else {
         steps.add(leader.ask(it -> it.outbid(held(pair))));
@@ -138,6 +167,14 @@ final class Reconciler {
     }
     steps.add(leader.log(notes));
     return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private Decision decisionFor(Pair pair) {
+    return requireNonNull(asked.get(pair.expected.entity()));
+  }
+
+  private long intendedFor(Pair pair) {
+    return decisionFor(pair).getToken();
   }
 
   private static long held(Pair pair) {

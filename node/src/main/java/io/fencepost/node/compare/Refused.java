@@ -7,4 +7,9 @@ public final class Refused extends RuntimeException {
   Refused(String why) {
     super(why);
   }
+
+  static Refused otherVersion() {
+    return new Refused(
+        "Nothing was changed. Use the `fencepost` command of the nodes' own version.");
+  }
 }

@@ -12,28 +12,88 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.SeenRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One write that puts an entity's row right, and the acknowledged updates that the database will
  * never get once it has taken that write. Every repair is made here, so that none leaves those out.
  *
- * <p>The write is a committed value under its own token. It is the oldest queued update where there
- * is one, which leaves the later ones to their courier. It carries the events of the queued updates
- * that it goes past.
+ * <p>The write is a committed value under its own token, and holds only for the row that was read.
+ * It carries the events of the queued updates that it goes past.
  */
 record Repair(Pair pair, Write write, List<Loss> losses) {
+  Repair {
+    write = write.toBuilder().setSeen(SeenRows.of(pair.row)).build();
+  }
+
   /**
+   * Sets the state that the oldest queued update began from, and leaves all that is queued to its
+   * courier. Empty if that state is no longer known.
+   */
+  static Optional<Repair> resuming(
+      Pair pair, NextUpdate queued, Database database, CompareRequest word) {
+    Expected expected = pair.expected;
+    boolean rightlyHasNoRow =
+        queued.oldest().filter(QueueEntry::first).isPresent()
+            && pair.row.getValue().isEmpty()
+            && (pair.row.hasValue() || pair.row.getToken() == 0);
+    if (!expected.hasQueuedPart() || hasLostOnlyItsToken(pair, word) || rightlyHasNoRow) {
+      return Optional.of(setting(expected.asConfirmed(), pair, queued, database, word));
+    }
+    return queued
+        .replacedPart()
+        .map(
+            part ->
+                pair.holds(part) && pair.row.getSince() == HeldRow.Since.UNCHANGED
+                    ? expected.asConfirmed()
+                    : expected.asConfirmed(part))
+        .map(state -> setting(state, pair, queued, database, word));
+  }
+
+  /**
+   * Has the queued updates go on from the row as it is. The oldest must write all of it, and will
+   * not take what it finds for someone else's change.
+   */
+  static Repair resumingFromRow(Pair pair, Database database, CompareRequest word) {
+    Expected state =
+        pair.row.getSince() == HeldRow.Since.CHANGED
+            ? pair.expected.asConfirmed(pair.row.getValue())
+            : pair.expected.asConfirmed();
+    return setting(state, pair, NextUpdate.NONE, database, word);
+  }
+
+  private static Repair setting(
+      Expected state, Pair pair, NextUpdate queued, Database database, CompareRequest word) {
+    Repair repair = of(state, pair, NextUpdate.NONE, /* asEvent= */ false, database, word);
+    Write.Builder write = repair.write.toBuilder();
+    if (write.getKind() == Write.Kind.TOKEN_ONLY) {
+      queued.replacedPart().ifPresent(write::setReplaces);
+    }
+    return new Repair(pair, write.build(), repair.losses);
+  }
+
+  /**
+   * Writes that queued update, which leaves the later ones to their courier, or else the part.
+   *
    * @param asEvent whether a queued update is to take effect as such, rather than only set the
    *     state
    * @param word what the operator has said of the database
    */
   static Repair restoring(
-      Pair pair, NextUpdate queued, boolean asEvent, Database database, CompareRequest word) {
-    boolean eventsFirst = hasLostOnlyItsToken(pair, word) || canGoOnFromItsRow(pair, queued, word);
-    NextUpdate next = eventsFirst ? queued.withEventsFirst() : queued;
-    Expected expected = pair.expected;
+      Pair pair, NextUpdate next, boolean asEvent, Database database, CompareRequest word) {
+    return of(pair.expected, pair, next, asEvent, database, word);
+  }
+
+  private static Repair of(
+      Expected expected,
+      Pair pair,
+      NextUpdate next,
+      boolean asEvent,
+      Database database,
+      CompareRequest word) {
     HeldRow row = pair.row;
     Write.Builder write = expected.toRestore().toBuilder();
     next.carried().forEach(update -> write.setToken(update.token()));
@@ -47,7 +107,7 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
             && (!row.getValue().isEmpty()
                 || word.getDeletions() == Deletions.RUN
                 || (word.getOnlyFenceLost() && next.update().isPresent())));
-    if (next.update().isEmpty() && bringsNoValue(pair, write.getToken())) {
+    if (next.update().isEmpty() && bringsNoValue(expected, pair, write.getToken())) {
       write.setKind(Write.Kind.TOKEN_ONLY).setRepair(true).clearValue().clearMayBeHeld();
       write.setPrevious(row.getToken());
     }
@@ -75,8 +135,7 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
    * not restored without need, since a department's {@code delete} may take the events' rows with
    * it.
    */
-  private static boolean bringsNoValue(Pair pair, long token) {
-    Expected expected = pair.expected;
+  private static boolean bringsNoValue(Expected expected, Pair pair, long token) {
     HeldRow row = pair.row;
     boolean hasHadValue =
         expected.hasNeverHadValue()
@@ -89,21 +148,6 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
 
   private static boolean hasLostOnlyItsToken(Pair pair, CompareRequest word) {
     return pair.row.getToken() == 0 && pair.expected.confirmed() > 0 && !hasLostUpdates(pair, word);
-  }
-
-  /**
-   * A row that went back is the nearest that is left to what the events should find, and is just
-   * that if only events were lost. The next part must then not take it for someone else's change.
-   */
-  private static boolean canGoOnFromItsRow(Pair pair, NextUpdate queued, CompareRequest word) {
-    HeldRow row = pair.row;
-    return hasLostUpdates(pair, word)
-        && row.getToken() > 0
-        && !row.getValue().isEmpty()
-        && queued
-            .update()
-            .filter(it -> it.replaces() == null || row.getValue().equals(it.replaces()))
-            .isPresent();
   }
 
   private static void carry(QueueEntry update, Write.Builder write) {
@@ -140,11 +184,11 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
       losses.add(
           loss(pair, Loss.Cause.WENT_BACK, pair.row.getToken(), pair.expected.confirmed()).build());
     }
-    if (passed.updates() > 0) {
+    for (Passed run : passed.runs().toList()) {
       losses.add(
-          loss(pair, Loss.Cause.PASSED_OVER, passed.after(), passed.through())
-              .setUpdates(passed.updates())
-              .setEvents(passed.events())
+          loss(pair, Loss.Cause.PASSED_OVER, run.after(), run.through())
+              .setUpdates(run.updates())
+              .setEvents(run.events())
               .build());
     }
     return losses;

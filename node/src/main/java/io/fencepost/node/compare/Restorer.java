@@ -6,8 +6,6 @@ import com.google.common.collect.Lists;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.compare.NextUpdate;
 import io.fencepost.protocol.Answer;
-import io.fencepost.protocol.CompareRequest;
-import io.fencepost.protocol.CompareRequest.Deletions;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
@@ -27,12 +25,15 @@ import java.util.function.ToLongFunction;
 
 /**
  * Carries out one call's repairs of a database. It logs their losses before it writes, so that none
- * goes unreported however the call ends.
+ * goes unreported however the call ends. They count as unsure until the database has answered.
  *
  * <p>A database takes such a write only if it has nothing newer. So a call may be repeated, also at
  * the same time or by a deposed leader.
  */
 final class Restorer {
+  private static final String TOO_MANY_EVENTS =
+      "Over 1 MiB of events is queued among its parts, so those parts cannot be passed over. Copy the row, let the updates arrive with `--keep part`, and then save the value that you want as an update.";
+
   private final Leader leader;
   private final Database database;
   private final Executor worker;
@@ -55,13 +56,6 @@ final class Restorer {
     }
   }
 
-  /** Does nothing unless the request says so. It answers as {@link #repair} does. */
-  CompletableFuture<List<Pair>> resync(List<Pair> pairs, CompareRequest request) {
-    List<Pair> wrong =
-        pairs.stream().filter(it -> request.getRestore() && isForResync(it, request)).toList();
-    return repair(wrong, it -> it.row.getToken(), (pair, next) -> resync(pair, next, request));
-  }
-
   /**
    * @param above for each pair, the token above which its next queued update is looked for
    * @param plan makes the repair from what was found, if there is to be one
@@ -71,7 +65,7 @@ final class Restorer {
       List<Pair> pairs,
       ToLongFunction<Pair> above,
       BiFunction<Pair, NextUpdate, Optional<Repair>> plan) {
-    return nextUpdates(pairs.stream().filter(Pair::hasQueued).toList(), above)
+    return nextUpdates(pairs.stream().filter(Pair::hasQueued).toList(), above, it -> 0)
         .thenComposeAsync(
             found -> {
               List<Pair> reached =
@@ -79,7 +73,7 @@ final class Restorer {
               List<Repair> repairs =
                   reached.stream()
                       .flatMap(
-                          it -> plan.apply(it, found.getOrDefault(it, NextUpdate.NONE)).stream())
+                          it -> planned(it, found.getOrDefault(it, NextUpdate.NONE), plan).stream())
                       .toList();
               return carryOut(repairs)
                   .thenApply(
@@ -91,44 +85,37 @@ final class Restorer {
             worker);
   }
 
-  /** Only an operator can tell whose a row is. What the database says may come from a backup. */
-  private boolean isForResync(Pair pair, CompareRequest request) {
-    boolean isOwn = request.getOnlyFenceLost() && pair.expected.isOwnAndOutdated();
-    boolean mayReplace = request.getReplaceChanged() || !pair.mayHoldAnothersValues();
-    return pair.is(Standing.BEHIND)
-        || hasLostAdoptedRow(pair)
-        || (pair.is(Standing.DIFFERENT) && !pair.isSparedItsPart() && mayReplace)
-        || (pair.is(Standing.UNADOPTED) && (request.getReplaceUnadopted() || isOwn));
-  }
-
   /**
-   * It seems only to lag, since it never had a token. But its update would find the row changed.
+   * Those of the pairs for which a decision could be delivered. The others are left.
+   *
+   * @param intended for each pair, the token that its decision would have
    */
-  private boolean hasLostAdoptedRow(Pair pair) {
-    return pair.row.getToken() == 0
-        && pair.expected.awaitsChange()
-        && pair.row.getValue().isEmpty()
-        && pair.expected.adopted()
-        && !database.getJdbc().hasStatements();
+  CompletableFuture<List<Pair>> decidable(List<Pair> pairs, ToLongFunction<Pair> intended) {
+    List<Pair> queued = pairs.stream().filter(Pair::hasQueued).toList();
+    return nextUpdates(queued, intended, intended)
+        .thenCompose(
+            found -> {
+              found.forEach(
+                  (pair, next) -> {
+                    if (next.leavesParts()) {
+                      pair.leave(TOO_MANY_EVENTS);
+                    }
+                  });
+              List<Pair> rest = queued.subList(found.size(), queued.size());
+              return rest.isEmpty() ? completedFuture(rest) : decidable(rest, intended);
+            })
+        .thenApply(rest -> pairs.stream().filter(it -> !it.is(Standing.LEFT)).toList());
   }
 
-  /** Where no row shows whether the database has a deleted entity, the operator must say. */
-  private Optional<Repair> resync(Pair pair, NextUpdate next, CompareRequest request) {
-    Repair repair = Repair.restoring(pair, next, /* asEvent= */ true, database, request);
-    boolean isDecided =
-        pair.row.hasValue()
-            || request.getOnlyFenceLost()
-            || request.getDeletions() == Deletions.SKIP;
-    if (repair.skipsDeletion(database) && !isDecided) {
-      pair.standAs(Standing.UNDECIDED);
-      return Optional.empty();
-    }
-    return Optional.of(repair);
+  private static Optional<Repair> planned(
+      Pair pair, NextUpdate next, BiFunction<Pair, NextUpdate, Optional<Repair>> plan) {
+    Optional<Repair> repair = plan.apply(pair, next);
+    return repair.isPresent() && next.leavesParts() ? pair.leave(TOO_MANY_EVENTS) : repair;
   }
 
   /** A foreign token says nothing of which updates the database has had. */
   private CompletableFuture<Map<Pair, NextUpdate>> nextUpdates(
-      List<Pair> pairs, ToLongFunction<Pair> above) {
+      List<Pair> pairs, ToLongFunction<Pair> above, ToLongFunction<Pair> intended) {
     if (pairs.isEmpty()) {
       return completedFuture(Map.of());
     }
@@ -140,7 +127,8 @@ final class Restorer {
                         it.expected.entity(),
                         it.is(Standing.AHEAD) ? 0 : it.row.getToken(),
                         it.row.getToken(),
-                        above.applyAsLong(it)))
+                        above.applyAsLong(it),
+                        intended.applyAsLong(it)))
             .toList();
     return leader
         .ask(it -> it.nextUpdates(database.getName(), searches))
@@ -165,22 +153,30 @@ final class Restorer {
             .setAttempt(ThreadLocalRandom.current().nextLong())
             .setAtMs(System.currentTimeMillis())
             .build();
-    return log(repairs, attempt, QueueControl.Builder::addAllLosses)
+    Loss unsure = attempt.toBuilder().setUnsure(true).build();
+    return log(repairs, unsure, QueueControl.Builder::addAllLosses)
         .thenComposeAsync(
             logged -> leader.target(database).apply(Lists.transform(repairs, Repair::write)),
             worker)
         .thenComposeAsync(
             answers -> {
+              List<Repair> applied = new ArrayList<>();
               List<Repair> refused = new ArrayList<>();
               for (int i = 0; i < repairs.size(); i++) {
                 Repair repair = repairs.get(i);
-                if (answers.get(i).getVerdict() == Answer.Verdict.VERDICT_UNSPECIFIED) {
+                Answer answer = answers.get(i);
+                repair.pair().take(answer);
+                if (answer.getVerdict() == Answer.Verdict.VERDICT_UNSPECIFIED) {
                   open.add(repair.pair());
-                } else if (repair.pair().isRefusedBy(answers.get(i))) {
+                } else if (answer.getVerdict() == Answer.Verdict.APPLIED) {
+                  applied.add(repair);
+                } else if (!answer.getTriedBefore()) {
                   refused.add(repair);
                 }
               }
-              return log(refused, attempt, QueueControl.Builder::addAllForgottenLosses);
+              return CompletableFuture.allOf(
+                  log(applied, attempt, QueueControl.Builder::addAllLosses),
+                  log(refused, attempt, QueueControl.Builder::addAllWithdrawnLosses));
             },
             worker)
         .thenApplyAsync(done -> open, worker);

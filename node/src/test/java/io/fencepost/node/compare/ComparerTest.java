@@ -88,7 +88,7 @@ class ComparerTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aChangedValueIsRestoredAndAForeignTokenIsLeftAlone(int seed) {
+  void aChangedValueIsRestoredOnlyIfAskedAndAForeignTokenIsLeftAlone(int seed) {
     Run run = new Run(seed);
     run.drain();
     PaperDatabase database = run.shards.database;
@@ -99,6 +99,8 @@ class ComparerTest {
 
     assertThat(run.sweep(/* restore= */ false))
         .containsOnlyOnce(Standing.DIFFERENT, Standing.AHEAD);
+    assertThat(run.sweep(/* restore= */ true)).containsOnlyOnce(Standing.DIFFERENT);
+    run.replacesChanged = true;
     assertThat(run.sweep(/* restore= */ true)).containsOnlyOnce(Standing.RESTORED, Standing.AHEAD);
     assertThat(database.row(changed).getValue()).isEqualTo(run.partOf(changed));
     assertThat(database.row(ahead).getToken()).isEqualTo(1L << 50);

@@ -10,9 +10,9 @@ import static io.fencepost.node.compare.Run.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.ComparedEntity.Standing;
-import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Lock;
@@ -23,12 +23,15 @@ import io.fencepost.protocol.ReconcileRequest.Step;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** No later state stands for an event, so no repair goes past one without running or listing it. */
@@ -56,6 +59,12 @@ class EventRepairTest {
     Sweep rival = new Sweep(run, /* restore= */ true);
     run.sweep(/* restore= */ true);
     run.until(rival::isDone);
+    run.busy = false;
+    run.pass(3_000);
+    run.shards.retryParked();
+    run.pass(5_000);
+    assertEachEventFoundItsOwnPart(run, backup);
+    ENTITIES.forEach(it -> reconcile(run, Step.KEEP_PART, it, Reason.DATABASE_BEHIND));
     run.drain();
 
     List<Loss> losses = losses(run);
@@ -135,14 +144,8 @@ class EventRepairTest {
   @Test
   void eventsThatDoNotFitOneWriteFollowTheDecisionsState() {
     Run run = quiet(1);
-    run.eventPadding = 600_000;
     PaperDatabase database = run.shards.database;
-    database.rows.put(
-        ENTITY, database.row(ENTITY).toBuilder().setToken(run.lapsedToken(ENTITY)).build());
-    List<Long> queued =
-        IntStream.range(0, 5)
-            .mapToObj(n -> update(run, n % 2 == 0 ? json(n) : null, true))
-            .toList();
+    List<Long> queued = parkLargeEvents(run, n -> n == 0);
 
     decide(run, json(9));
     reconcile(run, Step.FINISH, ENTITY, Reason.DATABASE_AHEAD);
@@ -152,6 +155,51 @@ class EventRepairTest {
     assertThat(eventsOf(ENTITY, database.history)).isEqualTo(queued);
     assertThat(database.row(ENTITY).getValue()).isEqualTo(json(9));
     assertPassedOver(run, 1, queued.get(0), 0);
+  }
+
+  @Test
+  void aDecisionIsRefusedIfAPartThatItPassesOverWouldFollowIt() {
+    Run run = quiet(1);
+    List<Long> queued = parkLargeEvents(run, n -> n % 2 == 0);
+
+    assertThat(decide(run, json(9))).isFalse();
+    assertThat(run.shards.database.history).isEmpty();
+
+    reconcile(run, Step.KEEP_PART, ENTITY, Reason.DATABASE_AHEAD);
+    run.drain();
+    assertThat(eventsOf(ENTITY, run.shards.database.history)).isEqualTo(queued);
+    assertThat(losses(run)).isEmpty();
+  }
+
+  @Test
+  void anEventThatArrivesBetweenPartsThatArePassedOverIsNotListed() {
+    Run run = quiet(1);
+    PaperDatabase database = run.shards.database;
+    database.rows.put(
+        ENTITY, database.row(ENTITY).toBuilder().setToken(run.lapsedToken(ENTITY)).build());
+    List<Long> queued =
+        List.of(update(run, json(1), false), update(run, null, true), update(run, json(2), false));
+
+    decide(run, json(9));
+    reconcile(run, Step.FINISH, ENTITY, Reason.DATABASE_AHEAD);
+
+    List<Loss> losses = losses(run);
+    assertThat(queued).map(it -> isListed(ENTITY, it, losses)).containsExactly(true, false, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, UNADOPTED_ROW", "1125899906842624, DATABASE_AHEAD"})
+  void keepingAPartThatNoUpdateEverWroteDeletesNoRow(long token, Reason reason) {
+    Run run = quiet(1);
+    HeldRow row =
+        HeldRow.newBuilder().setEntity("charged").setToken(token).setValue(json(7)).build();
+    run.shards.database.rows.put("charged", row);
+    run.update("charged", null, true);
+    run.pass(3_000);
+
+    assertThat(reconcile(run, Step.KEEP_PART, "charged", reason).getStanding())
+        .isEqualTo(Standing.LEFT);
+    assertThat(run.shards.database.row("charged")).isEqualTo(row);
   }
 
   /** A department's {@code delete} may take the rows of all earlier events with it. */
@@ -190,7 +238,8 @@ class EventRepairTest {
     return List.copyOf(run.saved.get(ENTITY)).get(before);
   }
 
-  private static void decide(Run run, ByteString value) {
+  /** Returns whether the decision could be committed. */
+  private static boolean decide(Run run, ByteString value) {
     List<Response> answers = new ArrayList<>();
     run.shards.send(
         Run.request(ENTITY).setLock(Lock.newBuilder().setLeaseMs(60_000)), answers::add);
@@ -200,12 +249,41 @@ class EventRepairTest {
         ReconcileRequest.newBuilder()
             .setDatabase(DATABASE)
             .setStep(Step.PREPARE)
-            .addEntities(Decision.newBuilder().setEntity(ENTITY).setToken(token))
+            .addEntities(RepairTest.asShown(run, ENTITY).setToken(token))
             .addReasons(Reason.DATABASE_AHEAD)
             .build();
-    ask(run, KeyHash.of(ENTITY), it -> it.reconcile(prepare));
+    if (!ask(run, KeyHash.of(ENTITY), it -> it.reconcile(prepare)).getEntities(0).getPrepared()) {
+      return false;
+    }
     run.commit(ENTITY, token, value, false);
     run.until(() -> run.saved.containsEntry(ENTITY, token));
+    return true;
+  }
+
+  private static void assertEachEventFoundItsOwnPart(Run run, Map<String, HeldRow> backup) {
+    Map<String, ByteString> rows = new HashMap<>(Maps.transformValues(backup, HeldRow::getValue));
+    for (Write write : run.shards.database.history) {
+      String entity = write.getEntity();
+      if (write.getKind() != Write.Kind.TOKEN_ONLY) {
+        rows.put(entity, write.getValue());
+      }
+      for (long event : eventsOf(entity, List.of(write))) {
+        assertThat(rows.getOrDefault(entity, ByteString.EMPTY))
+            .as("The row that an event found")
+            .isEqualTo(run.parts.get(entity, event));
+      }
+    }
+  }
+
+  /** Five updates with events, of which only two fit one write, find the database ahead. */
+  private static List<Long> parkLargeEvents(Run run, IntPredicate hasPart) {
+    run.eventPadding = 600_000;
+    PaperDatabase database = run.shards.database;
+    database.rows.put(
+        ENTITY, database.row(ENTITY).toBuilder().setToken(run.lapsedToken(ENTITY)).build());
+    return IntStream.range(0, 5)
+        .mapToObj(n -> update(run, hasPart.test(n) ? json(n) : null, true))
+        .toList();
   }
 
   private static void assertPassedOver(Run run, long updates, long through, long events) {

@@ -27,7 +27,7 @@ class PairTest {
             .build();
     Pair pair = new Pair(part, row, ByteString::equals);
 
-    pair.settle(new Latest(6, Optional.empty()));
+    pair.settle(new Latest(6, 6, Optional.empty()));
 
     assertThat(pair.result().getStanding()).isEqualTo(standing);
   }

@@ -17,6 +17,7 @@ import io.fencepost.protocol.ParkedChain.Reason;
 import io.fencepost.protocol.ReconcileRequest;
 import io.fencepost.protocol.ReconcileRequest.Step;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.SeenRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -164,10 +165,16 @@ class RepairTest {
         ReconcileRequest.newBuilder()
             .setDatabase(DATABASE)
             .setStep(step)
-            .addEntities(Decision.newBuilder().setEntity(entity))
+            .addEntities(asShown(run, entity))
             .addReasons(reason)
             .build();
     return ask(run, KeyHash.of(entity), it -> it.reconcile(request)).getEntities(0);
+  }
+
+  static Decision.Builder asShown(Run run, String entity) {
+    return Decision.newBuilder()
+        .setEntity(entity)
+        .setSeen(SeenRows.of(run.shards.database.row(entity)));
   }
 
   static List<Loss> losses(Run run) {

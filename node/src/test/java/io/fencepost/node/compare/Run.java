@@ -3,8 +3,10 @@ package io.fencepost.node.compare;
 import static io.fencepost.node.compare.PaperShards.DATABASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
 import com.google.common.collect.TreeMultimap;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Commit;
@@ -36,12 +38,18 @@ final class Run {
   /** Of those, the ones with an event. */
   final SetMultimap<String, Long> savedEvents = TreeMultimap.create();
 
+  /** By entity and token, the part as each update would leave it. Not all were saved. */
+  final Table<String, Long, ByteString> parts = HashBasedTable.create();
+
   final Random random;
   final PaperShards shards;
   boolean busy = true;
 
   /** Whether most updates carry an event, whose value is their token, and some have no part. */
   boolean withEvents;
+
+  /** Whether resyncs are told to replace rows that someone else has changed. */
+  boolean replacesChanged;
 
   /** White space after each event's value. */
   int eventPadding;
@@ -70,10 +78,11 @@ final class Run {
     shards.send(request(entity).setRead(Read.getDefaultInstance()), answers::add);
     until(() -> !answers.isEmpty());
     assertThat(answers.get(0).hasRecord()).isTrue();
-    return answers.get(0).getRecord().getPartsList().stream()
-        .map(Part::getValue)
-        .findAny()
-        .orElse(ByteString.EMPTY);
+    return partOf(answers.get(0).getRecord().getPartsList());
+  }
+
+  private static ByteString partOf(List<Part> all) {
+    return all.stream().map(Part::getValue).findAny().orElse(ByteString.EMPTY);
   }
 
   void pass(int millis) {
@@ -115,7 +124,12 @@ final class Run {
         request(entity).setLock(Lock.newBuilder().setLeaseMs(300).setWaitMs(100)),
         answer -> {
           if (answer.hasGranted()) {
-            commit(entity, answer.getGranted().getToken(), value, hasEvent);
+            long token = answer.getGranted().getToken();
+            parts.put(
+                entity,
+                token,
+                value != null ? value : partOf(answer.getGranted().getRecord().getPartsList()));
+            commit(entity, token, value, hasEvent);
           }
         });
   }

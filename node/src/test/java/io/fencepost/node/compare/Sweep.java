@@ -36,6 +36,7 @@ final class Sweep {
             .setUntilHash(KeyHash.SPACE)
             .setMostRecords(1 + run.random.nextInt(6))
             .setRestore(restore)
+            .setReplaceChanged(run.replacesChanged)
             .build();
     run.shards
         .comparerFor(cursor.getHash())

@@ -188,6 +188,7 @@ final class Delivery {
             shared.strategy(), shared.events(), shared.stamps(), atomicity, writes, manner());
     long sentNanos = System.nanoTime();
     try {
+      Restores.isolate(connection, dialect, shared.strategy(), writes);
       if (!waitsForLocks) {
         dialect.waitForLocks(connection, false);
       }

@@ -39,11 +39,8 @@ final class Fields {
 
   private Fields() {}
 
-  /** Takes a field's name, or a JSON pointer. The empty pointer is the whole part. */
   static JsonPointer pointer(String field) {
-    return field.isEmpty() || field.startsWith("/")
-        ? JsonPointer.compile(field)
-        : JsonPointer.empty().appendProperty(field);
+    return JsonTrees.pointer(field);
   }
 
   static JsonNode parse(String json) throws RejectedValue {

@@ -10,6 +10,7 @@ import io.fencepost.protocol.AppliedWrite;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.RunningHash;
+import io.fencepost.protocol.SeenRow;
 import io.fencepost.protocol.StoreGrpc;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.WriteBatch;
@@ -84,6 +85,10 @@ class StoreEventsTest {
       assertThatThrownBy(() -> client.apply(List.of(WITH_PART)).join())
           .rootCause()
           .hasMessageContaining("takes no events");
+      Write repair = WITH_PART.toBuilder().clearEvents().setSeen(SeenRow.newBuilder()).build();
+      assertThatThrownBy(() -> client.apply(List.of(repair)).join())
+          .rootCause()
+          .hasMessageContaining("cannot check a repair");
       assertThat(client.check().join())
           .extracting(Finding::getLevel)
           .containsExactly(Finding.Level.GOOD, Finding.Level.WARNING);

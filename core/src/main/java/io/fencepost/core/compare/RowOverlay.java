@@ -1,0 +1,106 @@
+package io.fencepost.core.compare;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.fencepost.core.base.Json;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.protocol.JsonTrees;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Makes a row the truth about a part. A row speaks only for the fields that are mapped, or that the
+ * department's {@code read} gives, so the part keeps all its others.
+ */
+public final class RowOverlay {
+  private RowOverlay() {}
+
+  /**
+   * The part with the row's fields in place of its own. Either may be empty. A row that is missing
+   * deletes the whole part, and one that is not JSON is returned as it is.
+   *
+   * @throws IllegalArgumentException if the part cannot be taken apart. It quotes no data
+   */
+  public static ByteString of(Database database, ByteString part, ByteString row) {
+    JdbcOptions options = database.getJdbc();
+    List<JsonPointer> mapped =
+        options.getColumns().getFieldsMap().values().stream().map(JsonTrees::pointer).toList();
+    boolean isWhole =
+        options.hasColumns()
+            ? mapped.stream().anyMatch(JsonPointer::matches)
+            : !options.hasStatements();
+    if (isWhole || part.isEmpty() || !Json.isUnambiguous(row)) {
+      return row;
+    }
+    try {
+      JsonNode theirs = treeOf(row);
+      JsonNode kept =
+          options.hasColumns() ? lay(treeOf(part), theirs, mapped) : layRead(treeOf(part), theirs);
+      return kept == theirs ? row : Json.write(kept);
+    } catch (IOException | NumberFormatException unreadable) {
+      throw new IllegalArgumentException(
+          "Its part repeats a name, or is too large to be taken apart, so the fields that its row lacks cannot be kept.",
+          unreadable);
+    }
+  }
+
+  private static JsonNode treeOf(ByteString json) throws IOException {
+    if (Json.containersIn(json) > JsonTrees.MAX_CONTAINERS) {
+      throw new IOException("It has too many arrays and objects.");
+    }
+    return Json.parseUnambiguous(json);
+  }
+
+  private static JsonNode layRead(JsonNode part, JsonNode row) {
+    return part instanceof ObjectNode ours && row instanceof ObjectNode theirs && !row.isEmpty()
+        ? ours.setAll(theirs)
+        : row;
+  }
+
+  /** Changes the part, and returns what stands in its place. */
+  private static JsonNode lay(JsonNode part, JsonNode row, List<JsonPointer> fields) {
+    if (fields.stream().anyMatch(JsonPointer::matches) || isAbsent(part)) {
+      return row.isMissingNode() ? NullNode.getInstance() : row;
+    }
+    Map<String, List<JsonPointer>> byName =
+        fields.stream()
+            .collect(
+                groupingBy(JsonPointer::getMatchingProperty, TreeMap::new, Collectors.toList()));
+    for (Map.Entry<String, List<JsonPointer>> each : byName.entrySet()) {
+      String name = each.getKey();
+      int index = each.getValue().get(0).getMatchingIndex();
+      List<JsonPointer> within = Lists.transform(each.getValue(), JsonPointer::tail);
+      JsonNode theirs = row.isArray() ? row.path(index) : row.path(name);
+      boolean hasValue = within.stream().anyMatch(it -> !isAbsent(theirs.at(it)));
+      if (part instanceof ObjectNode object) {
+        object.set(name, lay(object.path(name), theirs, within));
+      } else if (part instanceof ArrayNode array && index >= 0 && index < array.size()) {
+        array.set(index, lay(array.get(index), theirs, within));
+      } else if (hasValue && part instanceof ArrayNode array && row.isArray()) {
+        while (array.size() < index) {
+          array.addNull();
+        }
+        array.add(theirs);
+      } else if (hasValue) {
+        // The part has another shape here, with no place for that value.
+        return row;
+      }
+    }
+    return part;
+  }
+
+  private static boolean isAbsent(JsonNode field) {
+    return field.isMissingNode() || field.isNull();
+  }
+}

@@ -1,0 +1,73 @@
+package io.fencepost.core.compare;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Database;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RowOverlayTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          dose      | {"dose":5,"orders":[7]}   | {"dose":6}            | {"dose":6,"orders":[7]}
+          dose      | {"dose":5,"fee":1.50}     | {"dose":null}         | {"dose":null,"fee":1.50}
+          a         | {"a":{"b":1,"c":2},"d":3} | {"a":{"b":9}}         | {"a":{"b":9},"d":3}
+          /a/b      | {"a":{"b":1,"c":2},"d":3} | {"a":{"b":9}}         | {"a":{"b":9,"c":2},"d":3}
+          a /a/b    | {"a":{"b":1,"c":2}}       | {"a":{"b":9}}         | {"a":{"b":9}}
+          /a/b      | {"d":3}                   | {"a":{"b":9}}         | {"d":3,"a":{"b":9}}
+          /a/b      | {"a":"text"}              | {"a":{"b":null}}      | {"a":"text"}
+          /a/b      | {"a":"text","d":3}        | {"a":{"b":9}}         | {"a":{"b":9},"d":3}
+          /a/1      | {"a":[1,2,3]}             | {"a":[null,9]}        | {"a":[1,9,3]}
+          /a/2      | {"a":[1]}                 | {"a":[null,null,9]}   | {"a":[1,null,9]}
+          /a/1      | {"a":[1]}                 | {"a":[null,null]}     | {"a":[1]}
+          /a/1      | {"a":{"0":1,"1":2}}       | {"a":[null,9]}        | {"a":{"0":1,"1":9}}
+          a/b       | {"a/b":1,"c":2}           | {"a/b":9}             | {"a/b":9,"c":2}
+          ''        | {"a":1,"b":2}             | {"a":9}               | {"a":9}
+          a         | ''                        | {"a":9}               | {"a":9}
+          a         | {"a":1,"b":2}             | ''                    | ''
+          """)
+  void aRowSpeaksOnlyForTheMappedFields(String fields, String part, String row, String kept) {
+    Database.Builder database = Database.newBuilder();
+    for (String field : Splitter.on(' ').split(fields)) {
+      database.getJdbcBuilder().getColumnsBuilder().putFields("of " + field, field);
+    }
+
+    assertThat(overlay(database, part, row)).isEqualTo(kept);
+  }
+
+  @Test
+  void aReadStatementSpeaksOnlyForTheFieldsThatItGives() {
+    assertThat(overlay(withStatements(), "{\"last\":1,\"total\":2}", "{\"total\":9}"))
+        .isEqualTo("{\"last\":1,\"total\":9}");
+  }
+
+  @Test
+  void aStoreOrAReadyMadeTableHoldsTheWholePart() {
+    assertThat(overlay(Database.newBuilder(), "{\"a\":1}", "{\"b\": 2}")).isEqualTo("{\"b\": 2}");
+  }
+
+  @Test
+  void aPartThatCannotBeTakenApartIsNotReplaced() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> overlay(withStatements(), "{\"a\":1,\"a\":2}", "{\"b\":9}"));
+  }
+
+  private static Database.Builder withStatements() {
+    Database.Builder database = Database.newBuilder();
+    database.getJdbcBuilder().getStatementsBuilder().setRead("SELECT 1");
+    return database;
+  }
+
+  private static String overlay(Database.Builder database, String part, String row) {
+    return RowOverlay.of(
+            database.build(), ByteString.copyFromUtf8(part), ByteString.copyFromUtf8(row))
+        .toStringUtf8();
+  }
+}

@@ -1,0 +1,131 @@
+package io.fencepost.node.compare;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.core.compare.Expected;
+import io.fencepost.core.compare.NextUpdate;
+import io.fencepost.core.state.QueueEntry;
+import io.fencepost.protocol.CompareRequest;
+import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.HeldRow.Since;
+import io.fencepost.protocol.QueuedEvent;
+import io.fencepost.protocol.Write;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a resync writes for an entity whose database once confirmed the token 5, and now has 4. */
+class ResyncPlanTest {
+  private static final ByteString HELD = ByteString.copyFromUtf8("1");
+  private static final ByteString CONFIRMED = ByteString.copyFromUtf8("2");
+  private static final ByteString QUEUED = ByteString.copyFromUtf8("3");
+
+  private final HeldRow.Builder row =
+      HeldRow.newBuilder().setEntity("a").setToken(4).setValue(HELD);
+  private final CompareRequest.Builder word = CompareRequest.newBuilder();
+  private final Database.Builder database = Database.newBuilder();
+  private Expected expected = expecting(5, 5, CONFIRMED);
+  private NextUpdate next = NextUpdate.NONE;
+  private boolean isTied;
+
+  @Test
+  void aLostEventDoesNotHaveThePartWrittenAgain() {
+    expected = expecting(5, 4, HELD);
+
+    assertWritesOnly(Write.Kind.TOKEN_ONLY, ByteString.EMPTY);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CHANGED", "UNRECORDED"})
+  void aRowThatMayBeAnothersIsReplacedOnlyIfAsked(Since since) {
+    row.setSince(since);
+    assertLeft();
+
+    word.setReplaceChanged(true);
+    assertWritesOnly(Write.Kind.RESTORE, CONFIRMED);
+  }
+
+  @Test
+  void aLostFenceLetsNoLaterPartOvertakeAnEvent() {
+    queueAnEventAndAPart(/* replaces= */ null);
+    row.setToken(0);
+    word.setOnlyFenceLost(true);
+
+    assertWritesOnly(Write.Kind.TOKEN_ONLY, ByteString.EMPTY);
+  }
+
+  @Test
+  void anEventWhosePartIsGoneWaitsForADecision() {
+    queueAnEventAndAPart(/* replaces= */ null);
+    assertLeft();
+
+    row.setToken(5).setValue(ByteString.EMPTY);
+    assertLeft();
+  }
+
+  @Test
+  void anEventThatRemembersItsPartGetsItBack() {
+    queueAnEventAndAPart(CONFIRMED);
+    assertWritesOnly(Write.Kind.RESTORE, CONFIRMED);
+
+    row.setToken(5).setValue(ByteString.EMPTY);
+    assertWritesOnly(Write.Kind.RESTORE, CONFIRMED);
+  }
+
+  @Test
+  void aTiedDatabaseGetsNoQueuedUpdateOutOfItsOrder() {
+    isTied = true;
+    queue(part(6), List.of());
+    assertWritesOnly(Write.Kind.TOKEN_ONLY, ByteString.EMPTY);
+
+    database.getJdbcBuilder().getStatementsBuilder().setWrite("add").setRestore("set");
+    assertLeft();
+  }
+
+  private void queueAnEventAndAPart(@Nullable ByteString replaces) {
+    List<QueuedEvent> charge = List.of(QueuedEvent.newBuilder().setType("charge").build());
+    queue(
+        part(7),
+        List.of(
+            new QueueEntry(0, "a", 6, 5, false, 0, 0, ByteString.EMPTY, replaces, charge, true)));
+  }
+
+  private void queue(QueueEntry part, List<QueueEntry> eventsBefore) {
+    expected = expecting(part.token(), part.token(), QUEUED);
+    next = new NextUpdate(Optional.of(part), false, NextUpdate.Passed.NONE, eventsBefore, false);
+  }
+
+  private static QueueEntry part(long token) {
+    return new QueueEntry(1, "a", token, token - 1, false, 0, 0, QUEUED, null, List.of(), false);
+  }
+
+  private static Expected expecting(long token, long valueToken, ByteString value) {
+    return new Expected("a", token, valueToken, value, false, 5, token > 5, Optional.empty());
+  }
+
+  private void assertWritesOnly(Write.Kind kind, ByteString value) {
+    assertThat(plan(pair()).orElseThrow().write())
+        .extracting(Write::getKind, Write::getToken, Write::getValue, Write::getEventsCount)
+        .containsExactly(kind, 5L, value, 0);
+  }
+
+  private void assertLeft() {
+    Pair pair = pair();
+    assertThat(plan(pair)).isEmpty();
+    assertThat(pair.result().getStanding()).isEqualTo(Standing.LEFT);
+  }
+
+  private Pair pair() {
+    return new Pair(expected, row.build(), ByteString::equals);
+  }
+
+  private Optional<Repair> plan(Pair pair) {
+    return new Resync(word.build(), database.build()).plan(pair, next, isTied);
+  }
+}
