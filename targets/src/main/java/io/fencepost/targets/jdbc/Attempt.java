@@ -79,7 +79,8 @@ final class Attempt {
     Restores restores = new Restores(strategy, connection, writes);
     Map<String, Long> advanced = new HashMap<>();
     List<Answer> answers = new ArrayList<>(writes.size());
-    SideEffects sideEffects = strategy.fence().sideEffects(connection);
+    SideEffects sideEffects =
+        strategy.fence().sideEffects(connection, events.writingBeside(strategy));
     Succession succession = new Succession(connection, tokens, rows, restores, events, sideEffects);
     Set<String> taken = tokens.takenByRivals(connection, rows.doubted());
     Set<Write> unlike =

@@ -66,8 +66,8 @@ interface FenceTable {
   /** The statements that a delivery needs the rights for. */
   List<String> statements();
 
-  /** Those of the present transaction, in its server. */
-  default SideEffects sideEffects(Connection connection) {
+  /** Those of the present transaction, which may run those statements. */
+  default SideEffects sideEffects(Connection connection, List<String> statements) {
     return SideEffects.ROW_BY_ROW;
   }
 

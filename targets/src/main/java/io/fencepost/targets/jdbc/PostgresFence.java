@@ -45,6 +45,7 @@ final class PostgresFence implements FenceTable {
   private final String name;
   private final String fence;
   private final boolean keepsValues;
+  private final LocalSettings localSettings = new LocalSettings();
 
   /** The database's, as of the latest statement. */
   private volatile Charset encoding = UTF_8;
@@ -110,8 +111,9 @@ final class PostgresFence implements FenceTable {
   }
 
   @Override
-  public SideEffects sideEffects(Connection connection) {
-    return new PostgresSideEffects(connection);
+  public SideEffects sideEffects(Connection connection, List<String> statements) {
+    return new PostgresSideEffects(
+        connection, () -> localSettings.puttingBack(connection, statements));
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /** Each transaction asks anew, so that a new trigger counts at once. Any account may ask. */
@@ -42,12 +43,33 @@ final class PostgresSideEffects implements SideEffects {
         WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')) END""";
 
   private final Connection connection;
+  private final Sql.Reply<Optional<Step>> presentSettings;
   private final List<Long> tables = new ArrayList<>();
   private boolean areRowByRow = true;
   private long writtenByOthers;
+  private Optional<Step> puttingBack = Optional.empty();
 
-  PostgresSideEffects(Connection connection) {
+  /**
+   * @param presentSettings gives {@link LocalSettings#puttingBack}
+   */
+  PostgresSideEffects(Connection connection, Sql.Reply<Optional<Step>> presentSettings) {
+    this.presentSettings = presentSettings;
     this.connection = connection;
+  }
+
+  @Override
+  public void noteSettings() throws SQLException {
+    puttingBack = presentSettings.get();
+  }
+
+  @Override
+  public void putSettingsBack() {
+    forEachChangedSetting(
+        isPutBack -> {
+          if (!isPutBack.getBoolean(1)) {
+            throw new Entangled(Entangled.By.COMMIT);
+          }
+        });
   }
 
   @Override
@@ -65,6 +87,10 @@ final class PostgresSideEffects implements SideEffects {
   public void writeAlone(Sql.Action writing, LongSupplier rowsWritten) throws SQLException {
     count(all -> writtenByOthers = all - rowsWritten.getAsLong());
     writing.run();
+    forEachChangedSetting(
+        any -> {
+          throw new Entangled(Entangled.By.STATEMENT);
+        });
     count(
         all -> {
           if (all - rowsWritten.getAsLong() != writtenByOthers) {
@@ -81,6 +107,10 @@ final class PostgresSideEffects implements SideEffects {
   @Override
   public void runDeferredTriggers() throws SQLException {
     Sql.run(connection, PostgresAtomicity.RUN_DEFERRED);
+  }
+
+  private void forEachChangedSetting(Step.RowVisitor visitor) {
+    puttingBack.ifPresent(step -> Sql.queue(connection, step.eachRow(visitor)));
   }
 
   private void count(Step.CountCheck check) {

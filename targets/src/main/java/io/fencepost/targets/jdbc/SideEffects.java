@@ -8,6 +8,12 @@ interface SideEffects {
   /** MariaDB runs each row's triggers with that row, and lets none of them write its table. */
   SideEffects ROW_BY_ROW = new SideEffects() {};
 
+  /** Before the first of several updates. */
+  default void noteSettings() throws SQLException {}
+
+  /** Queues the undoing of what an update has set for the rest of its transaction. */
+  default void putSettingsBack() {}
+
   /** Whether a statement on that table is done with each row before it writes the next. */
   default Sql.Reply<Boolean> allowSharing(String table) {
     return () -> true;

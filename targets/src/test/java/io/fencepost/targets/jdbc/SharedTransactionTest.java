@@ -1,0 +1,62 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.targets.Target;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No update finds what another has left for the rest of its transaction. */
+class SharedTransactionTest extends OnEachServer {
+  SharedTransactionTest() {
+    super(Server.POSTGRES);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          PERFORM set_config('ward.author', 'Ada', true) | current_setting('ward.author', true) = 'Ada'
+          SET LOCAL ward.Quiet TO on                     | current_setting('ward.quiet', true) = 'on'
+          SET LOCAL TIME ZONE 'Asia/Tokyo'               | current_setting('timezone') = 'Asia/Tokyo'
+          SET LOCAL log_temp_files = 7                   | current_setting('log_temp_files') = '7kB'
+          CREATE TEMPORARY TABLE IF NOT EXISTS scratch (n int) ON COMMIT DELETE ROWS; INSERT INTO scratch VALUES (1) | pg_relation_size(to_regclass('scratch')) > 0
+          """)
+  void whatOneUpdateLeavesBehindIsGoneForTheNext(String leaving, String isFound)
+      throws SQLException {
+    server.execute(
+        "CREATE TABLE t (id text PRIMARY KEY, v int, found boolean)",
+        """
+        CREATE FUNCTION leave() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
+          NEW.found = %s; IF NEW.v = 1 THEN %s; END IF; RETURN NEW;
+        END $$"""
+            .formatted(isFound, leaving),
+        "CREATE TRIGGER leave BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION leave()");
+    server.executeAsAdmin("ALTER FUNCTION leave OWNER TO CURRENT_USER");
+    Target target = connect("{columns: {table: t, key_column: id, fields: {v: ''}}}");
+
+    assertThat(verdicts(target, write("a", 1, 0), write("b", 2, 0), write("c", 3, 0)))
+        .containsOnly(APPLIED);
+    assertThat(server.query("SELECT id FROM t WHERE found")).isEmpty();
+  }
+
+  @Test
+  void updatesStillShareAStatementWhoseTriggerWritesOnlyElsewhere() {
+    Target target = connect("{}");
+    offer(target);
+    server.execute(
+        "CREATE TABLE sizes (n int)",
+        "CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO sizes SELECT count(*) FROM added; RETURN NULL; END $$",
+        "CREATE TRIGGER note AFTER INSERT ON fencepost_parts REFERENCING NEW TABLE AS added EXECUTE FUNCTION note()");
+
+    offer(target, write("a", 1, 0), write("b", 2, 0), write("c", 3, 0));
+
+    assertThat(server.query("SELECT n FROM sizes")).containsExactly("3");
+  }
+}
