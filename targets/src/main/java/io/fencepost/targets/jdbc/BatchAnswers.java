@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answers to one batch so far, by each write's place in it. The thread that ends a late call
@@ -38,6 +39,7 @@ final class BatchAnswers {
   /** Those of them that only a key has stopped. They may be tried again within this batch. */
   private final Set<String> blocked = new HashSet<>();
 
+  private @Nullable Write lastApplied;
   private boolean hasVerdict;
   private boolean hasPassedConflict;
 
@@ -56,6 +58,9 @@ final class BatchAnswers {
     for (int i = 0; i < places.size(); i++) {
       Answer answer = given.get(i);
       hasPassedConflict |= !blocked.isEmpty() && answer.getVerdict() == Verdict.APPLIED;
+      if (answer.getVerdict() == Verdict.APPLIED) {
+        lastApplied = batch.get(places.get(i));
+      }
       boolean mayBeOwn = answer.getVerdict() == Verdict.STALE && inDoubt.get(places.get(i));
       answers.set(
           places.get(i), mayBeOwn ? answer.toBuilder().setTriedBefore(true).build() : answer);
@@ -121,6 +126,10 @@ final class BatchAnswers {
       blocked.remove(batch.get(place).getEntity());
       stopped.add(batch.get(place).getEntity());
     }
+  }
+
+  synchronized @Nullable Write lastApplied() {
+    return lastApplied;
   }
 
   synchronized boolean needSync() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.NotStamped;
@@ -125,6 +126,7 @@ final class Delivery {
 
   /** Run again after a failure, it goes on from the transaction that failed. */
   List<Answer> run(Connection connection) throws SQLException {
+    requireLastApplied(connection);
     if (ties == null) {
       ties = shared.ties().get(connection);
     }
@@ -155,6 +157,26 @@ final class Delivery {
     return inOrder && !ties.needOrder()
         ? withFirst(answers.all(), first -> first.setUntied(true))
         : answers.all();
+  }
+
+  /**
+   * A new connection may lead to a standby that lacks it. The courier takes a batch's last write as
+   * a witness for those before it, so the batch must end there.
+   */
+  private void requireLastApplied(Connection connection) throws SQLException {
+    Write last = answers.lastApplied();
+    if (last == null) {
+      return;
+    }
+    HeldRow held =
+        shared
+            .strategy()
+            .read(connection, List.of(last.getEntity()), /* withValues= */ false)
+            .get(0);
+    connection.rollback();
+    if (held.getToken() < last.getToken()) {
+      throw new SQLException("The database lacks an update that it has just committed.");
+    }
   }
 
   private static List<Answer> withFirst(List<Answer> all, UnaryOperator<Answer.Builder> change) {

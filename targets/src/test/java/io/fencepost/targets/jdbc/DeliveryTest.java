@@ -11,6 +11,7 @@ import static io.fencepost.targets.TargetConformance.answer;
 import static io.fencepost.targets.TargetConformance.of;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding.Level;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -67,6 +69,29 @@ class DeliveryTest extends OnEachServer {
     }
     assertThat(answers).filteredOn(each -> each.getVerdict() == APPLIED).hasSameSizeAs(audit);
     assertThat(deadlocksOnPostgres()).isEqualTo(deadlocksBefore);
+  }
+
+  /** The rejected write divides the batch, and the loss falls between its transactions. */
+  @Test
+  void aBatchDoesNotGoOnInAServerThatLacksItsBeginning() {
+    assumeThat(server).isEqualTo(Server.POSTGRES);
+    Target target = connect("{}");
+    offer(target);
+    BooleanSupplier failingOver =
+        () -> {
+          server.query(
+              """
+              WITH lost AS (DELETE FROM fencepost_parts RETURNING 1)
+              SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity, lost
+              WHERE usename = user AND pid <> pg_backend_pid()""");
+          return true;
+        };
+
+    List<Write> batch = List.of(write("a", 1, 0), write("b", 2, 0, "no JSON"), write("c", 3, 0));
+
+    assertThat(target.apply(batch, failingOver).join())
+        .extracting(Answer::getVerdict)
+        .containsExactly(APPLIED, VERDICT_UNSPECIFIED, VERDICT_UNSPECIFIED);
   }
 
   /** Other tests share the server. A session may keep its count to itself until it ends. */
