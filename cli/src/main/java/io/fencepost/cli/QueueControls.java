@@ -1,18 +1,35 @@
 package io.fencepost.cli;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.ControlRequest;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.QueueControl;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 
 /** Takes an operator's wish for one database's apply queue to every shard. */
 final class QueueControls {
+  /** It begins anew whenever some shard answers. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private static final int SHARDS_AT_ONCE = 64;
   private static final long PAUSE_MILLIS = 200;
 
   private QueueControls() {}
@@ -28,7 +45,8 @@ final class QueueControls {
 
   /**
    * Each shard logs the wish by itself, and a child that is split off later inherits it. One that
-   * was split off meanwhile shows in the next status, so this goes on until that has no new shard.
+   * was split off meanwhile shows in the next status, so a range counts once a leader has reported
+   * it after it was told.
    */
   static void send(
       Endpoints endpoints, String name, Function<ClusterStatus.Shard, QueueControl.Builder> wish)
@@ -60,31 +78,58 @@ final class QueueControls {
     ClusterStatus status = source.fetch();
     indexOf(name, status.databases().stream().map(ClusterStatus.Database::name).toList());
     Set<ClusterStatus.Range> told = new HashSet<>();
+    RangeSet<Long> reached = TreeRangeSet.create();
     long deadlineNanos = System.nanoTime() + patience.toNanos();
+    ExecutorService callers = Executors.newFixedThreadPool(SHARDS_AT_ONCE);
     try (NodeLinks links = new NodeLinks()) {
       while (true) {
-        for (ClusterStatus.Shard shard : untold(status, told)) {
-          QueueControl control = wish.apply(shard).setDatabase(name).build();
-          if (tellLeader(links, status, shard, control)) {
-            told.add(shard.range());
+        ClusterStatus known = status;
+        Map<ClusterStatus.Range, Future<Boolean>> calls = new HashMap<>();
+        for (ClusterStatus.Shard shard : known.shards()) {
+          if (!told.contains(shard.range())) {
+            QueueControl control = wish.apply(shard).setDatabase(name).build();
+            calls.put(
+                shard.range(), callers.submit(() -> tellLeader(links, known, shard, control)));
           }
         }
-        status = source.fetch();
-        if (status.complete() && untold(status, told).isEmpty()) {
+        if (told.addAll(answered(calls))) {
+          deadlineNanos = System.nanoTime() + patience.toNanos();
+        }
+        Optional<ClusterStatus> later = source.tryFetch();
+        later.stream()
+            .flatMap(it -> it.shards().stream())
+            .filter(shard -> shard.leader() != null && told.contains(shard.range()))
+            .forEach(it -> reached.add(Range.closedOpen(it.range().from(), it.range().until())));
+        if (reached.encloses(Range.closedOpen(0L, KeyHash.SPACE))) {
           return;
         }
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new IllegalStateException(
-              "Some shards have no leader, and may not have taken this up. See `fencepost status`, and run the command again.");
+              "Some shards have no leader, or none that answered within %d s, and may not have taken this up. See `fencepost status`, and run the command again."
+                  .formatted(patience.toSeconds()));
         }
+        status = later.orElse(status);
         Thread.sleep(PAUSE_MILLIS);
       }
+    } finally {
+      callers.shutdownNow();
     }
   }
 
-  private static List<ClusterStatus.Shard> untold(
-      ClusterStatus status, Set<ClusterStatus.Range> told) {
-    return status.shards().stream().filter(shard -> !told.contains(shard.range())).toList();
+  private static Set<ClusterStatus.Range> answered(Map<ClusterStatus.Range, Future<Boolean>> calls)
+      throws InterruptedException {
+    Set<ClusterStatus.Range> ranges = new HashSet<>();
+    for (Map.Entry<ClusterStatus.Range, Future<Boolean>> call : calls.entrySet()) {
+      try {
+        if (call.getValue().get()) {
+          ranges.add(call.getKey());
+        }
+      } catch (ExecutionException refused) {
+        Throwables.throwIfUnchecked(requireNonNull(refused.getCause()));
+        throw new IllegalStateException(refused);
+      }
+    }
+    return ranges;
   }
 
   private static boolean tellLeader(
