@@ -278,9 +278,10 @@ class Rules:
     def arrivals(self, name: str, e: str, rows: list[tuple], parts: list[str]) -> None:
         decided = any(each["database"] == name and e in each["entities"] for each in self.notes["decided"])
         due, due_parts, spare, finds, present = [], [], set(), {}, None
-        repair = set()  # from a loss to the next part, events may also find the row as the restore or that part left it
+        left = any(each["database"] == name and e in each["entities"] for each in self.notes["left by a resync"])
+        repair = set()  # if an operator has said so: from a loss to the next part, events may also find the row as the restore or that part left it
         for token, order in self.chains[e]:
-            if (fate := self.fate(name, token, order)) == "lost" and not repair:
+            if (fate := self.fate(name, token, order)) == "lost" and left and not repair:
                 repair = {present}
             if name in order["parts"] and fate != "given_up":
                 present = order["id"] if order["parts"][name] else None
