@@ -13,16 +13,19 @@ final class PostgresSideEffects implements SideEffects {
   /**
    * The table and its partitions. Rules, cascades and the triggers that come after a row all run
    * only once the statement has written every row. A key's mere check changes and records nothing.
+   * A trigger that names its own table may miss a row that has moved on, which no count would show.
    */
   private static final String TABLES_AND_WHETHER_ROW_BY_ROW =
       """
       WITH RECURSIVE family(id) AS (
         SELECT to_regclass(?)::oid UNION SELECT inhrelid FROM pg_inherits, family WHERE inhparent = id)
-      SELECT id, (SELECT relkind IN ('r', 'p') AND NOT relhasrules FROM pg_class WHERE oid = id)
-        AND current_setting('track_counts')::bool
-        AND (SELECT count(*) = 0 FROM pg_trigger
-          WHERE tgrelid = id AND tgtype & 3 = 1 AND tgenabled <> 'D'
-            AND NOT (tgisinternal AND tgfoid::regproc::text ~ 'check|noaction|restrict'))
+      SELECT id, current_setting('track_counts')::bool AND (
+        SELECT relkind IN ('r', 'p') AND NOT relhasrules AND (
+          SELECT count(*) = 0 FROM pg_trigger WHERE tgrelid = id AND tgenabled <> 'D' AND (
+            SELECT CASE WHEN tgisinternal THEN proname !~ 'check|noaction|restrict'
+              ELSE tgtype & 3 = 1 OR prosrc ~* ($$\\m$$ || regexp_replace(relname, $$\\W$$, '.', 'g') || $$\\M$$ COLLATE "C") END
+            FROM pg_proc WHERE oid = tgfoid))
+        FROM pg_class WHERE oid = id)
       FROM family""";
 
   private static final String ROWS_WRITTEN =

@@ -12,6 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** No update finds what another has left for the rest of its transaction. */
 class SharedTransactionTest extends OnEachServer {
+  private static final String MAPPED = "{columns: {table: t, key_column: id, fields: {v: ''}}}";
+
   SharedTransactionTest() {
     super(Server.POSTGRES);
   }
@@ -39,11 +41,26 @@ class SharedTransactionTest extends OnEachServer {
             .formatted(isFound, leaving),
         "CREATE TRIGGER leave BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION leave()");
     server.executeAsAdmin("ALTER FUNCTION leave OWNER TO CURRENT_USER");
-    Target target = connect("{columns: {table: t, key_column: id, fields: {v: ''}}}");
+    Target target = connect(MAPPED);
 
     assertThat(verdicts(target, write("a", 1, 0), write("b", 2, 0), write("c", 3, 0)))
         .containsOnly(APPLIED);
     assertThat(server.query("SELECT id FROM t WHERE found")).isEmpty();
+  }
+
+  @Test
+  void updatesGoSinglyOnceTheirStatementIsSeenToWriteOtherRows() {
+    server.execute(
+        "CREATE TABLE t (id text PRIMARY KEY, v int, age int DEFAULT 0)",
+        "CREATE PROCEDURE grow_older() LANGUAGE sql AS 'UPDATE t SET age = age + 1'",
+        "CREATE FUNCTION tick() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN CALL grow_older(); RETURN NULL; END $$",
+        "CREATE TRIGGER tick AFTER INSERT ON t EXECUTE FUNCTION tick()");
+
+    offer(connect(MAPPED), write("a", 1, 0), write("b", 2, 0), write("c", 3, 0));
+
+    assertThat(server.query("SELECT age FROM t ORDER BY id"))
+        .as("Ages")
+        .containsExactly("3", "2", "1");
   }
 
   @Test
