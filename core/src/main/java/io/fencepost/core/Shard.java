@@ -1,6 +1,7 @@
 package io.fencepost.core;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.stream.Collectors.toMap;
 
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
@@ -32,6 +33,7 @@ import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.Split;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -160,6 +162,12 @@ public final class Shard {
   /** As far as this replica has replayed. */
   public List<Database> databases() {
     return state.queues().all().stream().map(ApplyQueue::database).toList();
+  }
+
+  /** By each database's id, as far as this replica has replayed. */
+  public Map<Integer, Long> queuedBytes() {
+    return state.queues().all().stream()
+        .collect(toMap(queue -> queue.database().getId(), ApplyQueue::bytes));
   }
 
   /** As far as this replica has replayed. */

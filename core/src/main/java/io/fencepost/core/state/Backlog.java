@@ -174,7 +174,8 @@ public final class Backlog {
         .array();
   }
 
-  static byte[] prefix(int database) {
+  /** All keys of that database begin with it. */
+  public static byte[] prefix(int database) {
     return ByteBuffer.allocate(Integer.BYTES).putInt(database).array();
   }
 }

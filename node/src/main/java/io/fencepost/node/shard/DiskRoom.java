@@ -53,7 +53,7 @@ public final class DiskRoom {
   }
 
   /**
-   * @param heldBytes what the shards hold already, so that their own growth changes nothing
+   * @param heldBytes what the backlogs hold already, so that their own growth changes nothing
    */
   static long bytesForBacklogs(Room room, long heldBytes) {
     return (long)

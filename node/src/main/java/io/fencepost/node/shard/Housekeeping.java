@@ -1,15 +1,19 @@
 package io.fencepost.node.shard;
 
 import io.fencepost.core.Shard;
+import io.fencepost.core.port.Storage.Table;
+import io.fencepost.core.state.Backlog;
 import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.node.loop.Lane;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.ShardImage;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -26,6 +30,9 @@ final class Housekeeping {
   private final Consumer<Throwable> crash;
   private final SnapshotPace pace;
   private final ScheduledFuture<?> scrubs;
+  private final Reclaimer reclaimer;
+  private final AtomicBoolean isReclaiming = new AtomicBoolean();
+  private volatile long backlogBytes;
   private CompletableFuture<Void> childrenFounded = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<Void> unbegun = new CompletableFuture<>();
 
@@ -39,6 +46,7 @@ final class Housekeeping {
     this.log = log;
     this.crash = crash;
     pace = new SnapshotPace(node.settings.snapshotBytes(), store::recordBytes);
+    reclaimer = new Reclaimer(store);
     scrubs =
         node.scrubber.scheduleWithFixedDelay(
             this::scrub, SCRUB_EVERY_HOURS, SCRUB_EVERY_HOURS, TimeUnit.HOURS);
@@ -85,6 +93,31 @@ final class Housekeeping {
     store.takeCompaction().ifPresent(work -> node.compactors.execute(() -> freeDisk(work)));
   }
 
+  /**
+   * Another thread calls it every second or so. So it needs no write to set it going, and a
+   * snapshot that was refused or overtaken is asked for again.
+   */
+  void reviewRoom(Lane lane, Shard shard) {
+    if (isReclaiming.compareAndSet(false, true)) {
+      lane.execute(
+          () -> {
+            Map<Integer, Long> queued = shard.queuedBytes();
+            node.reclaimer.execute(() -> reclaim(queued));
+          });
+    }
+  }
+
+  /** What the backlogs took on disk when they were last measured. Any thread may ask. */
+  long backlogBytes() {
+    return backlogBytes;
+  }
+
+  /** Any thread that may wait for the disk may call it. */
+  void measureBacklogs() {
+    backlogBytes =
+        store.fileBytes(Table.BACKLOG, Backlog.prefix(0), Backlog.prefix(Integer.MAX_VALUE));
+  }
+
   /** Any thread may call it. */
   void close() {
     scrubs.cancel(false);
@@ -115,6 +148,19 @@ final class Housekeeping {
     try {
       compaction.run();
       log.thenAccept(ReplicatedLog::snapshot);
+    } catch (RuntimeException thrown) {
+      crash.accept(thrown);
+    }
+  }
+
+  private void reclaim(Map<Integer, Long> queued) {
+    try {
+      reclaimer.compactIfDue(queued, node.health.room());
+      if (reclaimer.wantsSnapshot(node.health.room())) {
+        log.thenAccept(ReplicatedLog::snapshot);
+      }
+      measureBacklogs();
+      isReclaiming.set(false);
     } catch (RuntimeException thrown) {
       crash.accept(thrown);
     }

@@ -259,6 +259,14 @@ final class Replica implements LogListener {
     new BackupCopy(shard, store, folder).make(lane);
   }
 
+  void reviewRoom() {
+    housekeeping.reviewRoom(lane, shard);
+  }
+
+  long backlogBytes() {
+    return housekeeping.backlogBytes();
+  }
+
   OperatorCalls operatorCalls() {
     return new OperatorCalls(shard, lane, node);
   }
@@ -440,6 +448,7 @@ final class Replica implements LogListener {
         () -> {
           try {
             restore(store.load(folder));
+            housekeeping.measureBacklogs();
             loaded.complete(null);
           } catch (RuntimeException | Error thrown) {
             loaded.completeExceptionally(thrown);

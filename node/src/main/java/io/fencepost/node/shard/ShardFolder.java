@@ -3,15 +3,11 @@ package io.fencepost.node.shard;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** Where one shard keeps its files on this node. */
@@ -30,21 +26,6 @@ record ShardFolder(Path root) {
         .filter(Objects::nonNull)
         .sorted()
         .toList();
-  }
-
-  /** A file that has several names counts once, and one that goes meanwhile may not count. */
-  static long bytesIn(Path data) {
-    Map<Object, Long> bytesByInode = new HashMap<>();
-    for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(data.toFile())) {
-      try {
-        BasicFileAttributes attributes =
-            Files.readAttributes(file.toPath(), BasicFileAttributes.class);
-        bytesByInode.put(attributes.fileKey(), attributes.isRegularFile() ? attributes.size() : 0);
-      } catch (IOException gone) {
-        // It takes no room any more.
-      }
-    }
-    return bytesByInode.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** The replicated log's, with its snapshots or its tombstone. */

@@ -45,6 +45,9 @@ final class Surroundings implements AutoCloseable {
   private static final int DRILL_CALLS = 1_000;
   private static final long DRILL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** On a disk that is nearly full it is the reserve that refuses writes, and names the disk. */
+  private static final long LEAST_BYTES_FOR_BACKLOGS = 64L << 20;
+
   final String nodeName;
   final Settings settings;
   final Stores stores;
@@ -79,6 +82,9 @@ final class Surroundings implements AutoCloseable {
   /** Apart, since a compaction may take minutes. */
   final ExecutorService compactors = Executors.newFixedThreadPool(COMPACTORS, daemons("compactor"));
 
+  /** One thread, so that no two replicas count on the same free room. */
+  final ExecutorService reclaimer = Executors.newSingleThreadExecutor(daemons("reclaimer"));
+
   /** It grows with the databases that hang, and not with the shards. */
   private final ExecutorService errands = Executors.newCachedThreadPool(daemons("errand"));
 
@@ -92,8 +98,8 @@ final class Surroundings implements AutoCloseable {
   private final Gathering gathering;
   private final Connections connections;
   private final Multiset<Integer> openCalls = ConcurrentHashMultiset.create();
-  private final BacklogRoom backlogRoom;
   private final Watchdog.Watch workersWatch;
+  private volatile long bytesForBacklogs;
 
   Surroundings(
       String nodeName,
@@ -109,7 +115,7 @@ final class Surroundings implements AutoCloseable {
     this.health = health;
     latch = health.latch();
     this.onServing = onServing;
-    backlogRoom = new BacklogRoom(data, health.room());
+    bytesForBacklogs = DiskRoom.bytesForBacklogs(health.room(), 0);
     gathering = new Gathering(TimeUnit.MILLISECONDS.toNanos(settings.deliveryMillis()));
     connections = new Connections(policy, owners, errands, gathering);
     borders = new Borders(data);
@@ -124,12 +130,15 @@ final class Surroundings implements AutoCloseable {
 
   /** What this node's own disk allows the backlogs of one replica. */
   long diskBudgetBytes() {
-    return backlogRoom.bytesForEachOf(holdings.all().size());
+    return Math.max(LEAST_BYTES_FOR_BACKLOGS, bytesForBacklogs)
+        / Math.max(1, holdings.all().size());
   }
 
   /** One thread calls it, every second or so. */
   void reviewHealth() {
-    backlogRoom.follow(health.room());
+    holdings.all().forEach(Replica::reviewRoom);
+    long heldBytes = holdings.all().stream().mapToLong(Replica::backlogBytes).sum();
+    bytesForBacklogs = DiskRoom.bytesForBacklogs(health.room(), heldBytes);
     health.offerForBacklogs(diskBudgetBytes());
   }
 
@@ -274,6 +283,7 @@ final class Surroundings implements AutoCloseable {
     fetchers.shutdown();
     disk.shutdown();
     compactors.shutdown();
+    reclaimer.shutdown();
     errands.shutdown();
     scrubber.shutdownNow();
     connections.close();

@@ -3,6 +3,7 @@ package io.fencepost.node.storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.ColumnFamilyHandle;
@@ -21,10 +22,14 @@ final class Flushes {
   /** RocksDB's own default for stopping writes: each such file makes every read slower. */
   private static final int MOST_UNSORTED_FILES = 36;
 
+  /** While they are in memory, the first read after each costs the square of their number. */
+  private static final int MOST_DELETED_RANGES = 128;
+
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families;
   private final WriteBuffers buffers;
   private final AtomicLong fillingBytes = new AtomicLong();
+  private final AtomicInteger deletedRanges = new AtomicInteger();
   private volatile long flushingBytes;
   private volatile int suspensions;
   private volatile boolean isCompactionBehind;
@@ -40,6 +45,12 @@ final class Flushes {
   void written(int rowBytes) {
     fillingBytes.addAndGet(rowBytes + MEMORY_BYTES_PER_ROW);
     buffers.add(rowBytes + MEMORY_BYTES_PER_ROW);
+  }
+
+  void rangeDeleted() {
+    if (deletedRanges.incrementAndGet() > MOST_DELETED_RANGES) {
+      buffers.flushSoon(this);
+    }
   }
 
   boolean hasRoom() {
@@ -77,6 +88,7 @@ final class Flushes {
 
   /** Sets aside all that has been written so far, to be flushed in the background. */
   synchronized void begin() {
+    deletedRanges.set(0);
     flushingBytes += fillingBytes.getAndSet(0);
     try (FlushOptions options =
         new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {

@@ -14,10 +14,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
@@ -121,8 +123,18 @@ final class Rocks implements AutoCloseable {
     try {
       db.deleteRange(family(table), unlogged, from, until);
       flushes.written(from.length + until.length);
+      flushes.rangeDeleted();
     } catch (RocksDBException e) {
       throw failure(e);
+    }
+  }
+
+  /** An estimate, which includes deleted rows that have not been compacted away. */
+  long fileBytes(Table table, byte[] from, byte[] until) {
+    try (Slice start = new Slice(from);
+        Slice limit = new Slice(until)) {
+      List<Range> range = List.of(new Range(start, limit));
+      return db.getApproximateSizes(family(table), range, SizeApproximationFlag.INCLUDE_FILES)[0];
     }
   }
 

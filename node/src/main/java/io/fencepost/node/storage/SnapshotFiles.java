@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -13,8 +14,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.wire.Messages;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -153,6 +157,18 @@ final class SnapshotFiles {
       MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }
     Files.createDirectories(folder);
+  }
+
+  /** The sizes of RocksDB's files in it, by their names. */
+  static Map<String, Long> tableBytes(Path snapshot) {
+    try {
+      return MoreFiles.listFiles(snapshot).stream()
+          .map(Path::toFile)
+          .filter(file -> isTableFile(file.getName()))
+          .collect(toUnmodifiableMap(File::getName, File::length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static boolean isTableFile(String name) {

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -44,9 +45,10 @@ public final class StateStore implements Storage, AutoCloseable {
   private final Path folder;
   private final Stores node;
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
-  private final List<Supplier<Boolean>> compactions = new ArrayList<>();
+  private final List<Runnable> compactions = new ArrayList<>();
   private volatile Rocks rocks;
   private volatile RecordFiles records;
+  private volatile Map<String, Long> snapshotTableBytes = Map.of();
   private long logIndex;
   private long unmarkedAfterIndex = Long.MAX_VALUE;
   private volatile boolean closed;
@@ -102,6 +104,26 @@ public final class StateStore implements Storage, AutoCloseable {
     return records.wantsSnapshot();
   }
 
+  /**
+   * What those keys take on disk, deleted or not. Any thread that may wait for the disk may ask.
+   */
+  public long fileBytes(Table table, byte[] from, byte[] until) {
+    return whileOpen(() -> rocks.fileBytes(table, from, until)).orElse(0L);
+  }
+
+  /** Of the files that the last snapshot holds, and RocksDB has let go of. It asks the disk. */
+  public long bytesOnlyInSnapshot() {
+    return snapshotTableBytes.entrySet().stream()
+        .filter(file -> Files.notExists(folder.resolve(file.getKey())))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  /** Drops the deleted rows among those keys from the files. It may take minutes, on any thread. */
+  public void compact(Table table, byte[] from, byte[] until) {
+    whileOpen(() -> rocks.compact(table, from, until));
+  }
+
   /** Empty if the store has been closed. */
   public <T> Optional<T> whileOpen(Supplier<T> work) {
     inUse.readLock().lock();
@@ -118,7 +140,11 @@ public final class StateStore implements Storage, AutoCloseable {
    * was overtaken, and is to be tried again later.
    */
   public Runnable beginSnapshot(Supplier<ShardImage> image, Path snapshot) {
-    return begin(image, snapshot, records.snapshot(snapshot));
+    Runnable rest = begin(image, snapshot, records.snapshot(snapshot));
+    return () -> {
+      rest.run();
+      snapshotTableBytes = SnapshotFiles.tableBytes(snapshot);
+    };
   }
 
   /** The same for a backup. The last snapshot stays, and so do the files that only it holds. */
@@ -195,6 +221,7 @@ public final class StateStore implements Storage, AutoCloseable {
         // A shard has no range before its first reign.
         reopen(image.getRange().getUntil() == 0 ? ALL_KEYS : image.getRange());
         records.load(SnapshotFiles.recordFiles(snapshot));
+        snapshotTableBytes = SnapshotFiles.tableBytes(snapshot);
         return image;
       } catch (DamagedDataException damage) {
         closeAndEmpty();
@@ -269,8 +296,7 @@ public final class StateStore implements Storage, AutoCloseable {
 
   @Override
   public void reclaim(Table table, byte[] from, byte[] until) {
-    Rocks source = rocks;
-    compactions.add(() -> rocks == source && source.compact(table, from, until));
+    compactions.add(() -> compact(table, from, until));
   }
 
   /**
@@ -279,9 +305,9 @@ public final class StateStore implements Storage, AutoCloseable {
    * their files.
    */
   public Optional<Runnable> takeCompaction() {
-    List<Supplier<Boolean>> due = List.copyOf(compactions);
+    List<Runnable> due = List.copyOf(compactions);
     compactions.clear();
-    return due.isEmpty() ? Optional.empty() : Optional.of(() -> due.forEach(this::whileOpen));
+    return due.isEmpty() ? Optional.empty() : Optional.of(() -> due.forEach(Runnable::run));
   }
 
   @Override

@@ -55,7 +55,8 @@ final class WriteBuffers {
         .filter(it -> it.freeableBytes() > trifleBytes);
   }
 
-  private void flushSoon(Flushes database) {
+  /** Unless another flush is under way. */
+  void flushSoon(Flushes database) {
     if (isFlushing.compareAndSet(false, true)) {
       flusher.execute(
           () -> {
