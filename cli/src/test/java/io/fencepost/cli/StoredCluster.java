@@ -15,7 +15,8 @@ import java.util.List;
 enum StoredCluster {
   FORMAT_4("cffc0f2", 5_200),
   FORMAT_5("37e73a2e", 5_600),
-  FORMAT_7("9e7cae9c", 4_800);
+  FORMAT_7("9e7cae9c", 4_800),
+  FORMAT_7_WITH_LOSSES("2fc462dc", 4_400);
 
   /** Where it was made. Its config files say so. */
   static final Path ORIGIN = Path.of("/tmp/fencepost-fixture");
@@ -46,6 +47,10 @@ enum StoredCluster {
 
   boolean hasEvents() {
     return compareTo(FORMAT_7) >= 0;
+  }
+
+  boolean hasLosses() {
+    return compareTo(FORMAT_7_WITH_LOSSES) >= 0;
   }
 
   /** An empty one, at the address that the cluster knows. */

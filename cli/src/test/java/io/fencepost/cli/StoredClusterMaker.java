@@ -5,6 +5,7 @@ import static io.fencepost.cli.StoredCluster.ORIGIN;
 import static io.fencepost.cli.StoredCluster.PATIENTS;
 import static io.fencepost.cli.StoredCluster.shell;
 import static io.fencepost.cli.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -72,6 +73,9 @@ final class StoredClusterMaker {
     addRealDatabases();
     updateAll("first");
     awaitPending(0, DATABASES);
+    if (stored.hasLosses()) {
+      loseOrders();
+    }
     giveOneUpAndParkAnother("clinic");
     giveOneUpAndParkAnother("ward");
     commit(PATIENTS, "{\"records\": null, \"clinic\": null, \"ward\": null, \"lab\": null}");
@@ -164,6 +168,48 @@ final class StoredClusterMaker {
     commit(3, rejected);
     commit(3, sane);
     eventually().until(() -> figure(database, "parked") == 1);
+  }
+
+  /** Patients 4 and 5 each have an order given up, and 7 and 8 lose one. 4 and 7 are accepted. */
+  private void loseOrders() throws Exception {
+    postgres.execute("ALTER TABLE orders ADD CHECK (round <> 'refused')");
+    giveOrderUp(4);
+    takeOrderBack(7);
+    run("database", "lost", "charges", "--accept", "--yes");
+    giveOrderUp(5);
+    takeOrderBack(8);
+  }
+
+  private void giveOrderUp(int patient) throws Exception {
+    long token = orderInVain(patient, "refused");
+    eventually().until(() -> figure("charges", "parked") == 1);
+    run(
+        "database",
+        "give-up",
+        "charges",
+        "patient/" + patient,
+        "--token=" + token,
+        "--reason=typo",
+        "--yes");
+    awaitPending(0, List.of("charges"));
+  }
+
+  /** As a restore of the database from a backup would. */
+  private void takeOrderBack(int patient) throws Exception {
+    long before = StoredCluster.read(node, patient).ok().path("version").asLong();
+    long token = orderInVain(patient, "lost");
+    awaitPending(0, List.of("charges"));
+    postgres.execute(
+        "DELETE FROM orders WHERE round = 'lost'",
+        "UPDATE charges_fence SET token = %d WHERE entity = 'patient/%d' AND token = %d"
+            .formatted(before, patient, token));
+    assertThat(earlier.run(ORIGIN, "database", "resync", "charges").exitCode()).isEqualTo(5);
+  }
+
+  private long orderInVain(int patient, String round) {
+    long token = StoredCluster.order(node, patient, round).ok().path("version").asLong();
+    told.withObject("/losses").put("" + patient, token);
+    return token;
   }
 
   private long commit(int patient, String parts) {
