@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The last version of an earlier format founds a cluster, and this one takes its folders over, node
@@ -31,7 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class RollingUpgradeTest {
   private static final String FORMAT_4 = "cffc0f2";
-  private static final String PREVIOUS = "37e73a2e";
+  private static final String FORMAT_5 = "37e73a2e";
+  private static final String PREVIOUS = "2fc462dc";
   private static final List<String> DATABASES = List.of("records", "pharmacy");
 
   @TempDir Path folder;
@@ -49,9 +52,10 @@ class RollingUpgradeTest {
     }
   }
 
-  @Test
-  void aLoadedClusterOfThePreviousFormatIsUpgraded() throws Exception {
-    upgradeFrom(PREVIOUS, oldNodes -> patients(12).forEach(it -> retry(it).assertSucceeded()));
+  @ParameterizedTest
+  @ValueSource(strings = {FORMAT_5, PREVIOUS})
+  void aLoadedClusterOfAnEarlierFormatIsUpgraded(String commit) throws Exception {
+    upgradeFrom(commit, oldNodes -> patients(12).forEach(it -> retry(it).assertSucceeded()));
   }
 
   @Test
@@ -76,7 +80,11 @@ class RollingUpgradeTest {
         besideOldNodes.accept("node-2, node-3");
         upgrade("node-2", writers);
         besideOldNodes.accept("node-3");
-        assertEventsAndWaitsAreRefused(client);
+        if (commit.equals(PREVIOUS)) {
+          assertEventsAndWaitsWork(client);
+        } else {
+          assertEventsAndWaitsAreRefused(client);
+        }
         assertThat(status().warnings()).anyMatch(it -> it.contains("Upgrade and start node-3,"));
         upgrade("node-3", writers);
         eventually().until(() -> status().format() == Formats.NEWEST);
@@ -115,6 +123,19 @@ class RollingUpgradeTest {
           .hasMessageContaining(advice);
     }
     assertThat(cluster.nodes()).allMatch(node -> cluster.isAlive(node.name()));
+  }
+
+  /** Under old leaders and new ones. */
+  private static void assertEventsAndWaitsWork(Fencepost client) {
+    Options afterDelivery = client.options().withLockAfterDelivery("records");
+    for (int i = 0; i < 12; i++) {
+      String entity = "charged-" + i;
+      long version =
+          client
+              .update(entity, afterDelivery, record -> Change.event("records", "charge", "1"))
+              .version();
+      assertThat(client.awaitDelivery(entity, version, "records").delivered()).isTrue();
+    }
   }
 
   /** By old leaders and new ones, whichever node is asked. */

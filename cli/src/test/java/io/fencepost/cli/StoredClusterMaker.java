@@ -29,7 +29,11 @@ final class StoredClusterMaker {
                    "fields": {"n": "n", "note": "note"}}}""";
   private static final String STATEMENT =
       """
-      {"statements": {"write": "INSERT INTO charges VALUES (:entity, :value.n)"}%s}""";
+      {"statements": {"write": "INSERT INTO charges VALUES (:entity, :value.n)"%s}%s}""";
+  private static final String RESTORE =
+      """
+      , "restore": "INSERT INTO restores VALUES (:entity, :value.n)"\
+      """;
   private static final String EVENTS =
       """
       , "events": {"order": "INSERT INTO orders VALUES (:entity, :token, :value.round)"}""";
@@ -117,11 +121,12 @@ final class StoredClusterMaker {
   /** The last patient's rows are adopted, and never updated. */
   private void addRealDatabases() throws Exception {
     postgres.execute("CREATE TABLE charges (entity text, n int)");
+    postgres.execute("CREATE TABLE restores (entity text, n int)");
     postgres.execute("CREATE TABLE orders (entity text, token bigint, round text)");
     add(
         "charges",
         postgres,
-        STATEMENT.formatted(stored.hasEvents() ? EVENTS : ""),
+        STATEMENT.formatted(stored.hasLosses() ? RESTORE : "", stored.hasEvents() ? EVENTS : ""),
         "--fence-table=charges_fence");
     addMapped("clinic", postgres);
     addMapped("ward", mariadb);

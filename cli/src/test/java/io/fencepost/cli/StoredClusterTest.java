@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.fencepost.cli.StoredCluster.DATABASES;
 import static io.fencepost.cli.StoredCluster.PATIENTS;
 import static io.fencepost.cli.TestCluster.eventually;
@@ -33,6 +34,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -89,6 +91,10 @@ class StoredClusterTest {
                 assertThat(database(cluster, "lab").pending()).isEqualTo(4 * (PATIENTS - 1) + 1);
               });
 
+      if (stored.hasLosses()) {
+        assertThatItKnowsItsLosses(node, told.path("losses"));
+      }
+
       postgres.execute("ALTER TABLE clinic DROP CONSTRAINT sane");
       mariadb.execute("ALTER TABLE ward DROP CONSTRAINT sane");
       succeed("retry", "clinic");
@@ -122,6 +128,36 @@ class StoredClusterTest {
         assertThatAnOverrideLosesNothing(cluster, node);
       }
     }
+  }
+
+  /** The earlier version has accepted those of patients 4 and 7, and has forgotten the latter. */
+  private void assertThatItKnowsItsLosses(HttpNode node, JsonNode tokens) {
+    ThrowingRunnable fatesAreKnown =
+        () ->
+            assertThat(Stream.of(4, 5, 8).map(it -> fateOf(node, it, tokens.path("" + it))))
+                .containsExactly("given_up", "given_up", "lost");
+    eventually().untilAsserted(fatesAreKnown);
+    assertThat(
+            CommandRun.here(
+                    "database", "lost", "charges", "--json", "--accept", "--yes", "--dir", folder)
+                .assertSucceeded()
+                .out()
+                .lines())
+        .satisfiesExactlyInAnyOrder(
+            line -> assertThat(line).contains("patient/5", "given_up", tokens.path("5").asText()),
+            line -> assertThat(line).contains("patient/8", "went_back", tokens.path("8").asText()));
+    eventually().untilAsserted(fatesAreKnown);
+  }
+
+  private static String fateOf(HttpNode node, int patient, JsonNode version) {
+    String body = "{\"version\": %s, \"wait_for\": [\"charges\"]}".formatted(version);
+    String fate =
+        node.send("POST", StoredCluster.pathOf(patient) + "/await", body)
+            .json()
+            .at("/deliveries/0/state")
+            .asText();
+    checkState(!fate.equals("applied"), "The lost order of patient %s is called applied", patient);
+    return fate;
   }
 
   private static void assertThatEachOrderArrivedOnce(
