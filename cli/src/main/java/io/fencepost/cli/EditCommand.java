@@ -23,7 +23,8 @@ import picocli.CommandLine.Parameters;
       "Runs a command under an entity's lock, and commits what it prints.",
       "The command runs once. It gets {\"version\", \"parts\"} on stdin, and the token in"
           + " FENCEPOST_TOKEN. It prints an object with \"parts\": those that differ are written, null"
-          + " deletes one, and those left out stay as they are. If it fails, nothing is written.",
+          + " deletes one, and those left out stay as they are. Nothing is written if it fails,"
+          + " or if it prints another version than it got, or any further field, such as \"events\".",
       "Print only the parts that you mean to change. A number differs if its digits do, and some"
           + " tools respell or round numbers that they merely pass on."
     },

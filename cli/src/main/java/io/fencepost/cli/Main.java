@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import com.google.common.collect.Iterables;
 import io.fencepost.client.UnknownOutcomeException;
 import io.fencepost.node.base.Build;
 import java.io.IOException;
@@ -53,6 +54,8 @@ public final class Main {
   /** The command did its work, but what it printed was lost. The number is that of sysexits.h. */
   private static final int OUTPUT_LOST = 74;
 
+  private static final List<String> HELP_OPTIONS = List.of("-h", "--help", "-V", "--version");
+
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
@@ -96,17 +99,34 @@ public final class Main {
           "An argument is not text in this locale's encoding. Use UTF-8, and LC_ALL=C.UTF-8.");
     }
     int exitCode = new CommandLine.RunLast().execute(parsed);
+    refuseStrayHelp(parsed);
     return exitCode == ExitCode.OK && System.out.checkError() ? reportLostOutput(parsed) : exitCode;
   }
 
-  private static int reportLostOutput(ParseResult parsed) {
+  /** A key such as -hQ7 passes for a wish for help, and a script takes exit code 0 for done. */
+  private static void refuseStrayHelp(ParseResult parsed) {
     List<CommandLine> commands = parsed.asCommandLineList();
-    CommandLine command = commands.get(commands.size() - 1);
+    List<String> arguments = parsed.originalArgs();
+    boolean asksOnlyForHelp =
+        arguments.size() == commands.size() && arguments.stream().anyMatch(HELP_OPTIONS::contains);
+    if (commands.stream().anyMatch(Main::isAskedForHelp) && !asksOnlyForHelp) {
+      throw new ParameterException(
+          Iterables.getLast(commands),
+          "Nothing was done, since an argument asks for help or the version."
+              + " Put -- before a key or a command that has a leading hyphen.");
+    }
+  }
+
+  private static boolean isAskedForHelp(CommandLine command) {
+    return command.isUsageHelpRequested() || command.isVersionHelpRequested();
+  }
+
+  private static int reportLostOutput(ParseResult parsed) {
+    CommandLine command = Iterables.getLast(parsed.asCommandLineList());
     Object subcommand = command.getCommand();
     boolean isWrite =
         (subcommand instanceof PatchCommand || subcommand instanceof EditCommand)
-            && !command.isUsageHelpRequested()
-            && !command.isVersionHelpRequested();
+            && !isAskedForHelp(command);
     command
         .getErr()
         .println(

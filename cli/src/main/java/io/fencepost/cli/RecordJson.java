@@ -1,5 +1,7 @@
 package io.fencepost.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -19,17 +21,21 @@ final class RecordJson {
 
   /** One line, in UTF-8 whatever the locale. */
   static byte[] line(EntityRecord record) {
+    return line(tree(record));
+  }
+
+  static byte[] line(ObjectNode json) {
+    return (json + "\n").getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static ObjectNode tree(EntityRecord record) {
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("version", record.version());
     ObjectNode parts = json.putObject("parts");
     record.knownParts().forEach((name, part) -> parts.putRawValue(name, onOneLine(part)));
     if (!record.unknownParts().isEmpty()) {
       record.unknownParts().forEach(json.putArray("unknown_parts")::add);
     }
-    return line(json);
-  }
-
-  static byte[] line(ObjectNode json) {
-    return (json + "\n").getBytes(StandardCharsets.UTF_8);
+    return json;
   }
 
   /** The same value, with an escape for each control character that JSON allows in a string. */
@@ -48,11 +54,7 @@ final class RecordJson {
 
   /** The parts in which an edited record differs. Parts that it leaves out stay as they are. */
   static Change changeBetween(EntityRecord record, byte[] edited) {
-    JsonNode parts = parse(edited, "What the command printed").path("parts");
-    if (!parts.isObject()) {
-      throw new IllegalArgumentException(
-          "The command must print an object with \"parts\". Nothing was written.");
-    }
+    JsonNode parts = partsOf(parse(edited, "What the command printed"), record);
     Change.Parts change = Change.none();
     for (Map.Entry<String, JsonNode> part : parts.properties()) {
       String before = record.part(part.getKey()).orElse("null");
@@ -64,6 +66,27 @@ final class RecordJson {
       }
     }
     return change;
+  }
+
+  /** Only parts are written, so whatever else was printed must be as the command was given it. */
+  private static JsonNode partsOf(JsonNode edited, EntityRecord record) {
+    checkArgument(
+        edited.path("parts").isObject(),
+        "The command must print an object with \"parts\". Nothing was written.");
+    ObjectNode given = tree(record);
+    for (Map.Entry<String, JsonNode> field : edited.properties()) {
+      String name = field.getKey();
+      checkArgument(
+          given.has(name),
+          "The command printed \"%s\", but `edit` writes only \"parts\". Nothing was written.",
+          name);
+      checkArgument(
+          name.equals("parts") || isSame(field.getValue(), given.path(name).toString()),
+          "The command printed another \"%s\" than it was given, so it may have edited an earlier"
+              + " record. Nothing was written.",
+          name);
+    }
+    return edited.path("parts");
   }
 
   static String textOf(JsonNode json) {

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OperatorCommandsTest {
   @RegisterExtension
@@ -21,6 +23,46 @@ class OperatorCommandsTest {
 
   private final LocalCluster nodes = CLUSTER.processes();
   private final HttpNode http = new HttpNode(nodes.process("node-1"));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "events | [{\"database\": \"records\", \"type\": \"charge\", \"value\": 1}]",
+        "wait_for | [\"records\"]",
+        "pharmacy | {}",
+        "version | 7",
+        "version | null"
+      })
+  void editRefusesWhatItWouldNotHeed(String field, String value) {
+    String printed = "{\"parts\": {\"records\": 1}, \"%s\": %s}".formatted(field, value);
+
+    CommandRun edit =
+        CommandRun.here("edit", "--dir=" + nodes.directory(), "unheeded", "--", "echo", printed);
+
+    assertThat(edit.exitCode()).isEqualTo(1);
+    assertThat(edit.err()).contains(field, "Nothing was written");
+    assertThat(http.get("unheeded").status()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "patch -hkQ7 {}, 2",
+    "patch -VkQ7, 2",
+    "patch -hV, 2",
+    "patch patient/1 {} --idempotency-key -hkQ7, 2",
+    "edit patient/1 grep -h parts, 2",
+    "get -hkQ7, 2",
+    "database give-up records -hkQ7 --token=1 --reason=typo --yes, 2",
+    "database retry records -V, 2",
+    "database give-up --help, 0",
+    "patch -h, 0",
+    "help patch, 0",
+    "--version, 0"
+  })
+  void aCommandThatDidNothingExitsWith0OnlyIfItWasAskedForHelpAlone(String line, int exitCode) {
+    assertThat(CommandRun.here((Object[]) line.split(" ")).exitCode()).isEqualTo(exitCode);
+  }
 
   @Test
   void editWritesOnlyWhatDiffersAndNothingIfItsCommandFails() throws Exception {
