@@ -11,12 +11,13 @@ import tempfile
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from decimal import Decimal
 from http.client import HTTPSConnection
 from importlib.resources import files
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 from fencepost import Change, Deliveries, Delivery, EntityRecord, Event, Fencepost, RefusedError
 
@@ -117,6 +118,19 @@ class RealCluster(unittest.TestCase):
         deliveries = self.client.await_delivery("charged", result.version, ["billing"])
         self.assertEqual(deliveries, Deliveries(True, [Delivery("billing", "applied")]))
         self.assertEqual((result.changed, self.client.get("charged").parts()), (True, {}))
+
+    def test_the_readme_books_one_charge_however_often_it_is_repeated(self) -> None:
+        page = (Path(__file__).parents[1] / "README.md").read_text(encoding="utf-8")
+        example = page.partition("```python\n")[2].partition("```")[0]
+        for _ in range(2):
+            with patch("fencepost.Fencepost", return_value=nullcontext(self.client)):
+                exec(example, {})
+            version = self.client.patch("patient/rosa", VISIT).version
+        self.assertTrue(self.client.await_delivery("patient/rosa", version, ["billing"]).delivered)
+        store = ["--address", self.cluster.listed("databases")[0]["address"], "--tls", f"{self.cluster.folder}/tls/operator"]
+        rows = [json.loads(line) for line in cli("store", "history", *store).splitlines()]
+        events = [event for row in rows if row["entity"] == "patient/rosa" for event in row.get("events", [])]
+        self.assertEqual(events, [{"type": "charge", "value": {"cents": 1250}}])
 
     def test_writes_count_once_although_the_leader_is_killed(self) -> None:
         leader, under_way, killed = self.cluster.leader(), threading.Event(), threading.Event()

@@ -33,7 +33,8 @@ export class RefusedError extends FencepostError {
 
 /**
  * The write may be saved, now or later. Repeat a patch, if you gave it an idempotency key. After an
- * update, update again, and let the function look at the record first. Nothing settles a patch
+ * update, update again, and let the function look at the record first. A record shows no event, so
+ * that works for events only if their update also notes them in a part. Nothing settles a patch
  * without your own key: it may still arrive after any read or update.
  */
 export class UnknownOutcomeError extends FencepostError {

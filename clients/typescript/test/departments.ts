@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import type { AnyParts, EntityEvent } from "@fencepost/client";
 import { assertRefused, connect, newKey, visit } from "./support/clients.js";
-import { cli, cluster } from "./support/cluster.js";
+import { chargesOf, cli, cluster } from "./support/cluster.js";
 
 const client = connect();
 
@@ -11,15 +11,6 @@ const charge = (cents: number): EntityEvent => ({
   type: "charge",
   value: cents,
 });
-
-async function chargesOf(key: string): Promise<number[]> {
-  const history = await cli("store", "history", "--address", cluster.addressOf("billing"));
-  return history
-    .split("\n")
-    .filter((line) => line.includes(`"entity":"${key}"`))
-    .flatMap((line): { value: number }[] => JSON.parse(line).events ?? [])
-    .map(({ value }) => value);
-}
 
 describe("departments", () => {
   it("get each event once, and the record keeps none", async () => {

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, it } from "node:test";
-import { cluster, PACKAGE, run, scratch } from "./support/cluster.js";
+import { chargesOf, cluster, PACKAGE, run, scratch } from "./support/cluster.js";
 
 describe("the package", () => {
   it("runs the README's examples in a fresh project, with strict types", async () => {
@@ -30,6 +30,10 @@ describe("the package", () => {
       (await run(process.execPath, ["main.js"], { cwd, env: {} })).stdout,
       blocks("text"),
     );
+
+    // As an application would that had learned of no outcome.
+    await run(process.execPath, ["main.js"], { cwd, env: {} });
+    assert.equal((await chargesOf("patient/ivo")).length, 3);
   });
 
   it("has a lock file that works with any registry", () => {

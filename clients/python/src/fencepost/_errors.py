@@ -21,7 +21,8 @@ class UnknownOutcomeError(FencepostError):
     """The write may be saved, now or later.
 
     Repeat a patch, if you gave it an idempotency key. After an update, update again, and let the
-    function look at the record first. Nothing settles a patch without your own key.
+    function look at the record first. A record shows no event, so that works for events only if
+    their update also notes them in a part. Nothing settles a patch without your own key.
     """
 
     def __str__(self) -> str:

@@ -34,6 +34,16 @@ export async function cli(...args: string[]): Promise<string> {
   return (await run(...command(args), { env, maxBuffer: 1 << 30 })).stdout;
 }
 
+/** The values of the events that the stand-in for billing has applied for that entity. */
+export async function chargesOf(key: string): Promise<unknown[]> {
+  const history = await cli("store", "history", "--address", cluster.addressOf("billing"));
+  return history
+    .split("\n")
+    .filter((line) => line.includes(`"entity":"${key}"`))
+    .flatMap((line): { value: unknown }[] => JSON.parse(line).events ?? [])
+    .map(({ value }) => value);
+}
+
 interface Listing {
   nodes: { name: string; pid: number; url: string }[];
   databases: { name: string; pid: number; address: string }[];

@@ -59,6 +59,8 @@ class ReadmeTest {
 
     assertThat(run(block("java"), System.getProperty("java.class.path"))).isEqualTo(block("text"));
 
+    repeatTheExamplesWithEvents();
+
     String earlier =
         MoreFiles.listFiles(EarlierVersion.of(EARLIER).jars()).stream()
             .map(Path::toString)
@@ -86,6 +88,37 @@ class ReadmeTest {
     }
   }
 
+  /** As an application would that had learned of no outcome. */
+  private void repeatTheExamplesWithEvents() throws Exception {
+    String twice =
+        """
+        try (Fencepost fencepost = Fencepost.connect("%s")) {
+          String order = "1";
+          for (int attempt = 0; attempt < 2; attempt++) { %s %s }
+          long version = fencepost.get("patient/42").version();
+          fencepost.awaitDelivery("patient/42", version, "billing", "pharmacy");
+        }
+        """
+            .formatted(
+                cluster.processes().endpoints(),
+                block("docs/events.md", "java"),
+                block("docs/waiting.md", "java"));
+    run(twice.replace("patient/42", "charged"), System.getProperty("java.class.path"));
+
+    assertThat(updatesWithEvents("billing")).isEqualTo(2);
+    assertThat(updatesWithEvents("pharmacy")).isEqualTo(1);
+  }
+
+  private long updatesWithEvents(String database) throws Exception {
+    return CommandRun.of(
+            "store", "history", "--address", cluster.processes().process(database).address())
+        .assertSucceeded()
+        .out()
+        .lines()
+        .filter(line -> line.contains("\"events\""))
+        .count();
+  }
+
   private String run(String statements, String classPath) throws Exception {
     String program =
         """
@@ -103,10 +136,14 @@ class ReadmeTest {
   }
 
   private String block(String language) throws IOException {
+    return block("README.md", language);
+  }
+
+  private String block(String page, String language) throws IOException {
     Matcher block =
         Pattern.compile("(?s)```" + language + "\n(.*?)```")
-            .matcher(Files.readString(Path.of("../README.md")));
-    assertThat(block.find()).as("the README has a block of %s", language).isTrue();
+            .matcher(Files.readString(Path.of("..", page)));
+    assertThat(block.find()).as("%s has a block of %s", page, language).isTrue();
     return block
         .group(1)
         .replace("127.0.0.1:7400", cluster.processes().process("node-1").address());

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Change.put("pharmacy", "{\"dose\": 5}").put("billing", "{\"due\": 12}").delete("lab")
  * Change.put("pharmacy", activeOrders).event("pharmacy", "order", order)
  * }</pre>
+ *
+ * <p>A record shows no event. So note each event in a part, as the order is among the active ones
+ * above. Otherwise nothing tells whether to send it again after an {@link UnknownOutcomeException}.
  */
 public sealed interface Change {
   /** Writes nothing, and frees the lock. */

@@ -18,7 +18,7 @@ final class Outcomes {
       Failures.ofThisCopy(
           Code.TOO_OLD,
           "The write is older than the oldest receipt, so it is unknown whether an earlier copy was"
-              + " saved. This copy did nothing. Read the entity to find out.");
+              + " saved. This copy did nothing. Look for its parts in the entity, and for its events in their database.");
 
   static final Failure RECORD_TOO_LARGE =
       Failures.ofThisCopy(

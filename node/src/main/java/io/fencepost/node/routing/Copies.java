@@ -103,7 +103,7 @@ final class Copies {
     return Optional.of(
         failure(
             Code.OUTCOME_UNKNOWN,
-            "The write is older than the oldest receipt, so nobody can tell whether it was saved. Read the entity to find out."));
+            "The write is older than the oldest receipt, so nobody can tell whether it was saved. Look for its parts in the entity, and for its events in their database."));
   }
 
   private Optional<Response> refusedThisCopy(Response response) {

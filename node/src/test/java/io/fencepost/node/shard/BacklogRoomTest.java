@@ -100,7 +100,8 @@ class BacklogRoomTest {
   }
 
   private static void setPaused(LocalShards cluster, boolean paused) {
-    QueueControl control = QueueControl.newBuilder().setDatabase(LocalShards.DATABASE).setPaused(paused).build();
+    QueueControl control =
+        QueueControl.newBuilder().setDatabase(LocalShards.DATABASE).setPaused(paused).build();
     untilOneNode(cluster, shards -> shards.control(0, control).join().isEmpty());
   }
 
