@@ -1,4 +1,4 @@
-"""Three real nodes with mutual TLS, and one stand-in database."""
+"""Three real nodes with mutual TLS, and two stand-in databases."""
 
 import atexit
 import json
@@ -23,6 +23,7 @@ from fencepost import Change, Deliveries, Delivery, EntityRecord, Event, Fencepo
 
 # These JVMs live too briefly for what makes a node fast to pay.
 LIGHT = "-Xms96m -Xmx512m -XX:TieredStopAtLevel=1 -XX:-UseShenandoahGC -XX:+UseSerialGC -XX:-UseTransparentHugePages"
+DATABASES = "--databases=billing,pharmacy"
 VISIT = {"billing": [{"op": "increment", "path": "/visits", "value": 1}]}
 
 
@@ -47,7 +48,7 @@ class Cluster:
         if "FENCEPOST_CLASS_PATH" not in os.environ:
             # Builds first, if need be, and with Maven's usual memory.
             cli("--version", java_options="")
-        cli("cluster", "up", "--dir", str(self.folder), "--port=0", "--shards=1", "--databases=billing", "--secure")
+        cli("cluster", "up", "--dir", str(self.folder), "--port=0", "--shards=1", DATABASES, "--secure")
 
     def stop(self) -> None:
         with suppress(FileNotFoundError):
