@@ -118,6 +118,25 @@ class BoundsTest {
   }
 
   @Test
+  void aFullBacklogLeavesAHealthyDatabaseItsRoomForUpdatesOnTheirWay() {
+    LoneShard shard = new LoneShard(Map.of("backlogBudgetBytes", 10_000));
+    update(shard, part("pharmacy", "\"" + "x".repeat(9_500) + "\""));
+    Part report = part("records", "\"" + "x".repeat(2_000) + "\"");
+    update(shard, report);
+    shard.pass(ofSeconds(5));
+    shard.holdAnswers();
+
+    for (int sent = 0; sent < 3; sent++) {
+      assertThat(update(shard, report).hasSaved()).isTrue();
+    }
+    shard.pass(ofSeconds(5));
+
+    assertThat(update(shard, report).getFailure().getCode())
+        .as("once they have gone to disk")
+        .isEqualTo(Code.BACKLOG_FULL);
+  }
+
+  @Test
   void theAgeOfABacklogIncludesTheTimeWithoutALeader() {
     LoneShard shard = new LoneShard(Map.of());
     update(shard, part("pharmacy", "1"));

@@ -70,7 +70,15 @@ final class Budgets {
     if (used < budget) {
       return null;
     }
-    if (queue.parked() == 0 || !isDelivering.test(queue)) {
+    if (!isDelivering.test(queue)) {
+      return full(queue);
+    }
+    // Others' backlogs have taken disk, of which an update on its usual way needs none.
+    if (used - queue.line().bytes() < budget
+        && used < ownBytes + poolBytes(totalBytes.getAsLong())) {
+      return null;
+    }
+    if (queue.parked() == 0) {
       return full(queue);
     }
     // A chain may have grown before it was parked, or the budget have shrunk since.
