@@ -75,6 +75,8 @@ class HttpApiTest {
     String tag = http.get("counter").header("etag");
     http.increment("counter", "If-Match", tag).ok();
     http.increment("counter", "If-Match", tag).assertRefused(412, "PRECONDITION_FAILED");
+    http.increment("proxied", "If-Match", "W/\"0\"").ok();
+    http.increment("proxied", "If-Match", "W/\"0\"").assertRefused(412, "PRECONDITION_FAILED");
     String test = "{\"op\": \"test\", \"path\": \"/n\", \"value\": 0}";
     http.patch("counter", test).assertRefused(412, "PRECONDITION_FAILED");
     http.patch("counter", test, "Idempotency-Key", "once").assertRefused(422, "REQUEST_REUSED");

@@ -25,7 +25,10 @@ import java.util.regex.Pattern;
 
 /** Turns an HTTP request into the protocol's, or throws the {@link Problem} with it. */
 public final class EntityRequests {
-  private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)(\\d{1,16})\\1");
+
+  /** A proxy that compresses an answer marks its tag as weak, but the version is as exact. */
+  private static final Pattern ENTITY_TAG = Pattern.compile("(?:W/(?=\"))?(\"?)(\\d{1,16})\\1");
+
   private static final Set<String> ACTIONS = Set.of("lock", "commit", "renew", "release", "await");
 
   private EntityRequests() {}

@@ -42,7 +42,7 @@ paths:
         - name: If-Match
           in: header
           description: The version that the entity must have, as its `ETag` gives it. `"0"` demands a new entity.
-          schema: { type: string, pattern: '^("\d{1,16}"|\d{1,16})$' }
+          schema: { type: string, pattern: '^((W/)?"\d{1,16}"|\d{1,16})$' }
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Patch" } } } }
       responses:
         "200": { $ref: "#/components/responses/Record" }
