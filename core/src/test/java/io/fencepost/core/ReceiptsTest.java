@@ -9,6 +9,7 @@ import static io.fencepost.core.Requests.patch;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
@@ -25,6 +26,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReceiptsTest {
@@ -42,6 +44,30 @@ class ReceiptsTest {
         .isEqualTo(token);
     assertThat(shard.ask(commit(token, part("records", "2"))).getFailure().getCode())
         .isEqualTo(Code.REQUEST_REUSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', ' '", "' ', ''", "' ', '  \t'"})
+  void aKeyedPatchIsTheSameHoweverItIsLaidOut(String space, String spaceOfRepeat) {
+    long version = shard.ask(charge(space, "x ray")).getSaved().getVersion();
+
+    assertThat(shard.ask(charge(spaceOfRepeat, "x ray")).getSaved().getVersion())
+        .isPositive()
+        .isEqualTo(version);
+    assertThat(shard.ask(charge(spaceOfRepeat, "xray")).getFailure().getCode())
+        .isEqualTo(Code.REQUEST_REUSED);
+  }
+
+  private static Request.Builder charge(String space, String item) {
+    String add = "[%s{\"op\":\"add\",\"path\":\"\",\"value\":1}]".formatted(space);
+    Request.Builder charge = patch("invoice", part("records", add));
+    charge
+        .getPatchBuilder()
+        .addEventsBuilder()
+        .setDatabase("records")
+        .setType("charge")
+        .setValue(ByteString.copyFromUtf8("{\"item\":%s\"%s\"}".formatted(space, item)));
+    return charge;
   }
 
   @Test

@@ -37,6 +37,23 @@ public final class Json {
     return isValid(text, true);
   }
 
+  /** Drops the space between tokens, so that a write is the same however it was laid out. */
+  public static ByteString withoutSpace(byte[] json, int from, int until) {
+    byte[] kept = new byte[until - from];
+    int size = 0;
+    boolean inString = false;
+    boolean escaped = false;
+    for (int at = from; at < until; at++) {
+      byte next = json[at];
+      if (inString || next > ' ') {
+        kept[size++] = next;
+      }
+      inString ^= next == '"' && !escaped;
+      escaped = next == '\\' && !escaped;
+    }
+    return ByteString.copyFrom(kept, 0, size);
+  }
+
   private static boolean isValid(ByteString text, boolean uniqueNames) {
     try (JsonParser parser = parserOf(text, uniqueNames)) {
       if (parser.nextToken() == null) {

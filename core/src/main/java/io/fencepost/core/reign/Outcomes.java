@@ -3,6 +3,7 @@ package io.fencepost.core.reign;
 import com.google.protobuf.UnknownFieldSet;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
+import io.fencepost.core.request.Digest;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyHash;
@@ -58,9 +59,14 @@ final class Outcomes {
     if (patch.hasWriteId()) {
       return receipt.setWriteId(writeIdOf(patch));
     }
-    return patch.hasIdempotencyKey()
-        ? receipt.setIdempotencyKey(patch.getIdempotencyKey())
-        : receipt.setToken(write.request().getCommit().getToken());
+    if (!patch.hasIdempotencyKey()) {
+      return receipt.setToken(write.request().getCommit().getToken());
+    }
+    long compact = Digest.ofCompact(patch);
+    if (compact != write.digest()) {
+      receipt.setCompactDigest(compact);
+    }
+    return receipt.setIdempotencyKey(patch.getIdempotencyKey());
   }
 
   /** Just what a receipt is filed by. Fields of a newer client would make one id look like two. */
@@ -83,12 +89,20 @@ final class Outcomes {
   /** A receipt is durable, so anyone may answer from it without asking a majority. */
   static Response.Builder answerFrom(Receipt receipt, Call write) {
     Response.Builder response = Response.newBuilder();
-    if (receipt.getDigest() != write.digest() || !isOfEntity(receipt, write)) {
+    if (!hasContentOf(receipt, write) || !isOfEntity(receipt, write)) {
       return response.setFailure(REUSED);
     }
     return receipt.hasSaved()
         ? response.setSaved(receipt.getSaved())
         : response.setFailure(receipt.getRefused());
+  }
+
+  /** A key may be repeated by another process, over another protocol. */
+  private static boolean hasContentOf(Receipt receipt, Call write) {
+    Patch patch = write.request().getPatch();
+    long compact = receipt.hasCompactDigest() ? receipt.getCompactDigest() : receipt.getDigest();
+    return receipt.getDigest() == write.digest()
+        || (patch.hasIdempotencyKey() && compact == Digest.ofCompact(patch));
   }
 
   static boolean isOfEntity(Receipt receipt, Call write) {

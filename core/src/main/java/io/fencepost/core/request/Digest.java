@@ -16,10 +16,7 @@ public final class Digest {
 
   public static long of(Request request) {
     if (request.hasPatch()) {
-      Patch patch = request.getPatch();
-      long condition = patch.hasIfVersion() ? patch.getIfVersion() : -1;
-      return RunningHash.next(
-          0, condition, of(patch.getPartsList()) + ofEvents(patch.getEventsList()));
+      return ofPatch(request.getPatch());
     }
     long digest = 0;
     for (Update update : request.getCommit().getUpdatesList()) {
@@ -27,6 +24,24 @@ public final class Digest {
           RunningHash.next(digest, 1, of(update.getPartsList()) + ofEvents(update.getEventsList()));
     }
     return digest;
+  }
+
+  /** As if it had come over HTTP, which drops the space between tokens. */
+  public static long ofCompact(Patch patch) {
+    Patch.Builder compact = patch.toBuilder();
+    compact.getPartsBuilderList().forEach(part -> part.setValue(compact(part.getValue())));
+    compact.getEventsBuilderList().forEach(event -> event.setValue(compact(event.getValue())));
+    return ofPatch(compact.build());
+  }
+
+  private static ByteString compact(ByteString json) {
+    return Json.withoutSpace(json.toByteArray(), 0, json.size());
+  }
+
+  private static long ofPatch(Patch patch) {
+    long condition = patch.hasIfVersion() ? patch.getIfVersion() : -1;
+    return RunningHash.next(
+        0, condition, of(patch.getPartsList()) + ofEvents(patch.getEventsList()));
   }
 
   /** 0 for none, so that an earlier version's receipts still fit. */

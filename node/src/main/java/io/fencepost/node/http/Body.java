@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
+import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Event;
 import io.fencepost.protocol.JsonParsers;
 import io.fencepost.protocol.Limits;
@@ -233,23 +234,6 @@ final class Body {
   private static ByteString readValue(JsonParser parser, byte[] bytes) throws IOException {
     int from = (int) parser.currentTokenLocation().getByteOffset();
     parser.skipChildren().finishToken();
-    return withoutSpace(bytes, from, (int) parser.currentLocation().getByteOffset());
-  }
-
-  /** Drops the space between tokens, so that a commit is the same however it was laid out. */
-  private static ByteString withoutSpace(byte[] json, int from, int until) {
-    byte[] kept = new byte[until - from];
-    int size = 0;
-    boolean inString = false;
-    boolean escaped = false;
-    for (int at = from; at < until; at++) {
-      byte next = json[at];
-      if (inString || next > ' ') {
-        kept[size++] = next;
-      }
-      inString ^= next == '"' && !escaped;
-      escaped = next == '\\' && !escaped;
-    }
-    return ByteString.copyFrom(kept, 0, size);
+    return Json.withoutSpace(bytes, from, (int) parser.currentLocation().getByteOffset());
   }
 }
