@@ -1,6 +1,5 @@
 package io.fencepost.cli;
 
-import com.google.common.collect.Iterables;
 import io.fencepost.client.UnknownOutcomeException;
 import io.fencepost.node.base.Build;
 import java.io.IOException;
@@ -111,7 +110,7 @@ public final class Main {
         arguments.size() == commands.size() && arguments.stream().anyMatch(HELP_OPTIONS::contains);
     if (commands.stream().anyMatch(Main::isAskedForHelp) && !asksOnlyForHelp) {
       throw new ParameterException(
-          Iterables.getLast(commands),
+          commands.get(commands.size() - 1),
           "Nothing was done, since an argument asks for help or the version."
               + " Put -- before a key or a command that has a leading hyphen.");
     }
@@ -122,7 +121,8 @@ public final class Main {
   }
 
   private static int reportLostOutput(ParseResult parsed) {
-    CommandLine command = Iterables.getLast(parsed.asCommandLineList());
+    List<CommandLine> commands = parsed.asCommandLineList();
+    CommandLine command = commands.get(commands.size() - 1);
     Object subcommand = command.getCommand();
     boolean isWrite =
         (subcommand instanceof PatchCommand || subcommand instanceof EditCommand)
