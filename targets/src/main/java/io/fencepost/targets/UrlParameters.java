@@ -142,7 +142,7 @@ final class UrlParameters {
         .map(found -> Ascii.toLowerCase(found.group(1)).replace('-', '_'))
         .filter(JdbcTarget::overrides)
         .findFirst()
-        .map(name -> "Fencepost sets %s for each transaction. Take it out.".formatted(name))
+        .map(name -> "Fencepost sets %s itself. Take it out.".formatted(name))
         .map(why -> new Flaw(why, /* isHarmless= */ true));
   }
 

@@ -2,12 +2,19 @@ package io.fencepost.targets.jdbc;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 
 /**
  * Sees to it that whatever a delivery writes, also through procedures, triggers and views, commits
  * and rolls back with the fence. A database's threads share it.
  */
 interface Atomicity {
+  /** That under which a department's statements, and its triggers, are as safe as on their own. */
+  default Session.Isolation isolationFor(Connection connection, List<String> departments)
+      throws SQLException {
+    return Transactions.of(connection).departmentsIsolation();
+  }
+
   /** Fails if the transaction might write something that no rollback would undo. */
   default void requireBeforeWriting(Connection connection) throws SQLException {}
 

@@ -9,7 +9,7 @@ import java.util.Optional;
  * repeated each time, so that a repair counts at once. A database's threads share it, and may race.
  */
 final class CachedCheck {
-  private static final long VALID_NANOS = 10_000_000_000L;
+  static final long VALID_NANOS = 10_000_000_000L;
 
   private volatile long untilNanos = System.nanoTime();
 

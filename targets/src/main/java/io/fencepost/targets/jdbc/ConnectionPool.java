@@ -20,6 +20,11 @@ import org.apache.commons.pool2.impl.GenericObjectPoolConfig;
  */
 final class ConnectionPool implements AutoCloseable {
   private static final Duration UNCHECKED = Duration.ofMillis(500);
+  private static final int CHECK_MILLIS = 1_000;
+
+  /** A busy connection is checked this often, so that it gives way when a default has changed. */
+  private static final Duration LONGEST_UNCHECKED = Duration.ofSeconds(2);
+
   private static final Duration LONGEST_IDLE = Duration.ofMinutes(10);
 
   /** After this long, a connection follows its host's name to wherever that leads by then. */
@@ -30,6 +35,7 @@ final class ConnectionPool implements AutoCloseable {
     final long madeNanos;
     final Session session;
     volatile long usedNanos = System.nanoTime();
+    volatile long checkedNanos = usedNanos;
 
     Pooled(long madeNanos, Session session) {
       this.madeNanos = madeNanos;
@@ -156,9 +162,19 @@ final class ConnectionPool implements AutoCloseable {
   }
 
   private static boolean isAlive(Pooled pooled) {
+    long now = System.nanoTime();
+    if (now - pooled.usedNanos < UNCHECKED.toNanos()
+        && now - pooled.checkedNanos < LONGEST_UNCHECKED.toNanos()) {
+      return true;
+    }
+    pooled.checkedNanos = now;
+    Connection connection = pooled.session.connection();
     try {
-      return System.nanoTime() - pooled.usedNanos < UNCHECKED.toNanos()
-          || pooled.session.connection().isValid(1);
+      int usualMillis = connection.getNetworkTimeout();
+      connection.setNetworkTimeout(Runnable::run, CHECK_MILLIS);
+      boolean isCurrent = pooled.session.isCurrent();
+      connection.setNetworkTimeout(Runnable::run, usualMillis);
+      return isCurrent;
     } catch (SQLException broken) {
       return false;
     }

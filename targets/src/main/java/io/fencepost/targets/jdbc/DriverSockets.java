@@ -2,6 +2,8 @@ package io.fencepost.targets.jdbc;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import javax.net.SocketFactory;
@@ -11,8 +13,21 @@ import javax.net.SocketFactory;
  * abort a connection sends KILL, with the session's number, to whichever server has the address by
  * then. This class is public only for the drivers to load it.
  */
-public final class DriverSockets extends SocketFactory {
+public sealed class DriverSockets extends SocketFactory {
   private static final ThreadLocal<Socket> LATEST = new ThreadLocal<>();
+
+  /** With a {@link PostgresGreeting}. */
+  public static final class ForPostgres extends DriverSockets {
+    @Override
+    public Socket createSocket() {
+      return new DuplexSocket() {
+        @Override
+        public OutputStream getOutputStream() throws IOException {
+          return new PostgresGreeting(super.getOutputStream());
+        }
+      };
+    }
+  }
 
   /** That of the last connection which this thread has made. */
   static Socket takeLatest() {

@@ -18,7 +18,7 @@ import java.util.concurrent.Executors;
  * they read any answer, and a server whose answers are not read stops reading too. So a pipeline's
  * bytes are held back until its first read, and another thread sends them while this one reads.
  */
-final class DuplexSocket extends Socket {
+class DuplexSocket extends Socket {
   /** The kernel takes this much whether or not the server reads. */
   private static final int NEVER_BLOCKS_BYTES = 8 << 10;
 

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A PostgreSQL, MariaDB or MySQL database. Futures complete on its own threads, or on a timer's.
@@ -96,6 +97,7 @@ public final class JdbcTarget implements StampedTarget {
   private final Reading reading;
   private final NullKeys nullKeys;
   private final Delivery.Shared deliveries;
+  private final List<String> departmentsWrites;
 
   /**
    * Opens no connection until the first call.
@@ -119,6 +121,7 @@ public final class JdbcTarget implements StampedTarget {
     alterations = new Alterations(dialect, strategy, stamps);
     calls = new DatabaseCalls(dialect, database);
     nullKeys = new NullKeys(dialect, database.getJdbc());
+    departmentsWrites = writingStatementsOf(database.getJdbc());
     reading = new Reading(dialect, strategy);
     EventStatements events = new EventStatements(dialect, database.getJdbc().getEventsMap());
     deliveries =
@@ -137,7 +140,8 @@ public final class JdbcTarget implements StampedTarget {
 
   /** Whether every transaction gives that setting of a server a value of its own. */
   public static boolean overrides(String setting) {
-    return PostgresSession.LIMITS.containsKey(setting)
+    return PostgresSettings.LIMITS.containsKey(setting)
+        || PostgresSettings.GREETED.contains(setting)
         || MariaDbSession.wantedLimits().containsKey(setting);
   }
 
@@ -157,6 +161,8 @@ public final class JdbcTarget implements StampedTarget {
             alterations.make(connection);
           }
           tables.prepareFor(connection, writes);
+          Transactions.of(connection)
+              .isolateAtLeastAs(deliveries.atomicity().isolationFor(connection, departmentsWrites));
           return delivery.run(connection);
         })
         .exceptionallyCompose(
@@ -393,6 +399,14 @@ public final class JdbcTarget implements StampedTarget {
 
   private static boolean meetsDeletedKeys(Write write) {
     return write.getValue().isEmpty() || write.getFirst() && write.getPrevious() > 0;
+  }
+
+  private static List<String> writingStatementsOf(JdbcOptions options) {
+    var own = options.getStatements();
+    return Stream.concat(
+            Stream.of(own.getWrite(), own.getDelete(), own.getRestore()),
+            options.getEventsMap().values().stream())
+        .toList();
   }
 
   private static Dialect dialectOf(String url) {

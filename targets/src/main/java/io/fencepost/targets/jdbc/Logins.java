@@ -9,7 +9,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Properties;
-import java.util.TimeZone;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,9 +124,6 @@ final class Logins {
     }
     // Even if it is empty, or PostgreSQL's driver would look for one in the user's .pgpass.
     properties.setProperty("password", password);
-    // That driver greets with the JVM's zone, has no option for another, and is turned away by a
-    // server that lacks it. Only the log uses that zone, and has taken its copy at the start.
-    TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
     return hosts.areSeveral()
         ? hosts.connect(properties)
         : DriverManager.getConnection(dialect.url(), properties);

@@ -128,6 +128,8 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     // Some releases of the server hand a trigger the wrong values in a bulk statement.
     properties.setProperty("useBulkStmts", "false");
     properties.setProperty("useBulkStmtsForInserts", "false");
+    // The driver would add to the server's sql_mode.
+    properties.setProperty("jdbcCompliantTruncation", "false");
     properties.setProperty("allowLocalInfile", "false");
     // A server could send the driver, with its password, to a host that is not allowed.
     properties.setProperty("permitRedirect", "false");
@@ -223,7 +225,9 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
         boolean asNumber = isBeyondLong(value) && !keepsSpelling;
         arguments.add(asNumber ? numberOf(value) : bound(value));
       }
-      Sql.queue(connection, Step.of(sent, arguments).failingAs(it -> withoutSplicedData(sql, it)));
+      Sql.queue(
+          connection,
+          Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it)));
     }
   }
 

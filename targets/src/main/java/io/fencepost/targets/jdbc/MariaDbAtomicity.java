@@ -1,12 +1,12 @@
 package io.fencepost.targets.jdbc;
 
+import static io.fencepost.targets.jdbc.MariaDbCatalogue.reachedFrom;
+
 import io.fencepost.targets.jdbc.MariaDbCatalogue.Entry;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -38,10 +38,18 @@ final class MariaDbAtomicity implements Atomicity {
       "A trigger for %s on %s may write a table without transactions, so updates could take effect more than once. Make every table that it writes InnoDB.";
 
   private final List<String> statements;
+  private final MariaDbIsolation isolation;
   private final CachedCheck bill = new CachedCheck();
 
   MariaDbAtomicity(List<String> statements) {
     this.statements = statements;
+    isolation = new MariaDbIsolation(statements);
+  }
+
+  @Override
+  public Session.Isolation isolationFor(Connection connection, List<String> departments)
+      throws SQLException {
+    return isolation.choose(connection, departments);
   }
 
   @Override
@@ -72,10 +80,7 @@ final class MariaDbAtomicity implements Atomicity {
   private Optional<String> search(Connection connection) throws SQLException {
     List<Entry> tables = MariaDbCatalogue.tablesWithoutTransactions(connection);
     List<Entry> programs = MariaDbCatalogue.programs(connection);
-    List<Entry> own = new ArrayList<>();
-    for (String sql : statements) {
-      own.add(MariaDbCatalogue.statement(connection, sql));
-    }
+    List<Entry> own = MariaDbCatalogue.statements(connection, statements);
     for (Entry writer : reachedFrom(own, programs, Entry::mayName)) {
       for (Entry table : tables) {
         if (writer.mayName(table)
@@ -121,20 +126,6 @@ final class MariaDbAtomicity implements Atomicity {
                 .formatted(program.name())
             : " If none does, revoke its rights on that table.";
     return Optional.of(refusal(tables.get(0), why, otherwise));
-  }
-
-  private static List<Entry> reachedFrom(
-      List<Entry> statements, List<Entry> programs, BiPredicate<Entry, Entry> leadsTo) {
-    List<Entry> reached = new ArrayList<>();
-    List<Entry> others = new ArrayList<>(programs);
-    for (var open = new ArrayDeque<>(statements); !open.isEmpty(); ) {
-      Entry next = open.removeFirst();
-      reached.add(next);
-      List<Entry> named = others.stream().filter(it -> leadsTo.test(next, it)).toList();
-      others.removeAll(named);
-      open.addAll(named);
-    }
-    return reached;
   }
 
   private static boolean isOpaque(Entry program) {

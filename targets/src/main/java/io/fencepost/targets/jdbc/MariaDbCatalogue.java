@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -79,6 +81,14 @@ final class MariaDbCatalogue {
     return new Entry(schema, "", sql);
   }
 
+  static List<Entry> statements(Connection connection, List<String> texts) throws SQLException {
+    List<Entry> entries = new ArrayList<>();
+    for (String sql : texts) {
+      entries.add(statement(connection, sql));
+    }
+    return entries;
+  }
+
   /** Takes quoted names. It gives a row if that column is the first of the table's primary key. */
   static Sql.Reply<List<Boolean>> leadsPrimaryKey(
       Connection connection, String table, String column) {
@@ -117,6 +127,21 @@ final class MariaDbCatalogue {
         SELECT table_schema, table_name, view_definition, '',
           security_type = 'DEFINER' AND BINARY definer <> CURRENT_USER()
         FROM information_schema.views WHERE table_schema""");
+  }
+
+  /** The statements, and each program that they lead to at any depth. */
+  static List<Entry> reachedFrom(
+      List<Entry> statements, List<Entry> programs, BiPredicate<Entry, Entry> leadsTo) {
+    List<Entry> reached = new ArrayList<>();
+    List<Entry> others = new ArrayList<>(programs);
+    for (var open = new ArrayDeque<>(statements); !open.isEmpty(); ) {
+      Entry next = open.removeFirst();
+      reached.add(next);
+      List<Entry> named = others.stream().filter(it -> leadsTo.test(next, it)).toList();
+      others.removeAll(named);
+      open.addAll(named);
+    }
+    return reached;
   }
 
   /** Those on the whole server. A session that began before they were granted lacks them. */

@@ -9,10 +9,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Connection;
@@ -66,13 +68,15 @@ final class MariaDbPipelines {
   private record Prepared(ServerPreparedStatement owner, Prepare handle) {}
 
   private final Connection connection;
+  private final Handover handover;
   private final Statement plain;
   private final Map<Class<?>, Codec<?>> codecs = new HashMap<>();
 
   /** The least recently used comes first. None may be closed in the middle of a pipeline. */
   private final Map<String, Prepared> prepared = new LinkedHashMap<>(16, 0.75f, true);
 
-  MariaDbPipelines(Connection connection) {
+  MariaDbPipelines(Connection connection, Handover handover) {
+    this.handover = handover;
     this.connection = connection;
     plain = connection.createStatement();
   }
@@ -85,8 +89,12 @@ final class MariaDbPipelines {
   void send(List<String> opening, Pipeline pipeline) throws SQLException {
     closeSurplus();
     List<Message> preparations = new ArrayList<>();
-    for (String sql : unprepared(pipeline.steps())) {
-      preparations.add(preparationOf(sql));
+    // A statement is read in the mode in which it is prepared.
+    for (Step step : handover.around(unprepared(pipeline.steps()))) {
+      preparations.add(
+          isReady(step)
+              ? new Message(new QueryPacket(step.sql()), plain, 0, done -> {}, thrownLater -> {})
+              : preparationOf(step.sql()));
     }
     SQLException refusal = null;
     if (!preparations.isEmpty()) {
@@ -117,8 +125,9 @@ final class MariaDbPipelines {
     }
   }
 
-  private List<String> unprepared(List<Step> steps) {
-    return steps.stream().filter(it -> !isReady(it)).map(Step::sql).distinct().toList();
+  private List<Step> unprepared(List<Step> steps) {
+    Set<String> seen = new HashSet<>();
+    return steps.stream().filter(it -> !isReady(it) && seen.add(it.sql())).toList();
   }
 
   private boolean isReady(Step step) {

@@ -38,14 +38,39 @@ final class MariaDbSession implements Session {
       List.of("character_set_client", "character_set_results", "collation_connection", "time_zone");
 
   private static final List<String> ONLY_ON_MARIADB =
-      List.of("idle_transaction_timeout", "max_statement_time");
+      List.of(
+          "idle_transaction_timeout",
+          "idle_write_transaction_timeout",
+          "idle_readonly_transaction_timeout",
+          "max_statement_time");
 
-  /** These keep the server from storing or showing one value for another, as for key 0. */
+  /**
+   * For Fencepost's own statements. They keep the server from storing or showing one value for
+   * another, as for key 0.
+   */
   private static final List<String> WANTED_MODES =
       List.of("STRICT_ALL_TABLES", "NO_ENGINE_SUBSTITUTION", "NO_AUTO_VALUE_ON_ZERO");
 
   private static final Set<String> UNWANTED_MODES =
       Set.of("EMPTY_STRING_IS_NULL", "PAD_CHAR_TO_FULL_LENGTH");
+
+  /** The driver adds it to the session's. */
+  private static final String DRIVERS_MODE = "IGNORE_SPACE";
+
+  /** Those of the server that matter most. Each kind of server reads one of the comments. */
+  private static final String DEFAULTS =
+      """
+      SELECT CONCAT_WS(' ', @@global.sql_mode, @@global.time_zone
+        /*M! , @@global.tx_isolation */ /*!50720 , @@global.transaction_isolation */) LIMIT 1""";
+
+  private static final String COMMIT = "COMMIT AND CHAIN NO RELEASE";
+
+  /**
+   * A commit whose wait for a replica is cancelled, or runs out of time, is called a success. A
+   * block of statements fails instead.
+   */
+  private static final String COMMIT_UNLESS_CANCELLED =
+      "BEGIN NOT ATOMIC " + COMMIT + "; DO 0; END";
 
   private static final String ISOLATE = "SET SESSION TRANSACTION ISOLATION LEVEL ";
 
@@ -56,17 +81,27 @@ final class MariaDbSession implements Session {
   private final String settings;
   private final String usualSettings;
   private final String usualIsolation;
+  private final String defaults;
+  private final Handover handover;
+  private final boolean isMariaDb;
 
   /** Takes the connection that this thread has just made. */
   MariaDbSession(Connection made) throws SQLException {
     connection = made.unwrap(org.mariadb.jdbc.Connection.class);
-    pipelines = new MariaDbPipelines(connection);
+    defaults = Sql.ask(connection, DEFAULTS);
     Map<String, Object> changed = wantedLimits();
     Map<String, String> found = describe(Iterables.concat(changed.keySet(), KEPT));
     // Only MySQL needs wait_timeout, since it cannot tell an idle transaction from an idle session.
-    boolean isMariaDb = found.keySet().containsAll(ONLY_ON_MARIADB);
+    isMariaDb = found.keySet().containsAll(ONLY_ON_MARIADB);
     changed.keySet().removeAll(isMariaDb ? List.of("wait_timeout") : ONLY_ON_MARIADB);
-    changed.put("sql_mode", modesFrom(found.getOrDefault("sql_mode", "")));
+    String modes = found.getOrDefault("sql_mode", "");
+    changed.put("sql_mode", modesFrom(modes));
+    String departments = defaults.contains(DRIVERS_MODE) ? modes : modes.replace(DRIVERS_MODE, "");
+    handover =
+        new Handover(
+            "SET sql_mode = " + literal(departments),
+            "SET sql_mode = " + literal(modesFrom(modes)));
+    pipelines = new MariaDbPipelines(connection, handover);
     settings =
         "SET autocommit = 0, %s, %s"
             .formatted(assignments(Maps.filterKeys(found, KEPT::contains)), assignments(changed));
@@ -82,6 +117,21 @@ final class MariaDbSession implements Session {
     return connection;
   }
 
+  @Override
+  public Isolation departmentsIsolation() {
+    return Isolation.named(usualIsolation);
+  }
+
+  @Override
+  public Handover handover() {
+    return handover;
+  }
+
+  @Override
+  public boolean isCurrent() throws SQLException {
+    return connection.isValid(1) && defaults.equals(Sql.ask(connection, DEFAULTS));
+  }
+
   /** A transaction keeps the isolation that it began with, so it is begun once more. */
   @Override
   public void send(@Nullable Isolation beginning, Pipeline pipeline) throws SQLException {
@@ -94,12 +144,12 @@ final class MariaDbSession implements Session {
 
   @Override
   public void commit() throws SQLException {
-    end("COMMIT");
+    end(isMariaDb ? COMMIT_UNLESS_CANCELLED : COMMIT);
   }
 
   @Override
   public void rollback() throws SQLException {
-    end("ROLLBACK");
+    end("ROLLBACK AND CHAIN NO RELEASE");
   }
 
   @Override
@@ -142,11 +192,7 @@ final class MariaDbSession implements Session {
 
   /** The time-outs must hold until the locks are gone. */
   private void end(String how) throws SQLException {
-    pipelines.run(
-        how + " AND CHAIN NO RELEASE",
-        usualSettings,
-        ISOLATE + usualIsolation,
-        "ROLLBACK AND NO CHAIN NO RELEASE");
+    pipelines.run(how, usualSettings, ISOLATE + usualIsolation, "ROLLBACK AND NO CHAIN NO RELEASE");
   }
 
   /** A limit that the server sets for every SELECT would stop a department's statement short. */
@@ -158,6 +204,9 @@ final class MariaDbSession implements Session {
     limits.put("net_read_timeout", Dialect.IDLE_SECONDS);
     limits.put("net_write_timeout", Dialect.IDLE_SECONDS);
     limits.put("idle_transaction_timeout", Dialect.IDLE_SECONDS);
+    // Each of these two would overrule that one.
+    limits.put("idle_write_transaction_timeout", Dialect.IDLE_SECONDS);
+    limits.put("idle_readonly_transaction_timeout", Dialect.IDLE_SECONDS);
     limits.put("max_statement_time", DatabaseCalls.DEADLINE_SECONDS);
     limits.put("wait_timeout", DatabaseCalls.DEADLINE_SECONDS);
     return limits;

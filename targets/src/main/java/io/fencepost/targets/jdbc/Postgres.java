@@ -69,6 +69,15 @@ record Postgres(String url) implements Dialect {
         AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
       LIMIT 1""";
 
+  /** A snapshot may be older than the lock. It then fails if the stamp has changed in between. */
+  private static final String LOCK_STAMP =
+      """
+      LOCK TABLE %1$s IN ROW SHARE MODE; SELECT FROM %1$s
+      WHERE slot = %2$s AND current_setting('transaction_isolation') <> 'read committed' FOR SHARE""";
+
+  private static final String LOCK_STAMP_ALONE =
+      "LOCK TABLE %1$s IN EXCLUSIVE MODE; UPDATE %1$s SET number = number WHERE slot = %2$s";
+
   /** Such a commit keeps its locks. */
   private static final String COMMIT_AWAITS_STANDBY =
       """
@@ -94,7 +103,8 @@ record Postgres(String url) implements Dialect {
     properties.setProperty("prepareThreshold", "0");
     // One that outlived its transaction would keep its parameters' types when a column is altered.
     properties.setProperty("preparedStatementCacheQueries", "0");
-    properties.setProperty("socketFactory", DriverSockets.class.getName());
+    properties.setProperty("socketFactory", DriverSockets.ForPostgres.class.getName());
+    properties.setProperty("sslfactory", PostgresTlsSockets.class.getName());
     return properties;
   }
 
@@ -128,8 +138,8 @@ record Postgres(String url) implements Dialect {
         table,
         "number",
         "CREATE TABLE IF NOT EXISTS " + name + " (slot int PRIMARY KEY, number bigint NOT NULL)",
-        "LOCK TABLE " + name + " IN ROW SHARE MODE",
-        "LOCK TABLE " + name + " IN EXCLUSIVE MODE");
+        LOCK_STAMP.formatted(name, StampTable.DATABASE),
+        LOCK_STAMP_ALONE.formatted(name, StampTable.DATABASE));
   }
 
   @Override
@@ -162,7 +172,7 @@ record Postgres(String url) implements Dialect {
       for (JsonNode argument : arguments) {
         parameters.add(new Untyped(requireStorable(Fields.text(argument))));
       }
-      Sql.queue(connection, Step.of(sent, parameters));
+      Sql.queue(connection, Step.of(sent, parameters).asDepartments());
     }
   }
 

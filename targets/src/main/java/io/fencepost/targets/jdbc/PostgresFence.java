@@ -231,6 +231,9 @@ final class PostgresFence implements FenceTable {
    */
   @Override
   public void commit(Connection connection) throws SQLException {
+    if (Transactions.of(connection).isolation() != Session.Isolation.LATEST) {
+      PostgresRewrites.requireNoneReplaced(connection);
+    }
     connection.clearWarnings();
     connection.commit();
     for (SQLWarning it = connection.getWarnings(); it != null; it = it.getNextWarning()) {

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * and takes them away again.
  */
 interface Session {
+  /** From the weakest to the strictest. */
   enum Isolation {
     /** A lock must return the latest token, and must not cover the gaps between rows. */
     LATEST("read committed"),
@@ -23,10 +25,26 @@ interface Session {
     Isolation(String sql) {
       this.sql = sql;
     }
+
+    /** As either server spells it. No delivery may act on what is not committed. */
+    static Isolation named(String name) {
+      return Stream.of(values())
+          .filter(it -> it.sql.equalsIgnoreCase(name.replace('-', ' ')))
+          .findFirst()
+          .orElse(LATEST);
+    }
   }
 
   /** The driver's own. */
   Connection connection();
+
+  /** That of a new session of the account. */
+  Isolation departmentsIsolation();
+
+  Handover handover();
+
+  /** Between transactions: whether it answers, and a new login would find the same defaults. */
+  boolean isCurrent() throws SQLException;
 
   /**
    * Runs the statements in one round trip, and tells the pipeline what became of each.

@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param rewording makes what is thrown of the server's complaint
  * @param streams whether its rows may be too large to be in memory together. Only MariaDB's driver
  *     can hand them over a few at a time without asking the server again
+ * @param isDepartments whether it runs under the department's settings. See {@link Handover}
  */
 record Step(
     String sql,
     List<?> parameters,
     Outcome outcome,
     UnaryOperator<SQLException> rewording,
-    boolean streams) {
+    boolean streams,
+    boolean isDepartments) {
 
   /** If the SQL gives several answers, this gets the last. */
   interface Outcome {
@@ -37,7 +39,7 @@ record Step(
   }
 
   static Step of(String sql, List<?> parameters) {
-    return new Step(sql, parameters, (rows, rowsMet) -> {}, UnaryOperator.identity(), false);
+    return new Step(sql, parameters, (rows, rowsMet) -> {}, UnaryOperator.identity(), false, false);
   }
 
   static Step of(String sql) {
@@ -63,14 +65,18 @@ record Step(
           outcome.take(rows, rowsMet);
           next.take(rows, rowsMet);
         };
-    return new Step(sql, parameters, both, rewording, streams);
+    return new Step(sql, parameters, both, rewording, streams, isDepartments);
   }
 
   Step failingAs(UnaryOperator<SQLException> otherWords) {
-    return new Step(sql, parameters, outcome, otherWords, streams);
+    return new Step(sql, parameters, outcome, otherWords, streams, isDepartments);
   }
 
   Step streaming() {
-    return new Step(sql, parameters, outcome, rewording, true);
+    return new Step(sql, parameters, outcome, rewording, true, isDepartments);
+  }
+
+  Step asDepartments() {
+    return new Step(sql, parameters, outcome, rewording, streams, true);
   }
 }

@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.collect.Comparators;
 import com.google.common.reflect.AbstractInvocationHandler;
 import com.google.common.reflect.Reflection;
 import io.fencepost.targets.jdbc.Session.Isolation;
@@ -39,6 +40,7 @@ final class Transactions extends AbstractInvocationHandler {
   private final Consumer<Return> lender;
   private final List<Step> queued = new ArrayList<>();
   private final Map<Object, Object> known = new HashMap<>();
+  private Isolation least = Isolation.LATEST;
   private Isolation isolation = Isolation.LATEST;
   private @Nullable Pipeline failed;
   private boolean isUnderWay;
@@ -75,7 +77,25 @@ final class Transactions extends AbstractInvocationHandler {
   /** Whatever was under way is rolled back. */
   void begin(Isolation ofNext) throws SQLException {
     end(/* commits= */ false);
-    isolation = ofNext;
+    isolation = Comparators.max(ofNext, least);
+  }
+
+  /** For the rest of the loan. A weaker transaction that is under way is rolled back. */
+  void isolateAtLeastAs(Isolation wanted) throws SQLException {
+    boolean isWeaker = isolation.compareTo(wanted) < 0;
+    least = wanted;
+    if (isWeaker) {
+      begin(wanted);
+    }
+  }
+
+  /** That of the transaction under way, or else of the next. */
+  Isolation isolation() {
+    return isolation;
+  }
+
+  Isolation departmentsIsolation() {
+    return session.departmentsIsolation();
   }
 
   boolean isInSnapshot() {
@@ -176,7 +196,7 @@ final class Transactions extends AbstractInvocationHandler {
     if (queued.isEmpty()) {
       return;
     }
-    Pipeline pipeline = new Pipeline(List.copyOf(queued));
+    Pipeline pipeline = new Pipeline(session.handover().around(queued));
     queued.clear();
     Isolation beginning = isUnderWay ? null : isolation;
     isUnderWay = true;
@@ -197,7 +217,7 @@ final class Transactions extends AbstractInvocationHandler {
       flush();
     }
     abandon();
-    isolation = Isolation.LATEST;
+    isolation = least;
     if (isUnderWay) {
       isUnderWay = false;
       if (commits) {

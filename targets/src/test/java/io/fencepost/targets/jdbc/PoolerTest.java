@@ -57,6 +57,32 @@ class PoolerTest extends OnEachServer {
   }
 
   @Test
+  void aStatementHasTheDatabasesSettingsHoweverOldOrUsedTheSessionIs() throws SQLException {
+    server.execute(
+        "CREATE TABLE seen (settings text)",
+        """
+        CREATE PROCEDURE note() LANGUAGE sql AS $$ INSERT INTO seen
+          SELECT string_agg(current_setting(name), ' ') FROM unnest('{transaction_isolation,
+            TimeZone, xmlbinary, bytea_output, synchronous_commit, ward.name}'::text[]) AS name $$""",
+        "ALTER DATABASE hospital SET default_transaction_isolation = serializable",
+        "ALTER DATABASE hospital SET timezone = 'Europe/Oslo'",
+        "ALTER DATABASE hospital SET bytea_output = escape");
+    try {
+      server.executeAsAdmin("ALTER DATABASE hospital SET ward.name = 'St Ann''s?'");
+      setAsAnother(
+          "SET default_transaction_isolation = 'repeatable read'; SET timezone = 'Asia/Tokyo';"
+              + " SET xmlbinary = hex; SET synchronous_commit = local; SET ward.name = other");
+
+      offer(connect(pooler.url(), "{statements: {write: 'CALL note()'}}"), write("a", 1, 0));
+
+      assertThat(server.query("SELECT settings FROM seen"))
+          .containsExactly("serializable Europe/Oslo base64 escape on St Ann's?");
+    } finally {
+      server.executeAsAdmin("ALTER DATABASE hospital RESET ALL");
+    }
+  }
+
+  @Test
   void aLockedRowHoldsUpNoOtherInASessionThatWasReset() throws SQLException {
     Target target = connect(pooler.url(), "{connections: 1}");
     offer(target, write("a", 1, 0), write("b", 1, 0));

@@ -1,0 +1,179 @@
+package io.fencepost.targets.jdbc;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.fencepost.targets.jdbc.Session.Isolation;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+
+/**
+ * What one connection's transactions set. The server takes all of it back at their end. Whatever is
+ * not named here is as in any new session of the account.
+ */
+final class PostgresSettings {
+  /** Time-outs, notices and hints for the planner. None changes what a statement means. */
+  static final ImmutableMap<String, String> LIMITS =
+      ImmutableMap.of(
+          "idle_in_transaction_session_timeout",
+          Dialect.IDLE_SECONDS + "s",
+          "lock_timeout",
+          Postgres.LOCK_TIMEOUT_MILLIS + "ms",
+          "statement_timeout",
+          DatabaseCalls.DEADLINE_SECONDS + "s",
+          "client_min_messages",
+          "warning",
+          "jit",
+          "off",
+          "random_page_cost",
+          "1.1");
+
+  private static final String DATES = "datestyle";
+
+  /** The driver's greeting overrules what a URL's options say of these. */
+  static final Set<String> GREETED = Set.of(DATES, "client_encoding", "application_name");
+
+  /** The driver's own, and those that a transaction under way cannot change. */
+  static final String LEFT_ALONE =
+      "^(client_encoding|application_name|standard_conforming_strings|temp_buffers|transaction_)";
+
+  private static final String ZONE = "timezone";
+  private static final String ISOLATION = "default_transaction_isolation";
+
+  /** Only for Fencepost's own statements, which need values printed whole, and read in one way. */
+  private static final ImmutableMap<String, String> FORMS =
+      ImmutableMap.of(
+          "extra_float_digits", "1",
+          "bytea_output", "hex",
+          "intervalstyle", "postgres",
+          "xmloption", "content",
+          "array_nulls", "on");
+
+  private static final Set<String> WATCHED = Sets.union(FORMS.keySet(), Set.of(ISOLATION, DATES));
+
+  /** NULL gives the default. */
+  private static final String UNDO_OTHERS =
+      """
+      SELECT count(set_config(name, NULL, true)) FROM pg_settings WHERE source = 'session'
+        AND name !~ '%s' AND (context = 'user' OR current_setting('is_superuser') = 'on')"""
+          .formatted(LEFT_ALONE);
+
+  private final Connection connection;
+  private final boolean isPooled;
+  private final PostgresDefaults defaults;
+
+  /**
+   * The defaults that RESET may not give. The driver's greeting hides some, and a pooler's session
+   * may be older than any of them.
+   */
+  private final Map<String, String> hidden;
+
+  /** An older server would tell the driver at once, which takes no style of dates but ISO. */
+  private final boolean mayChangeDates;
+
+  /** No transaction may be under way. */
+  PostgresSettings(Connection connection) throws SQLException {
+    this.connection = connection;
+    defaults = PostgresDefaults.read(connection, WATCHED);
+    // A pooler greets with a number of its own.
+    List<Boolean> facts =
+        Sql.query(
+                connection,
+                "SELECT it <> ?, EXISTS (SELECT FROM pg_stat_gssapi WHERE pid = it AND encrypted) FROM pg_backend_pid() AS it",
+                List.of(connection.unwrap(PGConnection.class).getBackendPID()),
+                row -> List.of(row.getBoolean(1), row.getBoolean(2)))
+            .get(0);
+    isPooled = facts.get(0);
+    boolean isZoneHidden = facts.get(1);
+    hidden =
+        Maps.filterKeys(
+            defaults.declared(),
+            name -> isPooled || name.equals(DATES) || isZoneHidden && name.equals(ZONE));
+    if (isZoneHidden && !hidden.containsKey(ZONE)) {
+      throw new SQLException(
+          "Under GSSAPI's encryption the driver hides the server's time zone. Name it with ALTER ROLE ... SET timezone.");
+    }
+    mayChangeDates = connection.getMetaData().getDatabaseMajorVersion() >= 14;
+  }
+
+  /** No transaction may be under way. */
+  boolean areCurrent() throws SQLException {
+    connection.setAutoCommit(true);
+    PostgresDefaults present = PostgresDefaults.read(connection, WATCHED);
+    connection.setAutoCommit(false);
+    return present.equals(defaults);
+  }
+
+  Isolation isolation() {
+    return Isolation.named(defaultOf(ISOLATION));
+  }
+
+  /** A stricter synchronous_commit than "off" is the administrator's choice, and stays. */
+  List<String> opening() {
+    Map<String, @Nullable String> all = new LinkedHashMap<>();
+    List.of("role", "search_path", ZONE).forEach(name -> all.put(name, null));
+    all.putAll(hidden);
+    all.putAll(LIMITS);
+    all.putAll(forms());
+    String own = setting(all);
+    return isPooled
+        ? List.of(UNDO_OTHERS, own, PostgresAtomicity.KEEP_SYNC_ON)
+        : List.of(own, PostgresAtomicity.KEEP_SYNC_ON);
+  }
+
+  Handover handover() {
+    Map<String, String> ours = forms();
+    ours.entrySet().removeIf(it -> it.getValue().equalsIgnoreCase(defaultOf(it.getKey())));
+    if (!mayChangeDates) {
+      ours.remove(DATES);
+    }
+    Map<String, @Nullable String> theirs = new LinkedHashMap<>();
+    ours.keySet().forEach(name -> theirs.put(name, hidden.get(name)));
+    return new Handover(setting(theirs), setting(ours));
+  }
+
+  private Map<String, String> forms() {
+    Map<String, String> forms = new LinkedHashMap<>(FORMS);
+    forms.put(DATES, isoDates());
+    return forms;
+  }
+
+  /** With the department's order of day and month. */
+  private String isoDates() {
+    String style = Ascii.toLowerCase(defaultOf(DATES));
+    if (style.contains("ymd")) {
+      return "ISO, YMD";
+    } else if (style.matches(".*(mdy|us|noneuro).*")) {
+      return "ISO, MDY";
+    }
+    return style.matches(".*(dmy|euro|german).*")
+        ? "ISO, DMY"
+        : requireNonNull(defaults.reset().get(DATES));
+  }
+
+  private String defaultOf(String name) {
+    return requireNonNull(hidden.getOrDefault(name, defaults.reset().get(name)));
+  }
+
+  private static String setting(Map<String, ? extends @Nullable String> values) {
+    return values.entrySet().stream()
+        .map(
+            it ->
+                "set_config(%s, %s, true)".formatted(literal(it.getKey()), literal(it.getValue())))
+        .collect(joining(", ", "SELECT ", ""));
+  }
+
+  private static String literal(@Nullable String value) {
+    return value == null ? "NULL" : "E'" + value.replace("\\", "\\\\").replace("'", "\\047") + "'";
+  }
+}
