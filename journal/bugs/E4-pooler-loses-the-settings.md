@@ -8,4 +8,4 @@
 
 **Fix.** Each transaction brings its own. [The decision](../sessions.md) has the options.
 
-**Test.** `PoolerTest`, `TransactionsTest`, the mutants `settings-only-once`, `floats-rest-on-the-session`, `setting-left-behind` and `mariadb-setting-left-behind`, and the cases E4 and E5.
+**Test.** `PoolerTest`, `TransactionsTest`, the mutants `settings-only-once`, `settings-rest-on-the-session`, `setting-left-behind` and `mariadb-setting-left-behind`, and the cases E4 and E5.

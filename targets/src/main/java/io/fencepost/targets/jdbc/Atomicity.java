@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.protocol.Write;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -9,14 +10,23 @@ import java.util.List;
  * and rolls back with the fence. A database's threads share it.
  */
 interface Atomicity {
+  String HALF_DONE =
+      "Its transaction failed after writing a table without transactions, so it may have taken effect. Make every table that it writes InnoDB, temporary ones too. Then give it up if its effect is there, and otherwise retry it.";
+
   /** That under which a department's statements, and its triggers, are as safe as on their own. */
   default Session.Isolation isolationFor(Connection connection, List<String> departments)
       throws SQLException {
-    return Transactions.of(connection).departmentsIsolation();
+    return Transactions.of(connection).session().departmentsIsolation();
   }
 
   /** Fails if the transaction might write something that no rollback would undo. */
   default void requireBeforeWriting(Connection connection) throws SQLException {}
+
+  /** Before these take effect. Fails if an earlier try may have left effects of one. */
+  default void requireRepeatable(Connection connection, List<Write> writes) throws SQLException {}
+
+  /** Their transaction has ended without a rollback that {@link #hasLeftEffects} could judge. */
+  default void interrupted(List<Write> writes) {}
 
   /** Fails if the transaction has written something that a crash could take from it. */
   default void requireBeforeCommit(Connection connection) throws SQLException {}

@@ -42,6 +42,7 @@ final class Attempt {
   private final List<Write> writes;
   private final LockedTokens tokens;
   private final Manner manner;
+  private List<Write> begun = List.of();
   private boolean inDoubt;
 
   Attempt(
@@ -112,6 +113,8 @@ final class Attempt {
         succession.addRefused(write);
       }
     }
+    atomicity.requireRepeatable(connection, succession.passed());
+    begun = succession.passed();
     succession.run(manner == Manner.IN_ANY_ORDER);
     List<Write> passed = succession.passed();
     anticipateCommit(sideEffects, rows, passed);
@@ -131,6 +134,11 @@ final class Attempt {
     strategy.fence().commit(connection);
     inDoubt = false;
     return answers;
+  }
+
+  /** The writes whose statements may have been sent. */
+  List<Write> begun() {
+    return begun;
   }
 
   /** Whether it failed in its commit, and so may have taken effect. */

@@ -13,6 +13,10 @@ final class CachedCheck {
 
   private volatile long untilNanos = System.nanoTime();
 
+  void forget() {
+    untilNanos = System.nanoTime();
+  }
+
   Optional<String> fault(Connection connection, DatabaseCalls.Work<Optional<String>> search)
       throws SQLException {
     if (System.nanoTime() - untilNanos < 0) {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -43,16 +44,17 @@ final class Delivery {
   private static final long LOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(Dialect.LOCK_WAIT_SECONDS);
   private static final long LOCK_POLL_NANOS = 20_000_000;
 
-  /** A conflict that comes this often is no accident. */
+  private static final long CONFLICT_PAUSE_NANOS = 4_000_000;
+
+  /** A conflict that comes this often in a row is no accident. */
   private static final int MAX_CONFLICTS = 20;
+
+  private static final int CONFLICTS_OF_A_HALF = 5;
 
   /**
    * If this many entities fail and none passes, they all may be waiting for one and the same row.
    */
   private static final int MAX_FAILURES_IN_A_ROW = 256;
-
-  private static final String HALF_DONE =
-      "Its transaction failed after writing a table without transactions, so it may have taken effect. Make every table that it writes InnoDB, temporary ones too. Then give it up if its effect is there, and otherwise retry it.";
 
   /**
    * What all the deliveries to one database have in common.
@@ -222,6 +224,7 @@ final class Delivery {
       hasCommitted = true;
       hasTested = isTesting;
       failuresInARow = 0;
+      conflicts = 0;
     } catch (NotStamped notAboutTheWrites) {
       pieces.addFirst(piece);
       throw notAboutTheWrites;
@@ -279,6 +282,13 @@ final class Delivery {
     if (trouble != FailureKind.LOST_CONNECTION && shared.atomicity().hasLeftEffects(connection)) {
       rejectAsHalfDone(piece, attempt);
       return;
+    }
+    // In a deadlock the server rolls back by itself, and does not say what it had to leave.
+    if (trouble == FailureKind.LOST_CONNECTION
+        || trouble == FailureKind.CONFLICT
+        || attempt.isInDoubt()
+        || connection.isClosed()) {
+      shared.atomicity().interrupted(attempt.begun());
     }
     if (failure instanceof Entangled entangled) {
       disentangle(piece, entangled.by());
@@ -387,10 +397,14 @@ final class Delivery {
 
   private void recoverFromConflict(List<Integer> piece, SQLException failure) {
     if (++conflicts <= MAX_CONFLICTS) {
+      // Under a strict isolation, rivals that began again together would meet again.
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(conflicts * CONFLICT_PAUSE_NANOS));
       pieces.addFirst(piece);
     } else if (piece.size() == 1) {
       fail(piece.get(0), shared.words().apply(failure));
     } else {
+      // The write that is left at last may have had no part in the conflicts so far.
+      conflicts = MAX_CONFLICTS - CONFLICTS_OF_A_HALF;
       divide(piece, piece.size() / 2);
     }
   }
@@ -401,6 +415,7 @@ final class Delivery {
    */
   private void recoverFromUnchecked(List<Integer> piece, Attempt attempt, Throwable thrown)
       throws DatabaseCalls.Reconnect {
+    shared.atomicity().interrupted(attempt.begun());
     if (piece.size() == 1 && threwOnce.add(piece.get(0))) {
       pieces.addFirst(piece);
     } else {
@@ -447,7 +462,7 @@ final class Delivery {
       if (piece.size() > 1 && write.getToken() <= attempt.tokenBefore(write)) {
         held.add(place);
       } else {
-        reject(List.of(place), attempt, HALF_DONE);
+        reject(List.of(place), attempt, Atomicity.HALF_DONE);
       }
     }
     Lists.reverse(held).forEach(place -> pieces.addFirst(List.of(place)));

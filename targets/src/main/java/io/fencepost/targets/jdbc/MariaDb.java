@@ -61,6 +61,11 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   private static final String READ_ONLY = "SELECT @@read_only";
   private static final Set<String> OFF = Set.of("0", "OFF");
 
+  static final String IS_READ_ONLY =
+      "The server is read-only, and may be a replica. Name the primary.";
+  static final Step REQUIRE_WRITABLE =
+      Step.of(READ_ONLY).eachRow(row -> requireOff(row.getString(1)));
+
   /** Such a commit may keep its locks. */
   private static final String COMMIT_AWAITS_REPLICA =
       """
@@ -388,7 +393,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
 
   private static void requireOff(String readOnly) throws SQLException {
     if (!OFF.contains(readOnly)) {
-      throw new SQLException("The server is read-only, and may be a replica. Name the primary.");
+      throw new SQLException(IS_READ_ONLY);
     }
   }
 

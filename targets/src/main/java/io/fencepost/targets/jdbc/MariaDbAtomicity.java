@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import static io.fencepost.targets.jdbc.MariaDbCatalogue.reachedFrom;
 
+import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.MariaDbCatalogue.Entry;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -10,6 +11,9 @@ import java.sql.Statement;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 
@@ -37,6 +41,27 @@ final class MariaDbAtomicity implements Atomicity {
   private static final String FRAGILE_TRIGGER =
       "A trigger for %s on %s may write a table without transactions, so updates could take effect more than once. Make every table that it writes InnoDB.";
 
+  /** Any account may see how many such statements the server has been given. */
+  private static final String CHANGES_OF_SCHEMA =
+      """
+      SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_alter_table', 'Com_create_table',
+        'Com_rename_table', 'Com_create_view', 'Com_create_trigger', 'Com_create_procedure',
+        'Com_create_function')""";
+
+  private record Update(String entity, long token) {
+    Update(Write write) {
+      this(write.getEntity(), write.getToken());
+    }
+  }
+
+  /** Until the next search. If that finds a fault, they count as half done. */
+  private final Set<Update> interrupted = ConcurrentHashMap.newKeySet();
+
+  /** Until each is rejected, after which the operator decides. */
+  private final Set<Update> halfDone = ConcurrentHashMap.newKeySet();
+
+  private final AtomicReference<List<String>> changesOfSchema = new AtomicReference<>(List.of());
+  private volatile long changingUntilNanos = System.nanoTime();
   private final List<String> statements;
   private final MariaDbIsolation isolation;
   private final CachedCheck bill = new CachedCheck();
@@ -54,11 +79,38 @@ final class MariaDbAtomicity implements Atomicity {
 
   @Override
   public void requireBeforeWriting(Connection connection) throws SQLException {
-    MariaDb.requireWritable(connection);
+    Sql.queue(connection, MariaDb.REQUIRE_WRITABLE);
+    List<Update> doubted = List.copyOf(interrupted);
+    if (mayBeOutdated(connection) || !doubted.isEmpty()) {
+      bill.forget();
+    }
     Optional<String> fault = bill.fault(connection, this::search);
-    if (fault.isPresent()) {
+    fault.ifPresent(found -> halfDone.addAll(doubted));
+    doubted.forEach(interrupted::remove);
+    if (fault.isPresent() && halfDone.isEmpty()) {
       throw new SQLException(fault.get());
     }
+    // Those that are half done are to be parked first, which needs their tokens.
+    Transactions.of(connection).once(this, String.class, () -> fault.orElse(""));
+  }
+
+  @Override
+  public void requireRepeatable(Connection connection, List<Write> writes) throws SQLException {
+    if (writes.stream().map(Update::new).anyMatch(halfDone::contains)) {
+      if (writes.size() == 1) {
+        halfDone.remove(new Update(writes.get(0)));
+      }
+      throw new RejectedValue(HALF_DONE);
+    }
+    String fault = Transactions.of(connection).once(this, String.class, () -> "");
+    if (!fault.isEmpty()) {
+      throw new SQLException(fault);
+    }
+  }
+
+  @Override
+  public void interrupted(List<Write> writes) {
+    writes.forEach(write -> interrupted.add(new Update(write)));
   }
 
   @Override
@@ -75,6 +127,21 @@ final class MariaDbAtomicity implements Atomicity {
     } catch (SQLException lost) {
       return false;
     }
+  }
+
+  /** A statement is counted when it begins, so the engines are watched for a while afterwards. */
+  private boolean mayBeOutdated(Connection connection) throws SQLException {
+    Sql.Reply<List<String>> counts =
+        Sql.queryLater(connection, CHANGES_OF_SCHEMA, List.of(), row -> row.getString(2));
+    boolean seesFragileTable =
+        System.nanoTime() - changingUntilNanos < 0
+            && !MariaDbCatalogue.tablesWithoutTransactions(connection).isEmpty();
+    List<String> before = changesOfSchema.getAndSet(counts.get());
+    boolean hasChanged = !before.isEmpty() && !before.equals(counts.get());
+    if (hasChanged) {
+      changingUntilNanos = System.nanoTime() + CachedCheck.VALID_NANOS;
+    }
+    return hasChanged || seesFragileTable;
   }
 
   private Optional<String> search(Connection connection) throws SQLException {

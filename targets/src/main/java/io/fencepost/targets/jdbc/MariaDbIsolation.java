@@ -32,7 +32,7 @@ final class MariaDbIsolation {
 
   /** Takes those among them that a department has written. */
   Isolation choose(Connection connection, List<String> departments) throws SQLException {
-    Isolation usual = Transactions.of(connection).departmentsIsolation();
+    Isolation usual = Transactions.of(connection).session().departmentsIsolation();
     if (usual != Isolation.SNAPSHOT) {
       return usual;
     }

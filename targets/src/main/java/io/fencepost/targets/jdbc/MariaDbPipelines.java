@@ -81,9 +81,12 @@ final class MariaDbPipelines {
     plain = connection.createStatement();
   }
 
-  /** The server runs them all, even if one fails. */
-  void run(String... statements) throws SQLException {
-    exchange(List.of(statements), List.of());
+  /** The server runs them all, even if one fails. Gives those of the answers that have rows. */
+  List<ResultSet> run(List<String> statements) throws SQLException {
+    return exchange(statements, List.of()).stream()
+        .filter(ResultSet.class::isInstance)
+        .map(ResultSet.class::cast)
+        .toList();
   }
 
   void send(List<String> opening, Pipeline pipeline) throws SQLException {
@@ -182,24 +185,28 @@ final class MariaDbPipelines {
     return new Parameter<>((Codec<Object>) codec, value);
   }
 
-  private void exchange(List<String> opening, List<Message> messages) throws SQLException {
+  private List<Completion> exchange(List<String> opening, List<Message> messages)
+      throws SQLException {
     List<ClientMessage> all = new ArrayList<>();
     opening.forEach(sql -> all.add(new QueryPacket(sql)));
     all.addAll(messages.size() > 1 ? withOneWait(messages) : messages);
+    List<Completion> answers = new ArrayList<>();
     try {
       DuplexSocket.pipelined(
           () ->
-              connection
-                  .getClient()
-                  .executePipeline(
-                      all.toArray(ClientMessage[]::new),
-                      plain,
-                      /* fetchSize= */ 0,
-                      /* maxRows= */ 0,
-                      ResultSet.CONCUR_READ_ONLY,
-                      ResultSet.TYPE_FORWARD_ONLY,
-                      /* closeOnCompletion= */ false,
-                      /* canRedo= */ false));
+              answers.addAll(
+                  connection
+                      .getClient()
+                      .executePipeline(
+                          all.toArray(ClientMessage[]::new),
+                          plain,
+                          /* fetchSize= */ 0,
+                          /* maxRows= */ 0,
+                          ResultSet.CONCUR_READ_ONLY,
+                          ResultSet.TYPE_FORWARD_ONLY,
+                          /* closeOnCompletion= */ false,
+                          /* canRedo= */ false)));
+      return answers;
     } catch (BatchUpdateException failure) {
       throw failure.getCause() instanceof SQLException first ? first : failure;
     }

@@ -66,11 +66,20 @@ final class MariaDbSession implements Session {
   private static final String COMMIT = "COMMIT AND CHAIN NO RELEASE";
 
   /**
-   * A commit whose wait for a replica is cancelled, or runs out of time, is called a success. A
-   * block of statements fails instead.
+   * A COMMIT whose wait for a replica is cancelled, or runs out of time, is called a success. CHECK
+   * TABLE commits too, and then says whether it was interrupted. This table needs no right.
    */
-  private static final String COMMIT_UNLESS_CANCELLED =
-      "BEGIN NOT ATOMIC " + COMMIT + "; DO 0; END";
+  private static final String TELLING_COMMIT =
+      """
+      BEGIN NOT ATOMIC
+        IF CONCAT(@@read_only) NOT IN ('0', 'OFF') THEN
+          SIGNAL SQLSTATE '25006' SET MYSQL_ERRNO = 1290, MESSAGE_TEXT = '%s';
+        END IF;
+        IF @@rpl_semi_sync_master_enabled THEN
+          EXECUTE IMMEDIATE 'CHECK TABLE information_schema.engines'; START TRANSACTION;
+        ELSE %s; END IF;
+      END"""
+          .formatted(MariaDb.IS_READ_ONLY, COMMIT);
 
   private static final String ISOLATE = "SET SESSION TRANSACTION ISOLATION LEVEL ";
 
@@ -142,9 +151,17 @@ final class MariaDbSession implements Session {
         pipeline);
   }
 
+  /** An account with every right can commit after a switch-over, on the server that was left. */
   @Override
   public void commit() throws SQLException {
-    end(isMariaDb ? COMMIT_UNLESS_CANCELLED : COMMIT);
+    List<ResultSet> answers =
+        end(isMariaDb ? TELLING_COMMIT : COMMIT, MariaDb.REQUIRE_WRITABLE.sql());
+    while (answers.size() > 1 && answers.get(0).next()) {
+      if (answers.get(0).getString("Msg_type").equalsIgnoreCase("error")) {
+        throw new SQLException("A commit's wait for the semi-synchronous replica was interrupted.");
+      }
+    }
+    MariaDb.REQUIRE_WRITABLE.outcome().take(Iterables.getLast(answers), 0);
   }
 
   @Override
@@ -191,8 +208,12 @@ final class MariaDbSession implements Session {
   }
 
   /** The time-outs must hold until the locks are gone. */
-  private void end(String how) throws SQLException {
-    pipelines.run(how, usualSettings, ISOLATE + usualIsolation, "ROLLBACK AND NO CHAIN NO RELEASE");
+  private List<ResultSet> end(String... how) throws SQLException {
+    List<String> statements = new ArrayList<>(List.of(how));
+    statements.add(usualSettings);
+    statements.add(ISOLATE + usualIsolation);
+    statements.add("ROLLBACK AND NO CHAIN NO RELEASE");
+    return pipelines.run(statements);
   }
 
   /** A limit that the server sets for every SELECT would stop a department's statement short. */

@@ -158,7 +158,7 @@ record Postgres(String url) implements Dialect {
   }
 
   /**
-   * Arguments go as text of no type, so that the server gives each the type that its place needs.
+   * Arguments go as text of no type, but see {@link PostgresNumbers}.
    *
    * <p>A query is run for its effects, and may give any number of rows. So the server only counts
    * them, in a way that makes it compute every column.
@@ -166,13 +166,17 @@ record Postgres(String url) implements Dialect {
   @Override
   public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
       throws SQLException {
-    String sent = Transactions.of(connection).once(sql, String.class, () -> withoutRows(sql));
+    PostgresNumbers statement =
+        ((PostgresSession) Transactions.of(connection).session())
+            .statements()
+            .computeIfAbsent(sql, it -> new PostgresNumbers(this, withoutRows(it)));
     for (List<JsonNode> arguments : runs) {
       List<Untyped> parameters = new ArrayList<>();
       for (JsonNode argument : arguments) {
         parameters.add(new Untyped(requireStorable(Fields.text(argument))));
       }
-      Sql.queue(connection, Step.of(sent, parameters).asDepartments());
+      Sql.queue(
+          connection, Step.of(statement.sqlFor(connection, arguments), parameters).asDepartments());
     }
   }
 

@@ -3,8 +3,10 @@ package io.fencepost.targets.jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -37,6 +39,7 @@ final class PostgresSession implements Session {
   private final PostgresSettings settings;
   private final List<String> opening;
   private final Handover handover;
+  private final Map<String, PostgresNumbers> statements = new HashMap<>();
   private final PostgresPipelines pipelines;
 
   PostgresSession(Connection connection) throws SQLException {
@@ -53,6 +56,11 @@ final class PostgresSession implements Session {
   @Override
   public Connection connection() {
     return connection;
+  }
+
+  /** What it has learned of a department's statements, by their text. */
+  Map<String, PostgresNumbers> statements() {
+    return statements;
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.protocol.Write;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 
 /**
  * Stops a transaction just before its commit, to learn whether the database takes writes at all.
@@ -19,6 +21,11 @@ record Rehearsal(Atomicity real) implements Atomicity {
   @Override
   public void requireBeforeWriting(Connection connection) throws SQLException {
     real.requireBeforeWriting(connection);
+  }
+
+  @Override
+  public void requireRepeatable(Connection connection, List<Write> writes) throws SQLException {
+    real.requireRepeatable(connection, writes);
   }
 
   @Override

@@ -94,8 +94,9 @@ final class Transactions extends AbstractInvocationHandler {
     return isolation;
   }
 
-  Isolation departmentsIsolation() {
-    return session.departmentsIsolation();
+  /** For what it knows. Nothing may be sent on it directly. */
+  Session session() {
+    return session;
   }
 
   boolean isInSnapshot() {

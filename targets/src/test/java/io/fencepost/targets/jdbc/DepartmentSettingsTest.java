@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -97,6 +98,29 @@ class DepartmentSettingsTest extends OnEachServer {
       assertThat(valueOf(noting("&sessionVariables=sql_mode=EMPTY_STRING_IS_NULL", "'' IS NULL")))
           .isEqualTo("1");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          CASE WHEN :value.high > :value.low THEN 'yes' END                  | yes
+          CASE WHEN :value.nine BETWEEN :value.low AND :value.ten THEN 'yes' END | yes
+          CASE WHEN :value.nine < '10' AND :token < :value.ten THEN 'yes' END | yes
+          CASE :value.nine WHEN :value.same THEN 'yes' END                   | yes
+          GREATEST(:value.nine, :value.ten)                                  | 10
+          CASE WHEN LOWER('9') = :value.nine THEN LOWER(:value.low) END | 5.1
+          COALESCE(:value.low, 'none')                                       | 5.1
+          :value.round                                                       | 1e3
+          """)
+  void aNumberCountsAsOneWhereverItCan(String expression, String expected) {
+    String part = json("{'high':10.2,'low':5.1,'nine':9,'ten':10,'same':9.0,'round':1e3}");
+
+    offer(noting("", expression), write("a", 2, 0, part));
+
+    assertThat(server.query("SELECT it FROM seen")).containsExactly(expected);
   }
 
   @Test

@@ -1,0 +1,128 @@
+package io.fencepost.targets.jdbc;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.sql.Connection;
+import java.sql.ParameterMetaData;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * One department's statement, on one connection. Its arguments go without a type, so that each gets
+ * the one that its place needs. Where the place leaves that open, as in {@code ? > ?}, the server
+ * chooses text, and 10.2 is then less than 5.1. So a number that would be text gets the type of a
+ * literal, if the server accepts the statement with that.
+ */
+final class PostgresNumbers {
+  private static final int MOST_VARIANTS = 256;
+
+  private final String sql;
+  private final int[] offsets;
+
+  /** The parameters that are neither cast, nor all that a column or a procedure is given. */
+  private final int[] open;
+
+  private final Cache<Map<Integer, String>, String> variants =
+      CacheBuilder.newBuilder().maximumSize(MOST_VARIANTS).build();
+
+  PostgresNumbers(Dialect dialect, String sql) {
+    this.sql = sql;
+    String outline = NamedStatement.outline(dialect, sql).replace("??", "@@");
+    offsets = IntStream.range(0, sql.length()).filter(at -> outline.charAt(at) == '?').toArray();
+    List<Boolean> whole = new Destinations(sql, outline).storedWhole();
+    open =
+        IntStream.range(0, offsets.length)
+            .filter(i -> !whole.get(i) && !isCast(outline, offsets[i]))
+            .toArray();
+  }
+
+  /** The statement as it is sent. It asks the server once for each mix of types. */
+  String sqlFor(Connection connection, List<JsonNode> arguments) throws SQLException {
+    Map<Integer, String> numbers = new TreeMap<>();
+    for (int i : open) {
+      if (i < arguments.size() && arguments.get(i).isNumber()) {
+        numbers.put(i, typeOf(arguments.get(i)));
+      }
+    }
+    String variant = numbers.isEmpty() ? sql : variants.getIfPresent(numbers);
+    if (variant == null) {
+      variant = typed(connection, numbers);
+      variants.put(numbers, variant);
+    }
+    return variant;
+  }
+
+  private String typed(Connection connection, Map<Integer, String> numbers) throws SQLException {
+    TreeMap<Integer, String> casts = new TreeMap<>();
+    for (int i : takenForText(connection, sql)) {
+      if (numbers.containsKey(i)) {
+        casts.put(i, numbers.get(i));
+        if (!isAccepted(connection, with(casts))) {
+          casts.remove(i);
+        }
+      }
+    }
+    return with(casts);
+  }
+
+  private String with(TreeMap<Integer, String> casts) {
+    StringBuilder text = new StringBuilder(sql);
+    casts
+        .descendingMap()
+        .forEach((i, type) -> text.replace(offsets[i], offsets[i] + 1, "(?::" + type + ")"));
+    return text.toString();
+  }
+
+  private static boolean isAccepted(Connection connection, String variant) throws SQLException {
+    Savepoint before = connection.setSavepoint();
+    boolean isAccepted = true;
+    try {
+      takenForText(connection, variant);
+    } catch (SQLException refusal) {
+      if (!Objects.toString(refusal.getSQLState()).matches("(22|42)...")) {
+        throw refusal;
+      }
+      connection.rollback(before);
+      isAccepted = false;
+    }
+    connection.releaseSavepoint(before);
+    return isAccepted;
+  }
+
+  private static List<Integer> takenForText(Connection connection, String variant)
+      throws SQLException {
+    try (PreparedStatement described = connection.prepareStatement(variant)) {
+      ParameterMetaData parameters = described.getParameterMetaData();
+      List<Integer> texts = new ArrayList<>();
+      for (int i = 0; i < parameters.getParameterCount(); i++) {
+        if (parameters.getParameterType(i + 1) == Types.VARCHAR) {
+          texts.add(i);
+        }
+      }
+      return texts;
+    }
+  }
+
+  private static String typeOf(JsonNode number) {
+    if (!number.isIntegralNumber() || !number.canConvertToLong()) {
+      return "numeric";
+    }
+    return number.canConvertToInt() ? "integer" : "bigint";
+  }
+
+  private static boolean isCast(String outline, int at) {
+    String after = outline.substring(at + 1);
+    return after.stripLeading().startsWith("::")
+        || after.matches("(?is)\\s+AS\\b.*")
+            && outline.substring(0, at).matches("(?is).*\\bCAST\\s*\\(\\s*");
+  }
+}
