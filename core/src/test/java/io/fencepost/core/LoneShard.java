@@ -97,6 +97,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private final Set<String> rejected = new HashSet<>();
   private final Map<String, Duration> delays = new HashMap<>();
   private final TreeMap<Long, List<Runnable>> answersDue = new TreeMap<>();
+  private final Map<List<String>, Long> appliedTokens = new HashMap<>();
   private Shard shard;
   private String troublesome = "";
   private Answer usualAnswer = Answer.newBuilder().setVerdict(Answer.Verdict.APPLIED).build();
@@ -106,6 +107,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private long readToken = -1;
   private long diskBudgetBytes = 1L << 30;
   private long lastId;
+  private boolean showsApplied;
   private boolean pharmacyUp;
   private boolean stalled;
   private boolean callerGone;
@@ -452,6 +454,12 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     readToken = token;
   }
 
+  /** From now on a database that is up can be read, as slowly as it takes a batch. */
+  void showAppliedTokens() {
+    showsApplied = true;
+    readToken = -1;
+  }
+
   void acceptAll() {
     rejected.clear();
   }
@@ -506,9 +514,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
                             ? rejection
                             : applied.setToken(w.getToken()).build())
             .toList();
-    boolean up =
-        (pharmacyUp || database.getName().equals("records"))
-            && (answers.isEmpty() || !answers.stream().allMatch(none::equals));
+    boolean up = isUp(database) && (answers.isEmpty() || !answers.stream().allMatch(none::equals));
     if (up) {
       writes.stream().limit(writesReached).forEach(write -> delivered.add(write.getEntity()));
     }
@@ -516,10 +522,22 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     given
         .subList(Math.min(writesReached, given.size()), given.size())
         .replaceAll(it -> Answer.getDefaultInstance());
+    for (int i = 0; up && i < given.size(); i++) {
+      List<String> row = List.of(database.getName(), writes.get(i).getEntity());
+      appliedTokens.merge(row, given.get(i).getToken(), Math::max);
+    }
     Runnable answer = up ? () -> done.accept(given) : () -> failed.accept("It is down");
+    answerFrom(database, answer, answersHeld);
+  }
+
+  private boolean isUp(Database database) {
+    return pharmacyUp || database.getName().equals("records");
+  }
+
+  private void answerFrom(Database database, Runnable answer, boolean held) {
     Duration delay = delays.get(database.getName());
     if (delay == null) {
-      (answersHeld ? heldAnswers : tasks).add(answer);
+      (held ? heldAnswers : tasks).add(answer);
     } else {
       answersDue.computeIfAbsent(nowNanos + delay.toNanos(), it -> new ArrayList<>()).add(answer);
     }
@@ -532,12 +550,17 @@ final class LoneShard implements Log, Databases, Workers, Caller {
       boolean withValues,
       Consumer<List<HeldRow>> answered,
       Consumer<String> failed) {
-    long token = readToken;
-    List<HeldRow> rows =
-        entities.stream()
-            .map(it -> HeldRow.newBuilder().setEntity(it).setToken(token).build())
-            .toList();
-    tasks.add(token < 0 ? () -> failed.accept("It cannot be read") : () -> answered.accept(rows));
+    List<HeldRow> rows = new ArrayList<>();
+    for (String entity : entities) {
+      long applied = appliedTokens.getOrDefault(List.of(database.getName(), entity), 0L);
+      long token = readToken < 0 ? applied : readToken;
+      rows.add(HeldRow.newBuilder().setEntity(entity).setToken(token).build());
+    }
+    if (readToken >= 0 || (showsApplied && isUp(database))) {
+      answerFrom(database, () -> answered.accept(rows), /* held= */ false);
+    } else {
+      tasks.add(() -> failed.accept("It cannot be read"));
+    }
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.fencepost.protocol.wire.RequestForms;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Locks and callers that wait for delivery. "records" is well, and "pharmacy" is down. */
@@ -30,6 +31,11 @@ class WaitingTest {
   private static final Duration LONG = Duration.ofSeconds(5);
 
   private final LoneShard shard = new LoneShard(Map.of());
+
+  @BeforeEach
+  void letTheDatabasesBeRead() {
+    shard.showAppliedTokens();
+  }
 
   @Test
   void theAnswerFollowsTheDatabasesAtOnceAndNoSooner() {

@@ -10,6 +10,7 @@ import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.QueueReport;
@@ -68,6 +69,7 @@ public final class Courier {
   private final FenceSetup fenceSetup;
   private final Retries retries;
   private final Verdicts verdicts;
+  private final GivingUp givingUp;
   private final CatchUpRate pace;
   private final CatchUp catchUp;
   private final CommitOrder order;
@@ -114,6 +116,7 @@ public final class Courier {
     fenceSetup = new FenceSetup(queue, ports, log, health);
     retries = new Retries(queue, chains, deliveryProgress, health, ports, log);
     verdicts = new Verdicts(queue, chains, sentTokens, deliveryProgress, retries, restoreDetector);
+    givingUp = new GivingUp(queue, chains, retries);
     share = fetchBudget.share();
     pace = new CatchUpRate(settings, share);
     catchUp = new CatchUp(queue, chains, pace, ports, fetchBudget, this::sendFetched);
@@ -166,6 +169,24 @@ public final class Courier {
     sentTokens.allowThrough(token);
   }
 
+  /** The database has shown a lower token than one that it had confirmed before it was asked. */
+  public void foundBehind(String entity, long confirmedToken, long held) {
+    restoreDetector.foundBehind(entity, confirmedToken, held);
+  }
+
+  /** A repair is about to log those losses. */
+  public void repairs(List<Loss> losses) {
+    restoreDetector.repairs(losses);
+  }
+
+  /**
+   * Runs the action once no try of that entity's parked update is under way. None begins until the
+   * action has run what it is given.
+   */
+  public void betweenTries(String entity, Consumer<Runnable> action) {
+    givingUp.betweenTries(entity, action);
+  }
+
   /** While a caller waits for a delivery, what the database has answered is logged at once. */
   public void setAwaited(boolean awaited) {
     this.awaited = awaited;
@@ -215,6 +236,7 @@ public final class Courier {
     arrivals.observe(queue.line().end(), nowNanos);
     departures.observe(confirmed, nowNanos);
     splitTrimmer.tick();
+    givingUp.advance();
     peakPending =
         queue.backlogCount() == 0 || splitTrimmer.isCounting()
             ? 0
@@ -223,7 +245,7 @@ public final class Courier {
       pace.observeUsual(log.latencyNanos());
     }
     // A paused database may be in the middle of a restore, and is left in peace.
-    if (nowNanos >= nextLookNanos && !queue.isPaused()) {
+    if ((nowNanos >= nextLookNanos || restoreDetector.isCrowded()) && !queue.isPaused()) {
       nextLookNanos = next(Beat.ofDatabase(queue.database().getId(), LOOK_NANOS));
       restoreDetector.look();
     }

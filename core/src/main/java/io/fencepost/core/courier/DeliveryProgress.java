@@ -2,6 +2,7 @@ package io.fencepost.core.courier;
 
 import com.google.common.base.Ascii;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.MemoryQueue;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
@@ -10,8 +11,9 @@ import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
  * Writes down what the database confirmed, and logs it now and then, which trims the queue on every
@@ -30,13 +32,16 @@ final class DeliveryProgress {
   private final ProgressLog log;
   private final RestoreDetector restoreDetector;
   private final List<Long> positions = new ArrayList<>();
+
+  /** Entities whose given-up update the database took without its data, until that is confirmed. */
+  private final Set<String> tookBareToken = new HashSet<>();
+
   private Progress.Builder draft = Progress.newBuilder();
   private List<Chain> named = new ArrayList<>();
 
   /** Entries below this position will have left the line before the draft is replayed. */
   private long shelvedBelow;
 
-  private @Nullable QueueEntry lastConfirmed;
   private long draftEntries;
   private long draftBytes;
   private long untrimmedEntries;
@@ -69,26 +74,31 @@ final class DeliveryProgress {
     return draft.getConfirmedBacklogCount();
   }
 
-  void confirmed(Chain chain, QueueEntry entry) {
+  /** Also for an answer that confirms nothing, since the next one will only say {@code STALE}. */
+  void answered(QueueEntry entry, Answer answer) {
+    if (answer.getVerdict() == Answer.Verdict.APPLIED && queue.givenUp().isTokenOnly(entry)) {
+      tookBareToken.add(entry.entity());
+    }
+  }
+
+  void confirmed(Chain chain, QueueEntry entry, Answer answer) {
+    answered(entry, answer);
+    if (queue.givenUp().isTokenOnly(entry)
+        && !tookBareToken.remove(entry.entity())
+        && log.mayLog(Formats.FATES)) {
+      draft.addUnsureGiveUpsBuilder().setEntity(entry.entity()).setToken(entry.token());
+    }
     if (entry.position() >= shelvedBelow) {
       positions.add(entry.position());
     } else {
       draft.addConfirmedBacklog(entry.toId());
       keepUntilReplayed(chain);
     }
-    lastConfirmed = entry;
+    restoreDetector.confirmed(entry, answer);
     draftEntries++;
     draftBytes += entry.bytes();
     untrimmedEntries++;
     untrimmedBytes += entry.bytes();
-  }
-
-  /** All that one batch's answer confirmed has been written down. */
-  void endBatch() {
-    if (lastConfirmed != null) {
-      restoreDetector.confirmed(lastConfirmed);
-      lastConfirmed = null;
-    }
   }
 
   /** A deposed leader may get this far, but its record never reaches the log. */

@@ -1,66 +1,106 @@
 package io.fencepost.core.courier;
 
+import com.google.common.collect.Streams;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.QueueEntry;
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.RestoreAlarm;
 import io.fencepost.protocol.Witness;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Notices a database that has gone back in time, by reading back writes that it confirmed.
  *
- * <p>The last write confirmed in each short slot of time is a witness. So whatever keeps a database
- * from confirming for longer than a slot, as a restore does, leaves the last write before it a
- * witness, and none is dismissed until it has been read back.
+ * <p>A fail-over may fall between any two batches, and show in no other way. So each batch leaves
+ * witnesses, and none is replaced or dismissed until it has been read back along with later ones.
  *
  * <p>A witness was confirmed before the read began, and tokens only rise. So a lower token is
  * proof, however late the answer and whether or not this replica still leads.
  */
 final class RestoreDetector {
-  private static final long SLOT_MILLIS = 250;
+  /** With so many, they are read back before their time. */
+  private static final int MANY_WITNESSES = 128;
 
-  /** More than one, for a database whose entities lie in several stores. */
-  private static final int WITNESSES_KEPT = 4;
+  /** Those of all batches that can be under way together, since any may have committed last. */
+  private static final int WITNESSES_KEPT = 12;
 
   private final ApplyQueue queue;
   private final Ports ports;
   private final ProgressLog log;
-  private final ArrayDeque<Witness> unlogged = new ArrayDeque<>();
+  private final List<Witness> unlogged = new ArrayList<>();
+  private long nextSlot;
 
-  /** Above those of earlier reigns, even if the clocks hid how long there was no leader. */
-  private final long firstSlot;
+  /** Of the batch that is being judged, which may have taken several transactions. */
+  private @Nullable QueueEntry firstApplied;
 
+  private @Nullable QueueEntry lastApplied;
+  private @Nullable QueueEntry lastRepeated;
   private @Nullable RestoreAlarm taken;
   private boolean busy;
+  private boolean unreadable;
+  private boolean raising;
 
   RestoreDetector(ApplyQueue queue, Ports ports, ProgressLog log) {
     this.queue = queue;
     this.ports = ports;
     this.log = log;
-    firstSlot =
-        queue.witnesses().oldestFirst().stream().mapToLong(Witness::getSlot).max().orElse(-1) + 1;
+    nextSlot = queue.witnesses().freeSlot();
   }
 
-  /** The entry is the last that one batch's answer confirmed. */
-  void confirmed(QueueEntry entry) {
-    long slot = Math.max(firstSlot, log.queueTimeMillis() / SLOT_MILLIS);
-    if (!unlogged.isEmpty() && unlogged.getLast().getSlot() == slot) {
-      unlogged.removeLast();
+  void confirmed(QueueEntry entry, Answer answer) {
+    if (answer.getVerdict() != Answer.Verdict.APPLIED) {
+      lastRepeated = entry;
+    } else if (firstApplied == null) {
+      firstApplied = entry;
+    } else {
+      lastApplied = entry;
     }
-    unlogged.add(
-        Witness.newBuilder()
-            .setSlot(slot)
-            .setEntity(entry.entity())
-            .setToken(entry.token())
-            .build());
+  }
+
+  /** It has been told all that one batch's answer confirmed. */
+  void endBatch() {
+    for (QueueEntry entry : Arrays.asList(lastRepeated, firstApplied, lastApplied)) {
+      if (entry != null) {
+        unlogged.add(witness(entry.entity(), entry.token()));
+      }
+    }
+    firstApplied = null;
+    lastApplied = null;
+    lastRepeated = null;
+  }
+
+  /** Any entity is proof, as a witness would be. An alarm that stands is kept. */
+  void foundBehind(String entity, long confirmedToken, long held) {
+    if (!raising && queue.witnesses().alarm().isEmpty()) {
+      raising = true;
+      RestoreAlarm alarm = alarm(witness(entity, confirmedToken), held);
+      log.add(newProgress().setAlarm(alarm).build(), () -> raising = false);
+    }
+  }
+
+  /**
+   * A repair may heal the very witnesses, so the alarm is raised first. What it has written can be
+   * lost in turn, and so is a witness too.
+   */
+  void repairs(List<Loss> losses) {
+    Streams.findLast(losses.stream().filter(it -> it.getCause() == Loss.Cause.WENT_BACK))
+        .ifPresent(
+            loss -> {
+              foundBehind(loss.getEntity(), loss.getThrough(), loss.getAfter());
+              if (!loss.getUnsure()) {
+                Witness written = witness(loss.getEntity(), loss.getThrough());
+                log.add(newProgress().addWitnesses(written).build(), () -> {});
+              }
+            });
   }
 
   /** Once retried, the entries up to that token will pass for delivered, so they are a loss. */
@@ -82,12 +122,7 @@ final class RestoreDetector {
 
   /** It stays until a comparison. */
   private void raiseAlarm(QueueEntry entry, long held) {
-    taken =
-        RestoreAlarm.newBuilder()
-            .setLost(Witness.newBuilder().setEntity(entry.entity()).setToken(entry.token()))
-            .setDatabaseToken(held)
-            .setNoticedMs(ports.wallClock().getAsLong())
-            .build();
+    taken = alarm(witness(entry.entity(), entry.token()), held);
   }
 
   /**
@@ -114,48 +149,61 @@ final class RestoreDetector {
     }
   }
 
+  boolean isCrowded() {
+    return !unreadable && queue.witnesses().count() >= MANY_WITNESSES;
+  }
+
   /** A read that fails proves nothing, and changes nothing. */
   void look() {
     List<Witness> witnesses = queue.witnesses().oldestFirst();
     if (!busy && !witnesses.isEmpty()) {
       busy = true;
-      Runnable passed = queue.beginCheck();
       ports
           .databases()
           .read(
               queue.database(),
               witnesses.stream().map(Witness::getEntity).toList(),
               /* withValues= */ false,
-              rows -> judge(witnesses, rows, passed),
-              why -> busy = false);
+              rows -> judge(witnesses, rows),
+              why -> judge(witnesses, List.of()));
     }
   }
 
-  private void judge(List<Witness> witnesses, List<HeldRow> rows, Runnable passed) {
-    Progress.Builder progress = Progress.newBuilder().setDatabase(queue.database().getId());
+  private void judge(List<Witness> witnesses, List<HeldRow> rows) {
+    unreadable = rows.size() != witnesses.size();
+    Progress.Builder progress = newProgress();
     int kept = 0;
-    for (int i = witnesses.size() - 1; i >= 0 && rows.size() == witnesses.size(); i--) {
+    for (int i = witnesses.size() - 1; i >= 0 && !unreadable; i--) {
       Witness witness = witnesses.get(i);
       long held = rows.get(i).getToken();
       boolean lost = held < witness.getToken();
       if (lost && !progress.hasAlarm()) {
-        progress.setAlarm(
-            RestoreAlarm.newBuilder()
-                .setLost(witness)
-                .setDatabaseToken(held)
-                .setNoticedMs(ports.wallClock().getAsLong()));
+        progress.setAlarm(alarm(witness, held));
       }
       if (lost || ++kept > WITNESSES_KEPT) {
         progress.addDismissedSlots(witness.getSlot());
       }
-    }
-    if (rows.size() == witnesses.size() && !progress.hasAlarm()) {
-      passed.run();
     }
     if (progress.getDismissedSlotsCount() == 0) {
       busy = false;
     } else {
       log.add(progress.build(), () -> busy = false);
     }
+  }
+
+  private Witness witness(String entity, long token) {
+    return Witness.newBuilder().setSlot(nextSlot++).setEntity(entity).setToken(token).build();
+  }
+
+  private RestoreAlarm alarm(Witness lost, long held) {
+    return RestoreAlarm.newBuilder()
+        .setLost(lost)
+        .setDatabaseToken(held)
+        .setNoticedMs(ports.wallClock().getAsLong())
+        .build();
+  }
+
+  private Progress.Builder newProgress() {
+    return Progress.newBuilder().setDatabase(queue.database().getId());
   }
 }

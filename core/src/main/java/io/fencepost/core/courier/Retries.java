@@ -97,6 +97,10 @@ final class Retries {
     return batch;
   }
 
+  boolean hasUnsent(Chain chain) {
+    return ready != null && ready.items.stream().anyMatch(item -> item.chain() == chain);
+  }
+
   void judge(Batch batch, List<Answer> answers) {
     boolean anyPassed = false;
     for (int i = 0; i < answers.size(); i++) {
@@ -105,6 +109,7 @@ final class Retries {
         case VERDICT_UNSPECIFIED -> {}
         case FAILED -> parkIfOverdue(item.chain(), item.entry(), answers.get(i));
         default -> {
+          deliveryProgress.answered(item.entry(), answers.get(i));
           release(item.chain());
           anyPassed = true;
         }

@@ -48,7 +48,7 @@ final class Verdicts {
       confirmed += stopped ? 0 : 1;
       stopped &= !batch.endsChain(i);
     }
-    deliveryProgress.endBatch();
+    restoreDetector.endBatch();
     return confirmed;
   }
 
@@ -68,7 +68,7 @@ final class Verdicts {
             restoreDetector.rowHoldsOther(entry, held);
           }
           chains.confirm(chain, entry);
-          deliveryProgress.confirmed(chain, entry);
+          deliveryProgress.confirmed(chain, entry, answer);
           return true;
         }
         doubt(chain, entry, Reason.DATABASE_AHEAD, answer);

@@ -1,31 +1,29 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Fates.Span;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.DatabaseDelivery;
 import io.fencepost.protocol.DatabaseDelivery.State;
-import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How one entity's updates stand with one database. It goes by the replayed queue alone, so it is
- * the same under every leader, and never calls an update applied before that is in the log.
+ * How one entity's updates stand with one database. {@link #of} goes by the replayed queue alone,
+ * so it is the same under every leader. What it calls applied, the database may have lost since.
  *
  * @param state {@code TIMED_OUT} for as long as there is something to wait for
  * @param oldest the first of those updates that is still queued
  */
 record Arrival(
     ApplyQueue queue, State state, @Nullable QueueEntry oldest, Optional<ParkedChain> parked) {
-  /** In place of a token: every update, so that any loss counts until it is accepted. */
-  static final long ALL = Long.MAX_VALUE;
+  /** In place of one update: all of them, so that any loss counts until it is accepted. */
+  static final Span ALL = new Span(0, Long.MAX_VALUE);
 
-  /** Of the update with that token, which the database gets only after the earlier ones. */
-  static Arrival of(ApplyQueue queue, String entity, long token) {
-    if (token != ALL && queue.givenUp().contains(entity, token)) {
-      return unqueued(queue, State.GIVEN_UP);
-    }
+  /** Of that update, which the database gets only after the earlier ones. */
+  static Arrival of(ApplyQueue queue, String entity, Span update) {
+    long token = update.most();
     QueueEntry oldest = oldestOf(queue, entity);
     if (oldest != null && oldest.token() <= token) {
       Optional<ParkedChain> parked =
@@ -35,16 +33,30 @@ record Arrival(
       return new Arrival(
           queue, parked.isPresent() ? State.PARKED : State.TIMED_OUT, oldest, parked);
     }
+    if (update.equals(ALL)) {
+      boolean hasLosses = !queue.repairNotes().lossesOf(entity).isEmpty();
+      return unqueued(queue, hasLosses ? State.LOST : State.APPLIED);
+    }
     return unqueued(
         queue,
-        queue.repairNotes().lossesOf(entity).stream()
-            .filter(loss -> token == ALL || (loss.getAfter() < token && token <= loss.getThrough()))
-            .findFirst()
-            .map(loss -> loss.getCause() == Loss.Cause.GIVEN_UP ? State.GIVEN_UP : State.LOST)
-            .orElse(State.APPLIED));
+        switch (queue.fates().of(entity, before(oldest, update))) {
+          case CONFIRMED -> State.APPLIED;
+          case GIVEN_UP -> State.GIVEN_UP;
+          case LOST -> State.LOST;
+          case UNKNOWN -> State.TIMED_OUT;
+        });
   }
 
-  static @Nullable QueueEntry oldestOf(ApplyQueue queue, String entity) {
+  /** That update or, if it is still queued, the last that is not. */
+  static Span lastUnqueued(ApplyQueue queue, String entity, Span update) {
+    return before(oldestOf(queue, entity), update);
+  }
+
+  private static Span before(@Nullable QueueEntry oldest, Span update) {
+    return oldest == null ? update : update.endingAt(oldest.previous());
+  }
+
+  private static @Nullable QueueEntry oldestOf(ApplyQueue queue, String entity) {
     QueueEntry shelved = queue.backlogCount() == 0 ? null : queue.backlog().oldestOf(entity);
     return shelved == null ? queue.line().oldestOf(entity) : shelved;
   }

@@ -3,6 +3,7 @@ package io.fencepost.core.reign;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Fates.Span;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
@@ -27,8 +28,8 @@ final class Awaits {
   private final DeliveryWatches watches;
 
   private final class Watch extends DeliveryWatch {
-    Watch(Call call, Map<ApplyQueue, Long> tokens) {
-      super(reign, call, tokens);
+    Watch(Call call, Map<ApplyQueue, Span> updates) {
+      super(watches.inquiries(), call, updates);
     }
 
     @Override
@@ -47,7 +48,13 @@ final class Awaits {
     private void answer() {
       DeliveryReport.Builder report = DeliveryReport.newBuilder();
       arrivals().forEach(arrival -> report.addDatabases(arrival.report()));
-      call.answer(Response.newBuilder().setDeliveries(report));
+      Runnable send = () -> call.answer(Response.newBuilder().setDeliveries(report));
+      if (!sightings().isEmpty()) {
+        // The token that the database showed could be from a successor's repair.
+        reign.confirmations().then(call, send);
+      } else {
+        send.run();
+      }
     }
   }
 
@@ -80,16 +87,16 @@ final class Awaits {
               "The entity has no update with so high a version. Send the one that the write's answer gave you."));
       return;
     }
-    Map<ApplyQueue, Long> tokens = new LinkedHashMap<>();
+    Map<ApplyQueue, Span> updates = new LinkedHashMap<>();
     for (String database : await.getWaitForList()) {
       ApplyQueue queue = watches.queueOf(database);
       if (version > 0 && !queue.existedAt(version)) {
         call.fail(invalid("'" + database + "' was added after that update, and so never gets it."));
         return;
       }
-      tokens.put(queue, Math.min(version, record.tokens().of(queue.database().getId())));
+      updates.put(queue, Span.of(version, record.tokens().of(queue.database().getId())));
     }
-    watches.begin(new Watch(call, tokens), Limits.waitMillisOf(call.request()));
+    watches.begin(new Watch(call, updates), Limits.waitMillisOf(call.request()));
   }
 
   /** Only a record that is as the backup had it shows which updates were in the backup. */

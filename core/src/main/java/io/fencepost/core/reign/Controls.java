@@ -3,6 +3,7 @@ package io.fencepost.core.reign;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
 import io.fencepost.core.base.Failures;
+import io.fencepost.core.courier.Courier;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Code;
@@ -17,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Logs operators' wishes for apply queues. Each calls back with why it failed, if it did. */
@@ -30,7 +31,7 @@ final class Controls {
   private record Pause(ApplyQueue queue, Consumer<Optional<Failure>> done) {}
 
   private final Context context;
-  private final Predicate<ApplyQueue> isOffering;
+  private final Function<ApplyQueue, Courier> couriers;
 
   /** Logged, but not answered until the batches that were under way are back. */
   private final List<Pause> pauses = new ArrayList<>();
@@ -38,14 +39,17 @@ final class Controls {
   /** The names of the databases whose resumption is proposed, but not yet replayed. */
   private final List<String> resuming = new ArrayList<>();
 
-  Controls(Context context, Predicate<ApplyQueue> isOffering) {
+  /** Those who wait to give an update up until a try of it is back. */
+  private final List<Consumer<Optional<Failure>>> givingUp = new ArrayList<>();
+
+  Controls(Context context, Function<ApplyQueue, Courier> couriers) {
     this.context = context;
-    this.isOffering = isOffering;
+    this.couriers = couriers;
   }
 
   void answerPauses() {
     for (Pause pause : List.copyOf(pauses)) {
-      if (!pause.queue().isPaused() || !isOffering.test(pause.queue())) {
+      if (!pause.queue().isPaused() || !couriers.apply(pause.queue()).isOffering()) {
         pauses.remove(pause);
         pause.done().accept(Optional.empty());
       }
@@ -59,9 +63,16 @@ final class Controls {
   void end() {
     pauses.forEach(pause -> pause.done().accept(Optional.of(Failures.OUTCOME_UNKNOWN)));
     pauses.clear();
+    givingUp.forEach(done -> done.accept(Optional.of(Failures.NOT_LEADER)));
+    givingUp.clear();
   }
 
-  void control(QueueControl control, Consumer<Optional<Failure>> done) {
+  void control(QueueControl wish, Consumer<Optional<Failure>> done) {
+    QueueControl control =
+        wish.toBuilder()
+            .clearForgottenLosses()
+            .addAllAcceptedLosses(wish.getForgottenLossesList())
+            .build();
     ApplyQueue queue = context.state().queues().named(control.getDatabase());
     if (queue == null) {
       done.accept(Optional.of(Failures.unknownDatabase(control.getDatabase())));
@@ -85,6 +96,7 @@ final class Controls {
     } else if (control.hasPaused()) {
       resume(withImportBegunAnew(control, queue), done);
     } else {
+      couriers.apply(queue).repairs(control.getLossesList());
       propose(control, () -> done.accept(Optional.empty()), done);
     }
   }
@@ -134,17 +146,34 @@ final class Controls {
       String why = "Say who gives the update up, and why, in at most %d characters each.";
       done.accept(refusal(Code.INVALID, why.formatted(MAX_STATEMENT_CHARS)));
     } else {
-      QueueControl.Builder control =
-          QueueControl.newBuilder().setDatabase(queue.database().getName());
-      long nowMillis = context.ports().wallClock().getAsLong();
-      queue
-          .rejection(wish.getEntity(), wish.getToken())
-          .map(chain -> wish.toBuilder().setAtMs(nowMillis).setMessage(chain.getMessage()))
-          .map(it -> it.setKeepsRow(queue.meetsRow(wish.getEntity(), wish.getToken())))
-          .map(it -> it.setNotesLoss(context.proposals().mayLog(Formats.WAITING)))
-          .ifPresent(control::setGiveUp);
-      propose(control.build(), () -> done.accept(outcomeOf(wish, queue)), done);
+      givingUp.add(done);
+      couriers
+          .apply(queue)
+          .betweenTries(wish.getEntity(), goOn -> logGiveUp(queue, wish, goOn, done));
     }
+  }
+
+  private void logGiveUp(
+      ApplyQueue queue, GiveUp wish, Runnable replayed, Consumer<Optional<Failure>> done) {
+    givingUp.remove(done);
+    QueueControl.Builder control =
+        QueueControl.newBuilder().setDatabase(queue.database().getName());
+    long nowMillis = context.ports().wallClock().getAsLong();
+    queue
+        .rejection(wish.getEntity(), wish.getToken())
+        .map(
+            chain ->
+                wish.toBuilder().clearUnsure().setAtMs(nowMillis).setMessage(chain.getMessage()))
+        .map(it -> it.setKeepsRow(queue.meetsRow(wish.getEntity(), wish.getToken())))
+        .map(it -> it.setNotesLoss(context.proposals().mayLog(Formats.WAITING)))
+        .ifPresent(control::setGiveUp);
+    propose(
+        control.build(),
+        () -> {
+          replayed.run();
+          done.accept(outcomeOf(wish, queue));
+        },
+        done);
   }
 
   private static Optional<Failure> outcomeOf(GiveUp wish, ApplyQueue queue) {

@@ -36,22 +36,23 @@ final class DeliveryGate implements Turns {
     private Timers.@Nullable Timer patience;
 
     Watch(EntityLock turn, Waiter waiter) {
-      super(reign, waiter.call, Maps.toMap(queuesOf(waiter.call), queue -> Arrival.ALL));
+      super(
+          watches.inquiries(),
+          waiter.call,
+          Maps.toMap(queuesOf(waiter.call), queue -> Arrival.ALL));
       this.turn = turn;
       this.waiter = waiter;
+      recall(waiter.sightings);
     }
 
     @Override
     void looked() {
       stopPatience();
-      long millis =
-          arrivals().stream().mapToLong(DeliveryGate.this::patienceWith).min().orElseThrow();
+      long millis = arrivals().stream().mapToLong(this::patienceWith).min().orElseThrow();
       if (millis <= 0) {
         stepAside();
       } else if (turn == null) {
-        int leftMillis = millisLeft(deadline, waiter);
-        watches.stop(this);
-        reign.locks().join(new Waiter(call, reign.proposals().nextSequence(), leftMillis));
+        queueAgain();
       } else if (arrivals().stream().allMatch(Arrival::isApplied)) {
         watches.stop(this);
         grants.begin(turn, waiter, /* confirmed= */ false);
@@ -62,9 +63,39 @@ final class DeliveryGate implements Turns {
 
     @Override
     void timedOut() {
-      Arrival missing = arrivals().stream().filter(it -> !it.isApplied()).findFirst().orElseThrow();
+      Arrival missing =
+          arrivals().stream().filter(it -> !it.isApplied()).findFirst().orElse(arrivals().get(0));
       call.fail(Failures.forGood(Code.LOCK_TIMEOUT, whyNot(missing)));
       stepAside();
+    }
+
+    /** For how much longer others may be kept waiting for it. */
+    private long patienceWith(Arrival arrival) {
+      if (arrival.isApplied()) {
+        return Long.MAX_VALUE;
+      }
+      QueueEntry oldest = arrival.oldest();
+      if (oldest == null) {
+        return turn == null ? 0 : answerDueInMillis(arrival.queue());
+      }
+      if (!arrival.isOnItsWay() || !isDelivering.test(arrival.queue())) {
+        return 0;
+      }
+      long ageMillis = reign.proposals().queueTimeMillis() - oldest.timeMillis();
+      return reign.settings().deliveryMillis() + PATIENCE_MILLIS - ageMillis;
+    }
+
+    private void queueAgain() {
+      if (overdue) {
+        watches.timeOut(this);
+        return;
+      }
+      Waiter again =
+          new Waiter(call, reign.proposals().nextSequence(), millisLeft(deadline, waiter));
+      // A database that answers slowly would otherwise cost it every turn.
+      again.sightings = sightings();
+      watches.stop(this);
+      reign.locks().join(again);
     }
 
     private void stepAside() {
@@ -134,19 +165,6 @@ final class DeliveryGate implements Turns {
         : (int) Math.max(0, reign.timers().millisUntil(running));
   }
 
-  /** For how much longer others may be kept waiting for it. */
-  private long patienceWith(Arrival arrival) {
-    if (arrival.isApplied()) {
-      return Long.MAX_VALUE;
-    }
-    if (!arrival.isOnItsWay() || !isDelivering.test(arrival.queue())) {
-      return 0;
-    }
-    QueueEntry oldest = arrival.oldest();
-    long ageMillis = oldest == null ? 0 : reign.proposals().queueTimeMillis() - oldest.timeMillis();
-    return reign.settings().deliveryMillis() + PATIENCE_MILLIS - ageMillis;
-  }
-
   private static String whyNot(Arrival missing) {
     String why =
         switch (missing.state()) {
@@ -154,7 +172,7 @@ final class DeliveryGate implements Turns {
               "They are parked as %s. An operator finds them with `fencepost database parked`."
                   .formatted(missing.report().getReason());
           case GIVEN_UP, LOST ->
-              "One was given up or lost, and no operator has accepted that with `fencepost database lost`.";
+              "Something was given up or lost. An operator finds it with `fencepost database verify`, and accepts it with `fencepost database lost`.";
           default -> "Try again, or wait longer.";
         };
     return "'%s' had not applied all of this entity's updates within wait_ms. %s"

@@ -1,11 +1,11 @@
 package io.fencepost.core.reign;
 
+import io.fencepost.core.reign.Inquiries.Inquiry;
+import io.fencepost.core.reign.Inquiries.Sighting;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.QueueEntry;
-import io.fencepost.core.state.Records;
+import io.fencepost.core.state.Fates.Span;
 import io.fencepost.protocol.DatabaseDelivery.State;
-import io.fencepost.protocol.HeldRow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,27 +14,26 @@ import org.jspecify.annotations.Nullable;
 
 /** One request's wait for some databases. {@link DeliveryWatches} says when to look again. */
 abstract class DeliveryWatch {
-  private static final long RETRY_MILLIS = 1_000;
-
   final Call call;
 
-  /** For each database, the token that is waited for, or {@link Arrival#ALL}. */
-  final Map<ApplyQueue, Long> tokens;
+  /** For each database, the update that is waited for, or {@link Arrival#ALL}. */
+  final Map<ApplyQueue, Span> updates;
 
   /** Null once it has ended. */
   Timers.@Nullable Timer deadline;
 
-  private final Context reign;
+  /** Its time is up, and it goes on only to hear what the databases were asked. */
+  boolean overdue;
 
-  /** What the databases that had to be asked have said, or {@code TIMED_OUT} until they have. */
-  private final Map<ApplyQueue, State> asked = new HashMap<>();
-
+  private final Inquiries inquiries;
+  private final Map<ApplyQueue, Inquiry> asked = new HashMap<>();
+  private final Map<ApplyQueue, Sighting> seenEarlier = new HashMap<>();
   private List<Arrival> arrivals = List.of();
 
-  DeliveryWatch(Context reign, Call call, Map<ApplyQueue, Long> tokens) {
-    this.reign = reign;
+  DeliveryWatch(Inquiries inquiries, Call call, Map<ApplyQueue, Span> updates) {
+    this.inquiries = inquiries;
     this.call = call;
-    this.tokens = tokens;
+    this.updates = updates;
   }
 
   /** After each look. */
@@ -53,58 +52,55 @@ abstract class DeliveryWatch {
    */
   final void look(Runnable again) {
     List<Arrival> found = new ArrayList<>();
-    tokens.forEach((queue, token) -> found.add(lookAt(queue, token, again)));
+    updates.forEach((queue, update) -> found.add(lookAt(queue, update, again)));
     arrivals = found;
   }
 
   /** The entity or the database has changed since that was asked. */
   final void forgetAnswerOf(ApplyQueue queue) {
-    asked.computeIfPresent(queue, (it, state) -> state == State.TIMED_OUT ? state : null);
+    seenEarlier.remove(queue);
+    Inquiry inquiry = asked.remove(queue);
+    if (inquiry != null) {
+      inquiry.cancel();
+    }
   }
 
-  /** A database that has gone back in time may lack anything that it confirmed, so it is asked. */
-  private Arrival lookAt(ApplyQueue queue, long token, Runnable again) {
-    Arrival arrival = Arrival.of(queue, call.entity(), token);
-    if (!arrival.isApplied() || !queue.mayHaveGoneBack()) {
-      return arrival;
-    }
-    if (!queue.isPaused() && asked.putIfAbsent(queue, State.TIMED_OUT) == null) {
-      Records records = reign.state().records();
-      reign
-          .ports()
-          .workers()
-          .run(
-              () -> new PartTokens(records.read(call.entity())).of(queue.database().getId()),
-              latest -> ask(queue, Math.min(token, latest), again));
-    }
-    return Arrival.unqueued(queue, asked.getOrDefault(queue, State.TIMED_OUT));
+  final void stopAsking() {
+    asked.values().forEach(Inquiry::cancel);
   }
 
-  /** The token may be of an update that did not name this database, and lie before a queued one. */
-  private void ask(ApplyQueue queue, long token, Runnable again) {
-    QueueEntry oldest = Arrival.oldestOf(queue, call.entity());
-    long confirmed = oldest == null ? token : Math.min(token, oldest.previous());
-    reign
-        .ports()
-        .databases()
-        .read(
-            queue.database(),
-            List.of(call.entity()),
-            /* withValues= */ false,
-            rows -> {
-              boolean hasIt =
-                  rows.stream().mapToLong(HeldRow::getToken).anyMatch(held -> held >= confirmed);
-              asked.put(queue, hasIt ? State.APPLIED : State.LOST);
-              again.run();
-            },
-            why ->
-                reign
-                    .timers()
-                    .after(
-                        RETRY_MILLIS,
-                        () -> {
-                          asked.remove(queue);
-                          again.run();
-                        }));
+  /** Within how long that database should answer it. Not positive if no answer is expected. */
+  final long answerDueInMillis(ApplyQueue queue) {
+    Inquiry inquiry = asked.get(queue);
+    return inquiry == null ? 0 : inquiry.dueInMillis();
+  }
+
+  final boolean expectsAnswer() {
+    return asked.values().stream().anyMatch(it -> it.dueInMillis() > 0);
+  }
+
+  /** The rows that the databases have shown it. */
+  final Map<ApplyQueue, Sighting> sightings() {
+    Map<ApplyQueue, Sighting> seen = new HashMap<>();
+    asked.forEach((queue, inquiry) -> seen.computeIfAbsent(queue, it -> inquiry.sighting()));
+    return seen;
+  }
+
+  /** From an earlier watch of the same request. */
+  final void recall(Map<ApplyQueue, Sighting> sightings) {
+    seenEarlier.putAll(sightings);
+  }
+
+  /** A paused database may be in the middle of a restore, and is not asked. */
+  private Arrival lookAt(ApplyQueue queue, Span update, Runnable again) {
+    Arrival arrival = Arrival.of(queue, call.entity(), update);
+    if (!arrival.isApplied() || queue.isPaused()) {
+      forgetAnswerOf(queue);
+      return arrival.isApplied() ? Arrival.unqueued(queue, State.TIMED_OUT) : arrival;
+    }
+    Inquiry inquiry =
+        asked.computeIfAbsent(
+            queue, it -> inquiries.begin(it, call.entity(), update, seenEarlier.get(it), again));
+    return Arrival.unqueued(queue, inquiry.state());
   }
 }

@@ -3,10 +3,12 @@ package io.fencepost.core.reign;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import io.fencepost.core.base.Failures;
+import io.fencepost.core.courier.Courier;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.QueueEntry;
@@ -18,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +35,20 @@ final class DeliveryWatches {
   private record Place(int database, long position) {}
 
   private final Context reign;
-  private final BiConsumer<ApplyQueue, Boolean> setAwaited;
+  private final Function<ApplyQueue, Courier> couriers;
+  private final Inquiries inquiries;
   private final SetMultimap<String, DeliveryWatch> byEntity = LinkedHashMultimap.create();
   private final SetMultimap<Place, DeliveryWatch> byOldest = LinkedHashMultimap.create();
   private final Multiset<ApplyQueue> awaited = HashMultiset.create();
 
-  DeliveryWatches(Context reign, BiConsumer<ApplyQueue, Boolean> setAwaited) {
+  DeliveryWatches(Context reign, Function<ApplyQueue, Courier> couriers) {
     this.reign = reign;
-    this.setAwaited = setAwaited;
+    this.couriers = couriers;
+    inquiries = new Inquiries(reign, couriers);
+  }
+
+  Inquiries inquiries() {
+    return inquiries;
   }
 
   /** Null if a request may wait for those databases. */
@@ -66,13 +75,24 @@ final class DeliveryWatches {
   /** It is looked at once before this returns. */
   void begin(DeliveryWatch watch, long waitMillis) {
     byEntity.put(watch.call.entity(), watch);
-    for (ApplyQueue queue : watch.tokens.keySet()) {
+    for (ApplyQueue queue : watch.updates.keySet()) {
       if (awaited.add(queue, 1) == 0) {
-        setAwaited.accept(queue, true);
+        couriers.apply(queue).setAwaited(true);
       }
     }
-    watch.deadline = reign.timers().after(waitMillis, () -> timeOut(watch));
+    watch.deadline = reign.timers().after(waitMillis, () -> runOut(watch, waitMillis));
     look(watch);
+  }
+
+  /** A request that only looks, or hardly waits, still needs the time to ask the databases. */
+  private void runOut(DeliveryWatch watch, long waitedMillis) {
+    long leftMillis = Inquiries.PROMPT_MILLIS - waitedMillis;
+    if (leftMillis > 0 && watch.expectsAnswer()) {
+      watch.overdue = true;
+      watch.deadline = reign.timers().after(leftMillis, () -> timeOut(watch));
+    } else {
+      timeOut(watch);
+    }
   }
 
   void timeOut(DeliveryWatch watch) {
@@ -83,11 +103,12 @@ final class DeliveryWatches {
   void stop(DeliveryWatch watch) {
     reign.timers().cancel(requireNonNull(watch.deadline));
     watch.deadline = null;
+    watch.stopAsking();
     byEntity.remove(watch.call.entity(), watch);
     forEachPlace(watch, byOldest::remove);
-    for (ApplyQueue queue : watch.tokens.keySet()) {
+    for (ApplyQueue queue : watch.updates.keySet()) {
       if (awaited.remove(queue, 1) == 1) {
-        setAwaited.accept(queue, false);
+        couriers.apply(queue).setAwaited(false);
       }
     }
   }
@@ -147,7 +168,11 @@ final class DeliveryWatches {
     }
     collect(control.getRetryEntity(), concerned);
     collect(control.getGiveUp().getEntity(), concerned);
-    control.getForgottenLossesList().forEach(it -> collect(it.getEntity(), concerned));
+    Iterables.concat(
+            control.getLossesList(),
+            control.getAcceptedLossesList(),
+            control.getWithdrawnLossesList())
+        .forEach(it -> collect(it.getEntity(), concerned));
     concerned.forEach(watch -> watch.forgetAnswerOf(queue));
     touched.addAll(concerned);
   }
@@ -164,6 +189,9 @@ final class DeliveryWatches {
       watch.look(() -> look(watch));
       forEachPlace(watch, byOldest::put);
       watch.looked();
+    }
+    if (watch.deadline != null && watch.overdue && !watch.expectsAnswer()) {
+      timeOut(watch);
     }
   }
 

@@ -109,13 +109,13 @@ public final class Reign {
             LeaderReport.newBuilder()
                 .setReign(state.reign())
                 .setDatabasesVersion(state.queues().version()));
-    controls = new Controls(context, this::isOffering);
+    controls = new Controls(context, this::courierOf);
     grants = new Grants(context, readAhead);
     previews = new Previews(context, grants, readAhead);
     commits = new Commits(context, grants, previews);
     patches = new Patches(context);
     reads = new Reads(context);
-    watches = new DeliveryWatches(context, this::setAwaited);
+    watches = new DeliveryWatches(context, this::courierOf);
     awaits = new Awaits(context, watches);
     gate = new DeliveryGate(context, grants, watches, this::isDelivering);
     expectations =
@@ -300,15 +300,11 @@ public final class Reign {
   }
 
   private void expectRestores(ApplyQueue queue, long token) {
-    couriers.stream().filter(it -> it.queue() == queue).forEach(it -> it.expectRestores(token));
+    courierOf(queue).expectRestores(token);
   }
 
-  private void setAwaited(ApplyQueue queue, boolean awaited) {
-    couriers.stream().filter(it -> it.queue() == queue).forEach(it -> it.setAwaited(awaited));
-  }
-
-  private boolean isOffering(ApplyQueue queue) {
-    return couriers.stream().anyMatch(it -> it.queue() == queue && it.isOffering());
+  private Courier courierOf(ApplyQueue queue) {
+    return couriers.stream().filter(it -> it.queue() == queue).findFirst().orElseThrow();
   }
 
   private boolean isDelivering(ApplyQueue queue) {

@@ -1,7 +1,9 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.request.Call;
+import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.Limits;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A request for a lock, or a patch, on its way to its turn. */
@@ -13,6 +15,9 @@ final class Waiter {
 
   /** Set if it had to queue. */
   Timers.@Nullable Timer patience;
+
+  /** If it queues again after waiting for databases: the rows that they have shown it. */
+  Map<ApplyQueue, Inquiries.Sighting> sightings = Map.of();
 
   private final int waitMillis;
 

@@ -47,11 +47,6 @@ public final class ApplyQueue {
   private String sweptTo;
   private ImportBookmark bookmark;
   private boolean paused;
-
-  /** These count in this replica's memory alone. */
-  private long resumptions;
-
-  private long checkedResumptions;
   private boolean fenceMade;
   private int catchUpCap;
 
@@ -230,19 +225,6 @@ public final class ApplyQueue {
     return requireNonNullElse(shedTo, BacklogEntryId.getDefaultInstance());
   }
 
-  /**
-   * A pause is the time for a restore, which shows only once the witnesses have been read again.
-   */
-  public boolean mayHaveGoneBack() {
-    return paused || checkedResumptions < resumptions || witnesses().alarm().isPresent();
-  }
-
-  /** Call it before reading the witnesses, and run the result if the database has them all. */
-  public Runnable beginCheck() {
-    long before = resumptions;
-    return () -> checkedResumptions = before;
-  }
-
   public boolean isPaused() {
     return paused;
   }
@@ -320,7 +302,6 @@ public final class ApplyQueue {
 
   void replay(QueueControl control) {
     if (control.hasPaused()) {
-      resumptions += paused && !control.getPaused() ? 1 : 0;
       paused = control.getPaused();
     }
     if (control.hasImportBookmark()) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Witnesses {
   /** Reached only if the database takes writes but fails every read. */
-  private static final int MAX_WITNESSES = 64;
+  private static final int MAX_WITNESSES = 1_024;
 
   private final TreeMap<Long, Witness> bySlot = new TreeMap<>();
   private @Nullable RestoreAlarm alarm;
@@ -29,6 +29,16 @@ public final class Witnesses {
 
   public List<Witness> oldestFirst() {
     return List.copyOf(bySlot.values());
+  }
+
+  public int count() {
+    return bySlot.size();
+  }
+
+  /** Above those of all witnesses, also of the one that returns when the alarm is cleared. */
+  public long freeSlot() {
+    long last = bySlot.isEmpty() ? 0 : bySlot.lastKey();
+    return Math.max(last, alarm == null ? 0 : alarm.getLost().getSlot()) + 1;
   }
 
   public Optional<RestoreAlarm> alarm() {

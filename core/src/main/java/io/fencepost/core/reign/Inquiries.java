@@ -1,0 +1,153 @@
+package io.fencepost.core.reign;
+
+import io.fencepost.core.courier.Courier;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Fates.Span;
+import io.fencepost.core.state.Records;
+import io.fencepost.protocol.DatabaseDelivery.State;
+import io.fencepost.protocol.HeldRow;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks databases whether they still have what they confirmed. Every wait does, since nothing else
+ * can rule a restore out: behind a proxy, a fail-over need not even end a connection.
+ */
+final class Inquiries {
+  /** A database that is well answers sooner, and a row that was read longer ago is old. */
+  static final long PROMPT_MILLIS = 400;
+
+  /** What counts of a row, and when it came. */
+  record Sighting(long token, boolean lacksRow, long atMillis) {}
+
+  private record Source(ApplyQueue queue, boolean withValues) {}
+
+  private final Context reign;
+  private final Function<ApplyQueue, Courier> couriers;
+  private final Map<Source, RowReader> readers = new HashMap<>();
+
+  /** One request's question to one database. */
+  final class Inquiry implements RowReader.Asker {
+    private final ApplyQueue queue;
+    private final String entity;
+    private final Runnable changed;
+    private Span update;
+    private @Nullable RowReader reader;
+    private @Nullable Sighting sighting;
+    private @Nullable State state;
+    private boolean cancelled;
+
+    private Inquiry(ApplyQueue queue, String entity, Span update, Runnable changed) {
+      this.queue = queue;
+      this.entity = entity;
+      this.update = update;
+      this.changed = changed;
+    }
+
+    /** {@code TIMED_OUT} until the database has answered, or if its answer does not tell. */
+    State state() {
+      return state == null ? State.TIMED_OUT : state;
+    }
+
+    @Nullable Sighting sighting() {
+      return sighting;
+    }
+
+    /** Within how long an answer is to be expected. Not positive if none is. */
+    long dueInMillis() {
+      long silentMillis = reader == null ? 0 : reader.silentMillis();
+      return state == null ? PROMPT_MILLIS - silentMillis : 0;
+    }
+
+    void cancel() {
+      cancelled = true;
+      if (reader != null) {
+        reader.cancel(entity, this);
+      }
+    }
+
+    @Override
+    public void delayed() {
+      changed.run();
+    }
+
+    @Override
+    public void shown(HeldRow row) {
+      boolean lacksRow = row.hasValue() && row.getValue().isEmpty();
+      if (row.getToken() < update.least()) {
+        couriers.apply(queue).foundBehind(entity, update.least(), row.getToken());
+      }
+      judge(new Sighting(row.getToken(), lacksRow, reign.proposals().timeMillis()));
+    }
+
+    private void begin(PartTokens tokens, @Nullable Sighting earlier) {
+      if (cancelled) {
+        return;
+      }
+      int database = queue.database().getId();
+      // An adopted row has no token until its first update, so only its presence can be seen.
+      boolean needsRow =
+          update.equals(Arrival.ALL) && tokens.of(database) == 0 && tokens.hasValue(database);
+      update = Arrival.lastUnqueued(queue, entity, update.endingAt(tokens.of(database)));
+      if (update.most() == 0 && !needsRow) {
+        end(State.APPLIED);
+      } else if (earlier != null && isFresh(earlier) && verdictOn(earlier) == State.APPLIED) {
+        judge(earlier);
+      } else {
+        reader = readerOf(queue, needsRow);
+        reader.read(entity, this);
+        if (reader.silentMillis() > 0) {
+          delayed();
+        }
+      }
+    }
+
+    private void judge(Sighting seen) {
+      sighting = seen;
+      end(verdictOn(seen));
+    }
+
+    private State verdictOn(Sighting seen) {
+      if (seen.token() < update.least() || (seen.token() == 0 && seen.lacksRow())) {
+        return State.LOST;
+      }
+      return seen.token() < update.most() ? State.TIMED_OUT : State.APPLIED;
+    }
+
+    private void end(State found) {
+      state = found;
+      changed.run();
+    }
+  }
+
+  Inquiries(Context reign, Function<ApplyQueue, Courier> couriers) {
+    this.reign = reign;
+    this.couriers = couriers;
+  }
+
+  /**
+   * @param earlier what the same request has seen before, which may spare it the read
+   * @param changed runs when there is an answer or a delay, but not before this has returned
+   */
+  Inquiry begin(
+      ApplyQueue queue, String entity, Span update, @Nullable Sighting earlier, Runnable changed) {
+    Inquiry inquiry = new Inquiry(queue, entity, update, changed);
+    Records records = reign.state().records();
+    reign
+        .ports()
+        .workers()
+        .run(() -> new PartTokens(records.read(entity)), tokens -> inquiry.begin(tokens, earlier));
+    return inquiry;
+  }
+
+  private boolean isFresh(Sighting sighting) {
+    return reign.proposals().timeMillis() - sighting.atMillis() < PROMPT_MILLIS;
+  }
+
+  private RowReader readerOf(ApplyQueue queue, boolean withValues) {
+    return readers.computeIfAbsent(
+        new Source(queue, withValues), it -> new RowReader(reign, queue, withValues));
+  }
+}
