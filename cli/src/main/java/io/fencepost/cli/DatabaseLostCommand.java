@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
           + " (token_taken), or an operator decided against them (passed_over, given_up). They stay listed"
           + " until they are accepted. Until then, the first two kinds make `verify` and `resync`"
           + " exit with 5, and every kind holds back the entity's locks that wait for this database."
+          + " Those marked unsure may have arrived all the same, so look in the database first."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -50,7 +51,8 @@ final class DatabaseLostCommand implements Callable<Integer> {
     try (ParkingCalls parking = new ParkingCalls(endpoints, name);
         ComparisonCalls calls = new ComparisonCalls(endpoints)) {
       if (accept) {
-        question.confirm("The losses of %s are printed, and then forgotten.".formatted(name));
+        question.confirm(
+            "The losses of %s are printed, and then taken off the list.".formatted(name));
       }
       new Losses(calls, name)
           .forEachPage(

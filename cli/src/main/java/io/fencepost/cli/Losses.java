@@ -7,12 +7,14 @@ import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.LossPage;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class Losses {
    *
    * @param updates how many they are, if that is known
    * @param events how many events of updates that were passed over did not run, if any
+   * @param unsure whether they may have arrived all the same
    */
   record Line(
       String entity,
@@ -31,6 +34,7 @@ final class Losses {
       long through,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long updates,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long events,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unsure,
       String at) {}
 
   /**
@@ -125,7 +129,7 @@ final class Losses {
     for (Line line : lines) {
       table.add(
           line.entity(),
-          line.cause(),
+          line.cause() + (line.unsure() ? " (unsure)" : ""),
           Long.toString(line.after()),
           Long.toString(line.through()),
           (line.updates() == null ? "1 or more" : "%,d".formatted(line.updates()))
@@ -153,9 +157,13 @@ final class Losses {
               .clearEvents()
               .clearAtMs()
               .clearAttempt()
+              .clearUnsure()
               .build();
       byStart.merge(
-          start, loss, (one, other) -> one.getThrough() < other.getThrough() ? other : one);
+          start,
+          loss,
+          BinaryOperator.maxBy(
+              Comparator.comparingLong(Loss::getThrough).thenComparing(it -> !it.getUnsure())));
     }
     return List.copyOf(byStart.values());
   }
@@ -168,6 +176,7 @@ final class Losses {
         loss.getThrough(),
         loss.getUpdates() == 0 ? null : loss.getUpdates(),
         loss.getEvents() == 0 ? null : loss.getEvents(),
+        loss.getUnsure(),
         Instant.ofEpochMilli(loss.getAtMs()).toString());
   }
 }

@@ -99,6 +99,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private final TreeMap<Long, List<Runnable>> answersDue = new TreeMap<>();
   private final Map<List<String>, Long> appliedTokens = new HashMap<>();
   private Shard shard;
+  private @Nullable ByteString readValue;
   private String troublesome = "";
   private Answer usualAnswer = Answer.newBuilder().setVerdict(Answer.Verdict.APPLIED).build();
   private long nowNanos;
@@ -460,6 +461,11 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     readToken = -1;
   }
 
+  /** Of every row, if values are asked for. */
+  void showValue(String json) {
+    readValue = ByteString.copyFromUtf8(json);
+  }
+
   void acceptAll() {
     rejected.clear();
   }
@@ -554,7 +560,8 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     for (String entity : entities) {
       long applied = appliedTokens.getOrDefault(List.of(database.getName(), entity), 0L);
       long token = readToken < 0 ? applied : readToken;
-      rows.add(HeldRow.newBuilder().setEntity(entity).setToken(token).build());
+      HeldRow.Builder row = HeldRow.newBuilder().setEntity(entity).setToken(token);
+      rows.add((withValues && readValue != null ? row.setValue(readValue) : row).build());
     }
     if (readToken >= 0 || (showsApplied && isUp(database))) {
       answerFrom(database, () -> answered.accept(rows), /* held= */ false);

@@ -1,5 +1,6 @@
 package io.fencepost.core;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.marks.Marking;
 import io.fencepost.core.port.Databases;
@@ -158,7 +159,9 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
       boolean withValues,
       Consumer<List<HeldRow>> answered,
       Consumer<String> failed) {
-    tasks.add(() -> failed.accept("It cannot be read"));
+    HeldRow.Builder row = HeldRow.newBuilder().setValue(ByteString.copyFromUtf8("{}"));
+    List<HeldRow> rows = entities.stream().map(it -> row.setEntity(it).build()).toList();
+    tasks.add(withValues ? () -> answered.accept(rows) : () -> failed.accept("It cannot be read"));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.LogEntry;
@@ -33,6 +34,24 @@ class MarksTest {
 
     assertThat(node.records.tokens).isEmpty();
     assertThat(node.pharmacy.tokens).containsExactly(token);
+  }
+
+  @Test
+  void aDatabaseThatGoesBackToBeforeAnAdoptionRaisesTheAlarm() {
+    Database.Builder records = Database.newBuilder().setId(1).setName("records");
+    node.shard.adoptDatabases(1, List.of(records.setImporting(true).build()));
+    node.pass(1_000);
+    ShardMark backup = markOf(node.records);
+    assertThat(node.read().getRecord().getPartsCount()).isOne();
+    node.pass(1_000);
+    startOn(node.log);
+    node.pass(10_000);
+    assertThat(node.shard.report().orElseThrow().getQueues(0).hasAlarm()).isFalse();
+
+    node.records.marks.put(backup.getShard(), backup);
+    node.pass(5_000);
+
+    assertThat(node.shard.report().orElseThrow().getQueues(0).hasAlarm()).isTrue();
   }
 
   @Test

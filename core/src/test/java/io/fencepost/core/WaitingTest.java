@@ -7,11 +7,13 @@ import static io.fencepost.core.Requests.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.state.Formats;
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseDelivery;
 import io.fencepost.protocol.DatabaseDelivery.State;
+import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Loss;
@@ -22,6 +24,7 @@ import io.fencepost.protocol.wire.RequestForms;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -93,14 +96,7 @@ class WaitingTest {
     assertThat(whyNoLock("records")).contains("'records'", "REJECTED");
 
     shard.acceptAll();
-    control(
-        QueueControl.newBuilder()
-            .setGiveUp(
-                GiveUp.newBuilder()
-                    .setEntity(PATIENT)
-                    .setToken(rejected)
-                    .setBy("me")
-                    .setReason("typo")));
+    control(giveUp(rejected));
     shard.pass(LONG);
     assertThat(stateOf(later, "records")).isEqualTo(State.APPLIED);
     assertThat(whyNoLock("records")).as("A lock after a loss").contains("database lost");
@@ -135,6 +131,122 @@ class WaitingTest {
     assertThat(stateOf(lost, "records")).as("After a restore").isEqualTo(State.LOST);
     assertThat(stateOf(kept, "records")).isEqualTo(State.APPLIED);
     assertThat(whyNoLock("records")).contains("lost");
+  }
+
+  @Test
+  void aLossThatNothingHasShownYetIsToldAtOnceAndRaisesTheAlarm() {
+    long kept = write("records");
+    long lost = write("records");
+    shard.pass(LONG);
+
+    shard.showToken(kept);
+    long waiting = shard.send(await(lost, "records"));
+
+    assertThat(statesIn(shard.answerTo(waiting))).containsExactly(State.LOST);
+    assertThat(shard.report().getQueues(0).hasAlarm()).isTrue();
+  }
+
+  @Test
+  void aRepairRaisesTheAlarmThoughItHealsEveryWitness() {
+    long lost = write("records");
+    shard.pass(LONG);
+
+    control(
+        QueueControl.newBuilder().addLosses(loss(lost).toBuilder().setCause(Loss.Cause.WENT_BACK)));
+    shard.pass(LONG);
+
+    assertThat(shard.report().getQueues(0).hasAlarm()).isTrue();
+  }
+
+  @Test
+  void whileADatabaseIsAwayNothingIsAppliedAndItsLocksHoldNobodyUp() {
+    shard.bringPharmacyBack();
+    long version = write("pharmacy");
+    shard.pass(LONG);
+    shard.takePharmacyDown();
+
+    assertThat(stateOf(version, "pharmacy")).isEqualTo(State.TIMED_OUT);
+    long waiting = shard.send(lockAfter("pharmacy"));
+    assertThat(write("records")).isPositive();
+    shard.pass(LONG);
+    assertThat(shard.answerTo(waiting).hasGranted()).isFalse();
+    shard.bringPharmacyBack();
+    shard.pass(Duration.ofSeconds(1));
+
+    assertThat(shard.answerTo(waiting).hasGranted()).isTrue();
+  }
+
+  @Test
+  void aLockIsGrantedThoughItsDatabaseAnswersLaterThanOthersWouldWait() {
+    write("records");
+    shard.pass(LONG);
+    shard.delayAnswers("records", Duration.ofSeconds(2));
+
+    long waiting = shard.send(lockAfter("records"));
+    shard.pass(Duration.ofSeconds(3));
+
+    assertThat(shard.answerTo(waiting).hasGranted()).isTrue();
+  }
+
+  @Test
+  void nothingIsGivenUpThatATryUnderWayDelivers() {
+    shard.answerAll(verdict(Answer.Verdict.FAILED));
+    long version = write("records");
+    shard.pass(Duration.ofSeconds(15));
+    assertThat(stateOf(version, "records")).isEqualTo(State.PARKED);
+    shard.answerAll(verdict(Answer.Verdict.APPLIED));
+    shard.holdAnswers();
+    shard.pass(LONG);
+
+    List<Optional<Failure>> outcomes =
+        shard.controls(List.of(giveUp(version).setDatabase("records").build()));
+    assertThat(outcomes).isEmpty();
+    shard.releaseAnswers();
+    shard.pass(LONG);
+
+    assertThat(outcomes.get(0).orElseThrow().getDetail()).contains("Nothing was given up");
+    assertThat(stateOf(version, "records")).isEqualTo(State.APPLIED);
+  }
+
+  @Test
+  void aGivenUpUpdateWhoseTokenTheDatabaseHasAlreadyMayHaveArrived() {
+    shard.reject(PATIENT);
+    long version = write("records");
+    shard.pass(LONG);
+    shard.acceptAll();
+    shard.answerAll(verdict(Answer.Verdict.STALE));
+
+    control(giveUp(version));
+    shard.pass(LONG);
+
+    assertThat(shard.report().getQueues(0).getPending()).isZero();
+    assertThat(stateOf(version, "records")).isEqualTo(State.TIMED_OUT);
+    assertThat(whyNoLock("records")).contains("database lost");
+  }
+
+  @Test
+  void noLossIsAcceptedWhileSomeReplicaWouldForgetIt() {
+    Loss loss = loss(write("records"));
+    control(QueueControl.newBuilder().addLosses(loss));
+    shard.limitFormat(Formats.FATES - 1);
+
+    assertThat(
+            shard.control(
+                QueueControl.newBuilder().setDatabase("records").addForgottenLosses(loss)))
+        .contains(Formats.NOT_REACHED);
+  }
+
+  @Test
+  void afterAMoveToAnEmptyTableTheTokenAloneIsNotEnough() {
+    long version = write("records");
+    shard.pass(LONG);
+    shard.showValue("");
+    shard.relist(1, Database.newBuilder().setId(1).setName("records").setMovedToEmptyTable(true));
+
+    assertThat(stateOf(version, "records")).isEqualTo(State.TIMED_OUT);
+    assertThat(whyNoLock("records")).contains("verify");
+    shard.showValue("1");
+    assertThat(stateOf(version, "records")).isEqualTo(State.APPLIED);
   }
 
   @Test
@@ -277,6 +389,15 @@ class WaitingTest {
 
   private void control(QueueControl.Builder control) {
     assertThat(shard.control(control.setDatabase("records"))).isEmpty();
+  }
+
+  private static QueueControl.Builder giveUp(long token) {
+    GiveUp.Builder wish = GiveUp.newBuilder().setEntity(PATIENT).setToken(token);
+    return QueueControl.newBuilder().setGiveUp(wish.setBy("me").setReason("typo"));
+  }
+
+  private static Answer.Builder verdict(Answer.Verdict verdict) {
+    return Answer.newBuilder().setVerdict(verdict);
   }
 
   private static Loss loss(long token) {

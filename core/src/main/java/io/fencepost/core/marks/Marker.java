@@ -31,6 +31,7 @@ final class Marker {
 
   private final ApplyQueue queue;
   private final Markers reign;
+  private final AdoptionWatch adoptions;
 
   /** The batches that the change under way covers, and those that need a later one. */
   private final List<Held> riding = new ArrayList<>();
@@ -56,9 +57,10 @@ final class Marker {
   private long lastBeat;
   private long restsUntilNanos;
 
-  Marker(ApplyQueue queue, Markers reign) {
+  Marker(ApplyQueue queue, Markers reign, AdoptionWatch adoptions) {
     this.queue = queue;
     this.reign = reign;
+    this.adoptions = adoptions;
   }
 
   /** Something was committed that no mark covers, whose updates have at least that token. */
@@ -83,6 +85,7 @@ final class Marker {
   }
 
   void advance() {
+    due |= adoptions.wantsLook();
     if (queue.isPaused()) {
       fallBehind(0); // It may come back from a backup.
       fail(waiting, "The batch was held back.");
@@ -120,6 +123,7 @@ final class Marker {
     riding.addAll(waiting);
     waiting.clear();
     underWay = true;
+    adoptions.sending();
     due = false;
     sentBelow = Long.MAX_VALUE;
     entriesSentBefore = entriesSent;
@@ -139,6 +143,7 @@ final class Marker {
   private void answered(MarkChange change, boolean beforeDelivery, List<ShardMark> held) {
     ShardMark next = change.getNext();
     seen = held.stream().filter(it -> it.getShard() == next.getShard()).findAny().orElse(null);
+    adoptions.shown(next, held);
     if (held.stream().anyMatch(mark -> reign.isForeign(mark) || wasNeverSent(mark, next))) {
       reign.foundForeignMarkIn(queue.database());
     } else if (held.contains(next) && !reign.isHalted()) {

@@ -56,7 +56,14 @@ public final class Markers implements Databases {
     this.ports = ports;
     this.marking = marking;
     this.log = log;
-    state.queues().all().forEach(it -> markers.put(it.database().getId(), new Marker(it, this)));
+    state
+        .queues()
+        .all()
+        .forEach(
+            it ->
+                markers.put(
+                    it.database().getId(),
+                    new Marker(it, this, new AdoptionWatch(it, ports, log))));
   }
 
   /** Why the reign must take no request, if it must not. */

@@ -48,15 +48,11 @@ record Arrival(
   }
 
   /** That update or, if it is still queued, the last that is not. */
-  static Span lastUnqueued(ApplyQueue queue, String entity, Span update) {
-    return before(oldestOf(queue, entity), update);
-  }
-
-  private static Span before(@Nullable QueueEntry oldest, Span update) {
+  static Span before(@Nullable QueueEntry oldest, Span update) {
     return oldest == null ? update : update.endingAt(oldest.previous());
   }
 
-  private static @Nullable QueueEntry oldestOf(ApplyQueue queue, String entity) {
+  static @Nullable QueueEntry oldestOf(ApplyQueue queue, String entity) {
     QueueEntry shelved = queue.backlogCount() == 0 ? null : queue.backlog().oldestOf(entity);
     return shelved == null ? queue.line().oldestOf(entity) : shelved;
   }

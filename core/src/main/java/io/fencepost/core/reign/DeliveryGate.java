@@ -173,7 +173,8 @@ final class DeliveryGate implements Turns {
                   .formatted(missing.report().getReason());
           case GIVEN_UP, LOST ->
               "Something was given up or lost. An operator finds it with `fencepost database verify`, and accepts it with `fencepost database lost`.";
-          default -> "Try again, or wait longer.";
+          default ->
+              "Try again, or wait longer. If it is up and has no lag, `fencepost database verify` shows what it lacks.";
         };
     return "'%s' had not applied all of this entity's updates within wait_ms. %s"
         .formatted(missing.queue().database().getName(), why);

@@ -3,6 +3,7 @@ package io.fencepost.core.reign;
 import io.fencepost.core.courier.Courier;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Fates.Span;
+import io.fencepost.core.state.QueueEntry;
 import io.fencepost.core.state.Records;
 import io.fencepost.protocol.DatabaseDelivery.State;
 import io.fencepost.protocol.HeldRow;
@@ -34,6 +35,7 @@ final class Inquiries {
     private final String entity;
     private final Runnable changed;
     private Span update;
+    private long confirmed;
     private @Nullable RowReader reader;
     private @Nullable Sighting sighting;
     private @Nullable State state;
@@ -76,8 +78,8 @@ final class Inquiries {
     @Override
     public void shown(HeldRow row) {
       boolean lacksRow = row.hasValue() && row.getValue().isEmpty();
-      if (row.getToken() < update.least()) {
-        couriers.apply(queue).foundBehind(entity, update.least(), row.getToken());
+      if (row.getToken() < confirmed) {
+        couriers.apply(queue).foundBehind(entity, confirmed, row.getToken());
       }
       judge(new Sighting(row.getToken(), lacksRow, reign.proposals().timeMillis()));
     }
@@ -87,10 +89,15 @@ final class Inquiries {
         return;
       }
       int database = queue.database().getId();
-      // An adopted row has no token until its first update, so only its presence can be seen.
+      QueueEntry oldest = Arrival.oldestOf(queue, entity);
+      confirmed = Arrival.before(oldest, Span.exactly(tokens.of(database))).most();
+      update = update.endingAt(confirmed);
+      // An adopted row has no token yet, and the tokens of a table that was left say nothing of
+      // the new one.
       boolean needsRow =
-          update.equals(Arrival.ALL) && tokens.of(database) == 0 && tokens.hasValue(database);
-      update = Arrival.lastUnqueued(queue, entity, update.endingAt(tokens.of(database)));
+          (oldest == null ? tokens.hasValue(database) : !oldest.first())
+              && (confirmed == 0 || queue.database().getMovedToEmptyTable())
+              && !queue.givenUp().contains(entity, confirmed);
       if (update.most() == 0 && !needsRow) {
         end(State.APPLIED);
       } else if (earlier != null && isFresh(earlier) && verdictOn(earlier) == State.APPLIED) {
@@ -110,10 +117,11 @@ final class Inquiries {
     }
 
     private State verdictOn(Sighting seen) {
-      if (seen.token() < update.least() || (seen.token() == 0 && seen.lacksRow())) {
+      if (seen.token() < update.least()) {
         return State.LOST;
       }
-      return seen.token() < update.most() ? State.TIMED_OUT : State.APPLIED;
+      boolean lacksRow = seen.lacksRow() && seen.token() <= confirmed;
+      return lacksRow || seen.token() < update.most() ? State.TIMED_OUT : State.APPLIED;
     }
 
     private void end(State found) {

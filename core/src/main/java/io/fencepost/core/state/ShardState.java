@@ -359,6 +359,7 @@ public final class ShardState {
       for (StepPart part : step.getPartsList()) {
         ByteString replaced = replacedParts.replace(before, step.getToken(), part);
         if (part.getAdopted()) {
+          queues.withId(part.getDatabase()).witnesses().adopted(step.getToken());
           continue;
         }
         queues

@@ -1,5 +1,6 @@
 package io.fencepost.core.state;
 
+import io.fencepost.protocol.AdoptionWitness;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.RestoreAlarm;
@@ -21,10 +22,14 @@ public final class Witnesses {
 
   private final TreeMap<Long, Witness> bySlot = new TreeMap<>();
   private @Nullable RestoreAlarm alarm;
+  private long lastAdoption;
+  private AdoptionWitness adoption;
 
   Witnesses(QueueImage image) {
     image.getWitnessesList().forEach(this::add);
     alarm = image.hasAlarm() ? image.getAlarm() : null;
+    lastAdoption = image.getLastAdoption();
+    adoption = image.getAdoption();
   }
 
   public List<Witness> oldestFirst() {
@@ -45,7 +50,27 @@ public final class Witnesses {
     return Optional.ofNullable(alarm);
   }
 
+  /** The token of the last adoption, or 0 if a later write is a witness. */
+  public long lastAdoption() {
+    return lastAdoption;
+  }
+
+  /** Empty if there is none. It may be of an earlier adoption than the last. */
+  public AdoptionWitness adoption() {
+    return adoption;
+  }
+
+  void adopted(long token) {
+    lastAdoption = token;
+  }
+
   void replay(Progress progress) {
+    if (progress.getWitnessesCount() > 0) {
+      lastAdoption = 0;
+      adoption = AdoptionWitness.getDefaultInstance();
+    } else if (progress.hasAdoption() && lastAdoption > 0) {
+      adoption = progress.getAdoption();
+    }
     progress.getWitnessesList().forEach(this::add);
     progress.getDismissedSlotsList().forEach(bySlot::remove);
     if (progress.hasAlarm()) {
@@ -56,7 +81,9 @@ public final class Witnesses {
   /** The lost write is a witness again, so the alarm returns unless it has really been repaired. */
   void clearAlarm(List<RestoreAlarm> dealtWith) {
     if (alarm != null && dealtWith.contains(alarm)) {
-      add(alarm.getLost());
+      if (!alarm.getLost().getEntity().isEmpty()) {
+        add(alarm.getLost());
+      }
       alarm = null;
     }
   }
@@ -64,6 +91,9 @@ public final class Witnesses {
   void addTo(QueueImage.Builder image) {
     image.addAllWitnesses(bySlot.values());
     alarm().ifPresent(image::setAlarm);
+    if (lastAdoption > 0) {
+      image.setLastAdoption(lastAdoption).setAdoption(adoption);
+    }
   }
 
   private void add(Witness witness) {

@@ -144,6 +144,7 @@ final class AnswerCheck {
         exchange.node().wasSupportedSince(exchange.arrivedMicros()),
         "%s spoke of a delivery while it was cut off",
         exchange.node());
+    requireTrueOfDatabase(exchange, delivery);
     switch (delivery.getState()) {
       case APPLIED ->
           requireApplied(
@@ -164,10 +165,33 @@ final class AnswerCheck {
           Rule.DELIVERED.require(
               truth.database(delivery.getDatabase()).wasTamperedWith(exchange.entity()),
               "an update was called lost without cause");
+      case GIVEN_UP -> {
+        return; // Only stories give updates up, so no campaign is to sight it.
+      }
       case TIMED_OUT -> {}
       default -> throw Rule.DELIVERED.broken("an update was called %s", delivery.getState());
     }
     world.saw(Sighting.valueOf("AWAITED_" + delivery.getState()));
+  }
+
+  private void requireTrueOfDatabase(Exchange exchange, DatabaseDelivery delivery) {
+    DatabaseModel database = truth.database(delivery.getDatabase());
+    long version = exchange.request().getAwait().getVersion();
+    boolean hasIt = database.has(exchange.entity(), version);
+    boolean isTrue =
+        switch (delivery.getState()) {
+          case APPLIED -> hasIt;
+          case GIVEN_UP, LOST -> !hasIt;
+          default -> true;
+        };
+    Rule.DELIVERED.require(
+        isTrue || database.wasTamperedWithSince(exchange.arrivedMicros()),
+        "version %d of %s was called %s, but %s %s it",
+        version,
+        exchange.entity(),
+        delivery.getState(),
+        database.name(),
+        hasIt ? "has" : "lacks");
   }
 
   private void requireApplied(Exchange exchange, String database, long version) {

@@ -50,6 +50,7 @@ final class DatabaseModel {
   private final Set<Long> rejected = new HashSet<>();
   private final Set<String> tamperedWith = new HashSet<>();
   private final Set<String> wentBack = new HashSet<>();
+  private long tamperedMicros = -1;
   private Health health = Health.UP;
   private boolean picky;
 
@@ -110,7 +111,29 @@ final class DatabaseModel {
   void repair() {
     world.tell(() -> name() + " is repaired");
     picky = false;
+    tamperedMicros = world.nowMicros();
     tamperedWith.forEach(entity -> tokens.put(entity, expected.appliedToken(entity, 0)));
+  }
+
+  /** What a resync or a decision does. */
+  void leapTo(String entity, long token, Set<Long> carried) {
+    expected.leapt(entity, tokenOf(entity), token, carried);
+    tamperedWith.add(entity);
+    tokens.put(entity, token);
+  }
+
+  long tokenOf(String entity) {
+    return tokens.getOrDefault(entity, 0L);
+  }
+
+  /** Whether it now has the data of its last update at or before that version. */
+  boolean has(String entity, long version) {
+    return expected.hasLastUpdate(entity, version, tokenOf(entity));
+  }
+
+  /** If so, what it has now says nothing of what it had at some moment since then. */
+  boolean wasTamperedWithSince(long micros) {
+    return tamperedMicros >= micros;
   }
 
   boolean gaveCauseFor(ParkedChain chain) {
@@ -290,6 +313,9 @@ final class DatabaseModel {
       rejected.add(write.getToken());
       return Answer.Verdict.REJECTED;
     }
+    if (write.getToken() <= expected.appliedToken(write.getEntity(), 0)) {
+      tamperedMicros = world.nowMicros(); // A late batch brings back what a restore took.
+    }
     tokens.put(write.getEntity(), write.getToken());
     expected.applied(write, tamperedWith.contains(write.getEntity()));
     return Answer.Verdict.APPLIED;
@@ -306,6 +332,7 @@ final class DatabaseModel {
     }
     if (token != tokens.getOrDefault(entity, 0L)) {
       tamperedWith.add(entity);
+      tamperedMicros = world.nowMicros();
       tokens.put(entity, token);
     }
   }

@@ -1,11 +1,14 @@
 package io.fencepost.harness.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,10 @@ final class Deliveries {
 
   private static final class Chain {
     final List<Long> tokens = new ArrayList<>();
+
+    /** The updates whose token the database took, or went past, without their data. */
+    final Set<Long> missed = new HashSet<>();
+
     int applied;
     boolean hasValue;
 
@@ -92,6 +99,11 @@ final class Deliveries {
   /** Only a database that went back in time may apply an update again. */
   void applied(Write write, boolean mayRepeat) {
     Due due = dueFor(write);
+    if (write.getKind() == Write.Kind.TOKEN_ONLY && write.getEventsCount() == 0) {
+      due.chain().missed.add(write.getToken());
+    } else {
+      due.chain().missed.remove(write.getToken());
+    }
     if (!mayRepeat || !due.isApplied()) {
       Rule.ORDER.require(
           due.place() == due.chain().applied++,
@@ -99,6 +111,22 @@ final class Deliveries {
           database,
           write.getToken());
     }
+  }
+
+  /** A repair takes the database from one token to another, with the data of only some updates. */
+  void leapt(String entity, long from, long to, Set<Long> carried) {
+    Chain chain = requireNonNull(chains.get(entity));
+    chain.tokens.stream()
+        .filter(token -> from < token && token <= to && !carried.contains(token))
+        .forEach(chain.missed::add);
+    chain.applied = chain.tokens.indexOf(to) + 1;
+  }
+
+  /** Whether a database with that token has the data of its last update at or before a version. */
+  boolean hasLastUpdate(String entity, long version, long held) {
+    Chain chain = chains.getOrDefault(entity, new Chain());
+    long last = chain.tokens.stream().filter(it -> it <= version).reduce(0L, Math::max);
+    return last <= held && !chain.missed.contains(last);
   }
 
   Set<String> entities() {

@@ -117,7 +117,13 @@ class GivingUpTest {
       List<Shard> leaders =
           cluster.groups.stream().map(group -> requireNonNull(group.log.leader()).shard()).toList();
       for (DatabaseModel database : cluster.databases) {
-        assertThat(leaders.stream().flatMap(it -> allGivenUp(it, database).stream()))
+        List<GiveUp> listed =
+            leaders.stream().flatMap(it -> allGivenUp(it, database).stream()).toList();
+        assertThat(listed)
+            .as("Given up, and delivered all the same")
+            .filteredOn(it -> database.has(it.getEntity(), it.getToken()))
+            .allMatch(GiveUp::getUnsure);
+        assertThat(listed.stream().map(it -> it.toBuilder().clearUnsure().build()))
             .containsExactlyInAnyOrderElementsOf(database.rejections.givenUp);
         givenUp += database.rejections.givenUp.size();
       }

@@ -1,8 +1,11 @@
 package io.fencepost.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.state.Formats;
+import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.EntityRecord;
 import io.fencepost.protocol.Granted;
@@ -17,8 +20,10 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.WriteId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +75,15 @@ final class Hospital {
     pass(Duration.ofMillis(200));
   }
 
+  void restartFromSnapshots() {
+    group.nodes.forEach(Node::takeSnapshot);
+    pass(Duration.ofMillis(200));
+    group.nodes.forEach(Node::crash);
+    group.nodes.forEach(it -> it.restart(false));
+    group.log.elect(node);
+    pass(Duration.ofMillis(200));
+  }
+
   void talkTo(int nodeIndex) {
     node = group.nodes.get(nodeIndex);
   }
@@ -105,12 +119,26 @@ final class Hospital {
   }
 
   Pending addOneByPatch(String entity, String database) {
-    Patch.Builder patch =
-        Patch.newBuilder()
-            .setWriteId(
-                WriteId.newBuilder().setBornMs(group.truth.logMillis()).setSequence(lastId));
+    Patch.Builder patch = Patch.newBuilder();
     patch.addPartsBuilder().setDatabase(database).setValue(Values.increment(1));
-    return send(entity, Request.newBuilder().setPatch(patch), response -> {});
+    return patch(entity, patch);
+  }
+
+  Pending sendEvent(String entity, String database, long count) {
+    Patch.Builder patch = Patch.newBuilder();
+    patch.addEventsBuilder().setDatabase(database).setType("order").setValue(Values.part(count, 0));
+    return patch(entity, patch);
+  }
+
+  /** Waits for no longer than the databases take to answer. */
+  Pending look(String entity, long version, String... databases) {
+    Await.Builder await = Await.newBuilder().setVersion(version).addAllWaitFor(List.of(databases));
+    return send(entity, Request.newBuilder().setAwait(await.setWaitMs(0)), response -> {});
+  }
+
+  Pending tryLockAfter(String entity, String database) {
+    Lock.Builder lock = Lock.newBuilder().addWaitFor(database).setWaitMs(0);
+    return send(entity, Request.newBuilder().setLock(lock), response -> {});
   }
 
   Pending read(String entity) {
@@ -122,7 +150,22 @@ final class Hospital {
   }
 
   void retryParked(String database) {
-    group.control(node, QueueControl.newBuilder().setDatabase(database).setRetryParked(true));
+    control(QueueControl.newBuilder().setDatabase(database).setRetryParked(true));
+  }
+
+  void control(QueueControl.Builder control) {
+    group.control(node, control);
+  }
+
+  /** As a repair does first, so that the leader knows which tokens may arrive by another way. */
+  void compare(String database, String entity) {
+    List<Future<?>> pages = new ArrayList<>();
+    node.later(
+        1,
+        () ->
+            pages.add(node.shard().expectations().orElseThrow().pageOf(database, List.of(entity))));
+    pass(Duration.ofMillis(100));
+    assertThat(pages.get(0)).isDone();
   }
 
   /** What the leader reports, which is checked against the database itself. */
@@ -140,6 +183,11 @@ final class Hospital {
   static long countIn(EntityRecord record, String database) {
     return Values.countOf(
         EntityHistory.byDatabase(record.getPartsList()).getOrDefault(database, ByteString.EMPTY));
+  }
+
+  private Pending patch(String entity, Patch.Builder patch) {
+    patch.setWriteId(WriteId.newBuilder().setBornMs(group.truth.logMillis()).setSequence(lastId));
+    return send(entity, Request.newBuilder().setPatch(patch), response -> {});
   }
 
   private Pending send(String entity, Request.Builder request, Consumer<Response> then) {

@@ -47,6 +47,23 @@ class WitnessTest {
   }
 
   @Test
+  void aFailOverBetweenTwoBatchesIsNoticedThoughNoCallFails() {
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      Story story = new Story(seed);
+      story.writeFor(story.world.between(1, 3 * World.SECOND));
+      Map<String, Long> standby = story.database.backUp();
+      while (story.database.backUp().equals(standby)) {
+        story.writeFor(1);
+      }
+
+      story.database.restore(standby);
+      story.writeFor(NOTICED_WITHIN_MICROS);
+
+      assertThat(story.alarms()).as("seed %d", seed).hasSize(1);
+    }
+  }
+
+  @Test
   void anAlarmStaysUntilClearedAndReturnsUnlessTheLossWasRepaired() {
     Story story = new Story(1);
     Map<String, Long> backup = story.loseLastWrite(Meanwhile.NOTHING, false);

@@ -1,0 +1,70 @@
+package io.fencepost.core.marks;
+
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.protocol.AdoptionWitness;
+import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.ShardMark;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Notices a database that has gone back to before rows were adopted from it, and so may lack any of
+ * them. Such rows have no token to read back. But the shard's mark goes back with the database.
+ */
+final class AdoptionWatch {
+  private static final long LOOK_NANOS = 2_000_000_000L;
+  private static final Comparator<ShardMark> BY_AGE =
+      Comparator.comparingLong((ShardMark mark) -> mark.getReign().getNumber())
+          .thenComparingLong(mark -> mark.getReign().getEntries());
+
+  private final ApplyQueue queue;
+  private final Ports ports;
+  private final MarkLog log;
+
+  /** The last adoption before the change that is under way. */
+  private long covered;
+
+  private long nextLookNanos;
+
+  AdoptionWatch(ApplyQueue queue, Ports ports, MarkLog log) {
+    this.queue = queue;
+    this.ports = ports;
+    this.log = log;
+  }
+
+  /** Only a change of the mark shows it. */
+  boolean wantsLook() {
+    return queue.witnesses().lastAdoption() > 0 && ports.nanoClock().getAsLong() >= nextLookNanos;
+  }
+
+  void sending() {
+    covered = queue.witnesses().lastAdoption();
+    nextLookNanos = ports.nanoClock().getAsLong() + LOOK_NANOS;
+  }
+
+  /** The database's answer to the change that was to write {@code next}. */
+  void shown(ShardMark next, List<ShardMark> held) {
+    AdoptionWitness witness = queue.witnesses().adoption();
+    Progress.Builder progress = Progress.newBuilder().setDatabase(queue.database().getId());
+    if (queue.witnesses().alarm().isEmpty()
+        && held.stream().anyMatch(mark -> precedes(mark, witness.getMark()))) {
+      progress
+          .getAlarmBuilder()
+          .setNoticedMs(ports.wallClock().getAsLong())
+          .getLostBuilder()
+          .setToken(witness.getToken());
+      log.add(progress.build(), () -> {});
+    } else if (covered > 0 && covered != witness.getToken() && held.contains(next)) {
+      progress.getAdoptionBuilder().setToken(covered).setMark(next);
+      log.add(progress.build(), () -> {});
+    }
+  }
+
+  private static boolean precedes(ShardMark mark, ShardMark other) {
+    return mark.getShard() == other.getShard()
+        && mark.getDatabase() == other.getDatabase()
+        && mark.getHistory() <= other.getHistory()
+        && BY_AGE.compare(mark, other) < 0;
+  }
+}
