@@ -14,6 +14,7 @@
 
 **Own statements lock nothing.** The first version read again in the write's transaction, and `SeenRowTest` failed on both servers: `read` missed an open transaction, and `restore` waited for it and then overwrote it.
 A `FOR UPDATE` cannot be added to any query. So such a transaction is `REPEATABLE READ` on PostgreSQL, where the write then fails and is judged again, and `SERIALIZABLE` on MariaDB, where plain reads then lock.
+Those locks cover the gaps between rows, so four shards that filled an empty table deadlocked until some writes failed. A node now sends such batches in turn, and a resync offers a failed write again.
 A decision's note keeps the hash too, since its courier may deliver it before the command does.
 
 **What is left.**

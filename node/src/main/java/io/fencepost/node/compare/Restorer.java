@@ -59,7 +59,7 @@ final class Restorer {
   /**
    * @param above for each pair, the token above which its next queued update is looked for
    * @param plan makes the repair from what was found, if there is to be one
-   * @return the pairs that got no verdict, in order
+   * @return the pairs that got no verdict, or failed for a reason that may pass, in order
    */
   CompletableFuture<List<Pair>> repair(
       List<Pair> pairs,
@@ -166,11 +166,13 @@ final class Restorer {
                 Repair repair = repairs.get(i);
                 Answer answer = answers.get(i);
                 repair.pair().take(answer);
-                if (answer.getVerdict() == Answer.Verdict.VERDICT_UNSPECIFIED) {
+                boolean hasVerdict = answer.getVerdict() != Answer.Verdict.VERDICT_UNSPECIFIED;
+                if (!hasVerdict || answer.getVerdict() == Answer.Verdict.FAILED) {
                   open.add(repair.pair());
-                } else if (answer.getVerdict() == Answer.Verdict.APPLIED) {
+                }
+                if (answer.getVerdict() == Answer.Verdict.APPLIED) {
                   applied.add(repair);
-                } else if (!answer.getTriedBefore()) {
+                } else if (hasVerdict && !answer.getTriedBefore()) {
                   refused.add(repair);
                 }
               }

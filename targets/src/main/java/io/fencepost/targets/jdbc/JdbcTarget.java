@@ -27,6 +27,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -97,6 +98,7 @@ public final class JdbcTarget implements StampedTarget {
   private final Reading reading;
   private final NullKeys nullKeys;
   private final Delivery.Shared deliveries;
+  private CompletableFuture<?> lastInTurn = CompletableFuture.allOf();
   private final List<String> departmentsWrites;
 
   /**
@@ -155,6 +157,24 @@ public final class JdbcTarget implements StampedTarget {
     if (writes.isEmpty()) {
       return call(this::touch, EnumSet.of(Usage.NEW), () -> true);
     }
+    return Restores.lockGaps(dialect, strategy, writes)
+        ? deliverInTurn(writes, mayLead)
+        : deliver(writes, mayLead);
+  }
+
+  /** It waits for the one before it, but no longer than one call may take. */
+  private synchronized CompletableFuture<List<Answer>> deliverInTurn(
+      List<Write> writes, BooleanSupplier mayLead) {
+    CompletableFuture<List<Answer>> answers =
+        lastInTurn
+            .handle((done, failure) -> true)
+            .completeOnTimeout(false, DatabaseCalls.DEADLINE_SECONDS, TimeUnit.SECONDS)
+            .thenCompose(turn -> deliver(writes, mayLead));
+    lastInTurn = answers;
+    return answers;
+  }
+
+  private CompletableFuture<List<Answer>> deliver(List<Write> writes, BooleanSupplier mayLead) {
     Delivery delivery = new Delivery(deliveries, writes, mayLead);
     return call(connection -> {
           if (writes.stream().anyMatch(JdbcTarget::meetsDeletedKeys)) {

@@ -50,10 +50,22 @@ final class Restores {
   static void isolate(
       Connection connection, Dialect dialect, WriteStrategy strategy, List<Write> writes)
       throws SQLException {
-    if (strategy.applied().isEmpty()
-        && writes.stream().anyMatch(it -> !it.getSeen().getValueHash().isEmpty())) {
+    if (writes.stream().anyMatch(it -> needsIsolation(strategy, it))) {
       Transactions.of(connection).begin(dialect.againstLostUpdates());
     }
+  }
+
+  /**
+   * Whether they are repairs whose reads lock the gaps between rows. Two such batches that insert
+   * rows deadlock again and again.
+   */
+  static boolean lockGaps(Dialect dialect, WriteStrategy strategy, List<Write> writes) {
+    return dialect.againstLostUpdates() == Session.Isolation.SERIALIZABLE
+        && writes.stream().allMatch(it -> needsIsolation(strategy, it));
+  }
+
+  private static boolean needsIsolation(WriteStrategy strategy, Write write) {
+    return !write.getSeen().getValueHash().isEmpty() && strategy.applied().isEmpty();
   }
 
   /** The answer to a write that has passed the fence, if its row is no longer as it was seen. */
