@@ -23,7 +23,7 @@ final class Flushes {
   private static final int MOST_UNSORTED_FILES = 36;
 
   /** While they are in memory, the first read after each costs the square of their number. */
-  private static final int MOST_DELETED_RANGES = 128;
+  private static final int MOST_DELETED_RANGES = 512;
 
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families;
@@ -48,13 +48,12 @@ final class Flushes {
   }
 
   void rangeDeleted() {
-    if (deletedRanges.incrementAndGet() > MOST_DELETED_RANGES) {
-      buffers.flushSoon(this);
-    }
+    deletedRanges.incrementAndGet();
+    flushIfManyRanges();
   }
 
   boolean hasRoom() {
-    return !isCompactionBehind && buffers.hasRoom();
+    return !isCompactionBehind && deletedRanges.get() < MOST_DELETED_RANGES && buffers.hasRoom();
   }
 
   /** Until {@link #resume}, the budget begins no flush here. */
@@ -109,12 +108,19 @@ final class Flushes {
   synchronized void review() {
     isCompactionBehind =
         !closed && !hasFailed() && highest("rocksdb.num-files-at-level0") >= MOST_UNSORTED_FILES;
+    flushIfManyRanges();
   }
 
   synchronized void close() {
     closed = true;
     buffers.leave(this);
     forgetAll();
+  }
+
+  private void flushIfManyRanges() {
+    if (deletedRanges.get() > MOST_DELETED_RANGES / 2) {
+      buffers.flushSoon(this);
+    }
   }
 
   private synchronized boolean isFlushing() {
@@ -132,6 +138,7 @@ final class Flushes {
   }
 
   private synchronized void forgetAll() {
+    deletedRanges.set(0);
     flushingBytes += fillingBytes.getAndSet(0);
     forgetFlushing();
   }

@@ -17,16 +17,19 @@ class DeletedRangesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"RECEIPTS", "BACKLOG", "PARKED"})
-  void onlyAFewStayInMemoryHoweverManyDaysPass(Table table) throws Exception {
+  void onlyAFewStayInMemoryHoweverFastTheDaysAreReplayed(Table table) throws Exception {
     try (Rocks rocks = Rocks.open(folder, stores)) {
       byte[] kept = Longs.toByteArray(Long.MAX_VALUE);
       rocks.put(table, kept, kept);
-      for (long minute = 1; minute <= 1_440; minute++) {
+      for (long minute = 1; minute <= 4_320; minute++) {
+        while (!rocks.flushes.hasRoom()) {
+          rocks.flushes.review();
+          stores.flusher.submit(() -> {}).get();
+        }
         rocks.deleteRange(table, Longs.toByteArray(0), Longs.toByteArray(minute));
-        stores.flusher.submit(() -> {}).get();
 
         assertThat(rocks.db().getAggregatedLongProperty("rocksdb.num-entries-active-mem-table"))
-            .isLessThan(200);
+            .isLessThan(600);
       }
       assertThat(rocks.get(table, kept)).isEqualTo(kept);
     }
