@@ -69,10 +69,11 @@ final class ShardReports {
     return counted;
   }
 
-  /** Whether every shard has a leader, and each key is in the range of exactly one. */
+  /** Whether every shard has a confirmed leader, and each key is in the range of exactly one. */
   boolean isComplete() {
     List<Leader> counted = counted();
     return counted.size() == layouts.size()
+        && counted.stream().allMatch(this::isConfirmed)
         && counted.stream().mapToLong(it -> it.range.getUntil() - it.range.getFrom()).sum()
             == KeyHash.SPACE;
   }

@@ -16,6 +16,7 @@ import io.fencepost.protocol.PlacementView;
 import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.targets.Usage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -85,6 +86,17 @@ class StatusSummaryTest {
             node("c"));
 
     assertThat(status.warnings()).singleElement().asString().contains("keeps failing", "patient/7");
+  }
+
+  @Test
+  void aLeaderThatNoMajorityBacksVouchesForNothing() {
+    QueueReport.Builder unused = queue(0).setDatabaseId(TWO_SHARDS.getDatabases(0).getId());
+    NodeReport leader = node("a", leading(0, 1, unused), leading(1, 1, unused));
+
+    assertThat(summary(leader, node("b")).complete()).isTrue();
+    assertThat(summary(leader).complete()).isFalse();
+    assertThat(summary(leader).databases().get(0).complete()).isFalse();
+    assertThat(usage(leader)).isEqualTo(Usage.UNKNOWN);
   }
 
   @Test
@@ -184,7 +196,7 @@ class StatusSummaryTest {
     NodeReport older = node("a", leading(0, 1, queue(0)));
     QueueReport.Builder imported = queue(0).setDatabaseId(database.getId()).setUsed(true);
     Function<NodeReport, Usage> beside =
-        other -> FenceOwners.judgeByUpdates(database, TWO_SHARDS, List.of(older, other));
+        other -> FenceOwners.judgeByUpdates(database, TWO_SHARDS, withFollowers(older, other));
 
     assertThat(beside.apply(node("b", leading(1, 1, imported)))).isEqualTo(Usage.NEW);
     assertThat(beside.apply(node("b", leading(1, 1, imported.setOffered(true)))))
@@ -194,10 +206,7 @@ class StatusSummaryTest {
 
   @Test
   void aPauseIsOverOnlyAtTheWordOfALeaderThatAMajorityKnowsNoSuccessorTo() {
-    ReplicaReport.Builder leader =
-        leading(0, 1, queue(0)).toBuilder()
-            .setRole(ReplicaReport.Role.LEADER)
-            .addAllVoters(List.of("a", "b", "c"));
+    ReplicaReport.Builder leader = leading(0, 1, queue(0)).toBuilder();
     Function<NodeReport, Usage> beside =
         other ->
             FenceOwners.judgePause(
@@ -225,7 +234,28 @@ class StatusSummaryTest {
   }
 
   private static Usage usage(NodeReport... reports) {
-    return FenceOwners.judge(TWO_SHARDS.getDatabases(0), TWO_SHARDS, List.of(reports));
+    return FenceOwners.judge(TWO_SHARDS.getDatabases(0), TWO_SHARDS, withFollowers(reports));
+  }
+
+  /** Each node follows in those of the reported shards of which it says nothing else. */
+  private static List<NodeReport> withFollowers(NodeReport... reports) {
+    List<Integer> shards =
+        Stream.of(reports)
+            .flatMap(it -> it.getReplicasList().stream())
+            .map(ReplicaReport::getShard)
+            .distinct()
+            .toList();
+    List<NodeReport> all = new ArrayList<>();
+    for (NodeReport report : reports) {
+      NodeReport.Builder node = report.toBuilder();
+      for (int shard : shards) {
+        if (report.getReplicasList().stream().noneMatch(it -> it.getShard() == shard)) {
+          node.addReplicasBuilder().setShard(shard).setRole(ReplicaReport.Role.FOLLOWER);
+        }
+      }
+      all.add(node.build());
+    }
+    return all;
   }
 
   private static ReplicaReport owning(int shard, int fromQuarter, int untilQuarter, long pending) {
@@ -238,7 +268,8 @@ class StatusSummaryTest {
 
   private static ClusterStatus summary(NodeReport... reports) {
     return StatusSummary.of(
-        PlacementSummary.viewOf(TWO_SHARDS).toBuilder().setLeader("a").build(), List.of(reports));
+        PlacementSummary.viewOf(TWO_SHARDS).toBuilder().setLeader("a").build(),
+        withFollowers(reports));
   }
 
   private static NodeReport node(String name, ReplicaReport... replicas) {
@@ -253,6 +284,8 @@ class StatusSummaryTest {
     return ReplicaReport.newBuilder()
         .setShard(shard)
         .setTerm(term)
+        .setRole(ReplicaReport.Role.LEADER)
+        .addAllVoters(List.of("a", "b", "c"))
         .setLeading(LeaderReport.newBuilder().addQueues(queue))
         .build();
   }
