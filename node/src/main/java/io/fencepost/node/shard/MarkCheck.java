@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.hash.Hashing;
 import io.fencepost.core.marks.MarkReadings.Question;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.protocol.Charter;
@@ -62,7 +63,9 @@ final class MarkCheck {
     this.survey = survey;
     this.disk = disk;
     file = folder.lineage();
-    known = read(file);
+    Optional<LineageImage> stored = read(file);
+    known = stored.orElse(LineageImage.getDefaultInstance());
+    expectsEverywhere = stored.isEmpty();
   }
 
   /** For each charter. It must have the first before the replica's log is opened. */
@@ -114,12 +117,10 @@ final class MarkCheck {
   /** For the shard's thread. A start replays an older lineage first, which changes nothing. */
   void replayed(LineageImage outline) {
     Set<Integer> marked = new TreeSet<>(known.getMarkedList());
-    if (marked.addAll(outline.getMarkedList()) || outline.getHistory() > known.getHistory()) {
-      known =
-          LineageImage.newBuilder()
-              .setHistory(Math.max(outline.getHistory(), known.getHistory()))
-              .addAllMarked(marked)
-              .build();
+    if (marked.addAll(outline.getMarkedList())
+        || outline.getHistory() > known.getHistory()
+        || !known.hasChecksum()) {
+      known = withChecksum(outline(Math.max(outline.getHistory(), known.getHistory()), marked));
       disk.execute(this::write);
     }
   }
@@ -137,14 +138,30 @@ final class MarkCheck {
     }
   }
 
-  private static LineageImage read(Path file) {
+  /** Empty if the file is damaged, which is no sign that no database has had a mark. */
+  private static Optional<LineageImage> read(Path file) {
     try {
-      return LineageImage.parseFrom(Files.readAllBytes(file));
+      LineageImage stored = LineageImage.parseFrom(Files.readAllBytes(file));
+      LineageImage content = outline(stored.getHistory(), stored.getMarkedList());
+      if (!stored.equals(stored.hasChecksum() ? withChecksum(content) : content)) {
+        throw new IOException("It does not match its checksum");
+      }
+      return Optional.of(stored);
     } catch (NoSuchFileException neverMarked) {
-      return LineageImage.getDefaultInstance();
+      return Optional.of(withChecksum(LineageImage.getDefaultInstance()));
     } catch (IOException e) {
       LOG.warn("Could not read {}: {}. It is made anew from the log.", file, e.toString());
-      return LineageImage.getDefaultInstance();
+      return Optional.empty();
     }
+  }
+
+  private static LineageImage outline(long history, Iterable<Integer> marked) {
+    return LineageImage.newBuilder().setHistory(history).addAllMarked(marked).build();
+  }
+
+  private static LineageImage withChecksum(LineageImage content) {
+    return content.toBuilder()
+        .setChecksum(Hashing.crc32c().hashBytes(content.toByteArray()).asInt())
+        .build();
   }
 }
