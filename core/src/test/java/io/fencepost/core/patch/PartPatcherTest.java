@@ -138,6 +138,14 @@ class PartPatcherTest {
   }
 
   @Test
+  void wholeCharactersKeepTheirSizeAndHalvesStayEscaped() throws PatchRefused {
+    String text = "'" + "x🏥".repeat(10_000) + "\\uD83Dx\\uDE00\\uD83D'";
+
+    assertThat(apply("[" + text + "]", "{'op':'add','path':'/-','value':1}"))
+        .isEqualTo(json("[" + text + ",1]"));
+  }
+
+  @Test
   void noPathMakesANameThatCouldNotBeReadAgain() {
     for (String name : List.of("\\ud800", "x".repeat(60_000))) {
       assertThat(refusal("{}", "{'op':'add','path':'/" + name + "','value':1}").code())
