@@ -185,9 +185,14 @@ public final class Shard {
     endReign();
   }
 
-  /** The shard has a leader just now. This tells a later reign how long it was without one. */
-  public void sawLeader() {
-    leaderSeenNanos = ports.nanoClock().getAsLong();
+  /**
+   * That term has a leader just now. This tells a later reign how long the shard was without one. A
+   * leader counts only once its reign has begun, since only then has it logged the time before.
+   */
+  public void sawLeader(long term) {
+    if (term == state.term()) {
+      leaderSeenNanos = ports.nanoClock().getAsLong();
+    }
   }
 
   /** The log time of the last entry that it replayed. */
@@ -338,7 +343,7 @@ public final class Shard {
     if (reign == null) {
       return IDLE_NANOS;
     }
-    sawLeader();
+    sawLeader(state.term());
     return reign.tick(mostNewRequests);
   }
 

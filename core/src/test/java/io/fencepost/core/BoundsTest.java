@@ -148,6 +148,29 @@ class BoundsTest {
   }
 
   @Test
+  void andAnOutageAfterWhichALeaderDiedBeforeItsReignBegan() {
+    LoneShard shard = new LoneShard(Map.of());
+    update(shard, part("pharmacy", "1"));
+    shard.pass(ofSeconds(5));
+    shard.freeze(ofSeconds(25));
+
+    shard.restartAsFollowerIn(2, Duration.ZERO);
+
+    assertThat(shard.pharmacyQueue().getOldestMs()).isEqualTo(30_000);
+  }
+
+  @Test
+  void aReplicaFromASnapshotStillGoesByTheLeaderThatItSawAndNotByAWrongClock() {
+    LoneShard shard = new LoneShard(Map.of());
+    update(shard, part("pharmacy", "1"));
+    shard.pass(ofSeconds(5));
+
+    shard.restartAsFollowerIn(1, Duration.ofHours(25));
+
+    assertThat(shard.pharmacyQueue().getOldestMs()).isBetween(5_000L, 7_000L);
+  }
+
+  @Test
   void andAStallAfterWhichTheOldLeaderWasHeardOnceMore() {
     LoneShard shard = new LoneShard(Map.of());
     update(shard, part("pharmacy", "1"));

@@ -346,11 +346,22 @@ final class LoneShard implements Log, Databases, Workers, Caller {
 
   /** The same, from a snapshot whose image is changed like this. */
   void restartFrom(Consumer<ShardImage.Builder> change) {
+    restart(change, () -> {});
+  }
+
+  /** From a snapshot. It sees that term's leader, and then leads by a clock that is off so much. */
+  void restartAsFollowerIn(long term, Duration wallError) {
+    wallErrorMillis = wallError.toMillis();
+    restart(image -> {}, () -> shard.sawLeader(term));
+  }
+
+  private void restart(Consumer<ShardImage.Builder> change, Runnable beforeLeading) {
     ShardImage.Builder image = shard.image().get().toBuilder();
     change.accept(image);
     backlogRowsRead.clear();
     shard = newShard.get();
     shard.restore(image.build());
+    beforeLeading.run();
     shard.beganLeading(3, 0);
     settle();
   }

@@ -49,6 +49,7 @@ public final class ShardState {
   private final Lineage lineage;
   private HashRange range;
   private long reign;
+  private long term;
   private long nextSequence;
   private long timeMillis;
   private long tokenCeiling;
@@ -72,6 +73,7 @@ public final class ShardState {
     lineage = new Lineage(image.getLineage());
     range = image.getRange();
     reign = image.getReign();
+    term = image.getTerm();
     nextSequence = image.getNextSequence();
     timeMillis = image.getTimeMs();
     tokenCeiling = image.getTokenCeiling();
@@ -112,6 +114,11 @@ public final class ShardState {
 
   public HashRange range() {
     return range;
+  }
+
+  /** In which the reign began, or 0 if that is unknown. */
+  public long term() {
+    return term;
   }
 
   public long reign() {
@@ -208,6 +215,7 @@ public final class ShardState {
             .setFormat(format)
             .setRange(range)
             .setReign(reign)
+            .setTerm(term)
             .setNextSequence(nextSequence)
             .setTimeMs(timeMillis)
             .setTokenCeiling(tokenCeiling)
@@ -291,6 +299,7 @@ public final class ShardState {
       }
     }
     reign++;
+    term = begin.getTerm();
     nextSequence = 0;
     begin
         .getDatabasesList()

@@ -79,8 +79,8 @@ final class Replica implements LogListener {
   private volatile long logAheadMillis;
   private long replayingIndex;
 
-  /** Whether it knew of another leader at the last tick. */
-  private boolean following;
+  /** That of the other leader whom it knew of at the last tick. */
+  private Optional<Long> followedTerm = Optional.empty();
 
   /**
    * @param layout its range, which may be missing, counts only until the replica has replayed one
@@ -427,12 +427,7 @@ final class Replica implements LogListener {
 
   @Override
   public void leaderChanged() {
-    lane.execute(
-        () -> {
-          if (following) {
-            shard.sawLeader();
-          }
-        });
+    lane.execute(() -> followedTerm.ifPresent(shard::sawLeader));
   }
 
   @Override
@@ -479,9 +474,14 @@ final class Replica implements LogListener {
   }
 
   private long tick() {
-    following = !leading && leader().filter(it -> !it.getNode().equals(node.nodeName)).isPresent();
-    if (following) {
-      shard.sawLeader();
+    followedTerm =
+        leading
+            ? Optional.empty()
+            : leader()
+                .filter(it -> !it.getNode().equals(node.nodeName))
+                .map(it -> it.getTerm() - log().history());
+    if (followedTerm.isPresent()) {
+      shard.sawLeader(followedTerm.get());
       led.complete(null);
     }
     long nanos = shard.tick(lane.roomForNewRequests());
