@@ -1,7 +1,7 @@
 # The engine's gate
 
 Our own engine may replace SOFAJRaft only once it has passed every line below. **It has not, so it stays switched off.**
-The change that deletes JRaft is ready on the branch `switch`.
+The change that deletes JRaft was on the branch `switch`, which this repository does not have.
 
 | the gate asks for | where it stands |
 | --- | --- |
@@ -64,7 +64,7 @@ Many runs then said nothing, and the engine changed under the others. The next t
 
 ## The second try
 
-**It failed too.** All of its code is in the history of the branch `unreleased`, and none is in this release.
+**It failed too.** All of its code was on the branch `unreleased`, whose commits this repository does not have.
 
 | line | result |
 | --- | --- |

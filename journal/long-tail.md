@@ -1,6 +1,6 @@
 # The tail of a long run, backups at the peak, and power cuts
 
-**The changes that this entry tells of are not in this release.** They are in the history of the branch `unreleased`, and [the gate](gate.md#the-second-try) says why.
+**The changes that this entry tells of are not in this release.** They were on the branch `unreleased`, which this repository does not have. [The gate](gate.md#the-second-try) says why they were left out.
 
 ## The problem
 

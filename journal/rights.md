@@ -1,6 +1,6 @@
 # Rights for each part
 
-**The changes that this entry tells of are not in this release.** They are in the history of the branch `unreleased`, and [the gate](gate.md#the-second-try) says why.
+**The changes that this entry tells of are not in this release.** They were on the branch `unreleased`, which this repository does not have. [The gate](gate.md#the-second-try) says why they were left out.
 
 **Not in the product.** They were built and taken out together with the history. Tests of one shard passed. In one run on three nodes with TLS, a hidden part was unknown to a Java read and to 19 locks over HTTP. Backups, detours and gRPC were not tested.
 

@@ -1,6 +1,6 @@
 # The promise check at the gate's second try
 
-**The changes that this entry tells of are not in this release.** They are in the history of the branch `unreleased`, and [the gate](gate.md#the-second-try) says why.
+**The changes that this entry tells of are not in this release.** They were on the branch `unreleased`, which this repository does not have. [The gate](gate.md#the-second-try) says why they were left out.
 
 [The check](../lab/promises/check/README.md) records what clients send and get back while real nodes, disks and databases fail. It judges that record against [each promise](../lab/promises/PROMISES.md). Someone who wrote none of the product ran it.
 

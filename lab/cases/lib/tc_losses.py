@@ -1,6 +1,6 @@
 """What the cases about lost disks share: the two ways of docs/recovery.md to go on without the latest updates."""
 from lib.bk_restore import *
-from lib.dc_rig import show, state
+from lib.dc_rig import show, state  # pylint: disable=unused-import
 
 OPTIONS = {"user": "postgres", "events": {"order": "INSERT INTO orders VALUES (:entity, :value.drug)"}}
 
