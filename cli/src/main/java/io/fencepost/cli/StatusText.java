@@ -24,6 +24,7 @@ final class StatusText {
     sections.add(shards(status));
     sections.add(placement(status.placement()));
     sections.add(databases(status));
+    sections.add(ordered(status));
     sections.add(backup(status.backupAgeMs()));
     sections.add(busiest(status));
     sections.add(findings(status));
@@ -66,6 +67,16 @@ final class StatusText {
           catchUp(database));
     }
     return table.toString();
+  }
+
+  private static String ordered(ClusterStatus status) {
+    return status.databases().stream()
+        .filter(it -> it.orderedBecause() != null)
+        .map(
+            it ->
+                "%s gets its updates in the order of their commits, since %s.\n"
+                    .formatted(it.name(), it.orderedBecause()))
+        .collect(Collectors.joining());
   }
 
   private static String catchUp(ClusterStatus.Database database) {

@@ -188,6 +188,11 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public String whyOrdered() {
+    return fence.whyOrdered();
+  }
+
+  @Override
   public CompletableFuture<?> createTables() {
     return fence
         .createTables()

@@ -118,6 +118,11 @@ public interface Target extends RowSource, AutoCloseable {
     return CompletableFuture.completedFuture("");
   }
 
+  /** Why it last asked for its updates in the order of their commits, or else "". */
+  default String whyOrdered() {
+    return "";
+  }
+
   /** Tests whatever deliveries depend on, and changes no data. It reports failure as a finding. */
   CompletableFuture<List<Finding>> check();
 

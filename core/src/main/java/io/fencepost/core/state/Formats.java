@@ -102,6 +102,9 @@ public final class Formats {
   /** Losses that are unsure, withdrawn, or kept once accepted. An older replica would not tell. */
   public static final int FATES = 8;
 
+  /** A database whose entities are declared independent. An older node would drop that. */
+  public static final int DECLARATIONS = 8;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 8;
 
@@ -137,6 +140,9 @@ public final class Formats {
   }
 
   public static int neededBy(Database database) {
+    if (database.getJdbc().getIndependentEntities()) {
+      return DECLARATIONS;
+    }
     if (database.getJdbc().getEventsCount() > 0 || database.getTokensAbove() > 0) {
       return EVENTS;
     }

@@ -2,10 +2,12 @@ package io.fencepost.node.shard;
 
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.targets.ConnectionPolicy;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.Target;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,6 +59,21 @@ final class Connections implements AutoCloseable {
 
   boolean has(Database database) {
     return targets.containsKey(Way.to(database));
+  }
+
+  /** Adds to each queue why its database is ordered, as this node last found it. */
+  ReplicaReport withOrders(ReplicaReport report) {
+    if (!report.hasLeading()) {
+      return report;
+    }
+    Map<Integer, String> reasons = new HashMap<>();
+    targets.forEach((way, target) -> reasons.put(way.database(), target.whyOrdered()));
+    ReplicaReport.Builder amended = report.toBuilder();
+    amended
+        .getLeadingBuilder()
+        .getQueuesBuilderList()
+        .forEach(it -> it.setOrderedBecause(reasons.getOrDefault(it.getDatabaseId(), "")));
+    return amended.build();
   }
 
   /** A call that is caught by this fails as in an outage, and the next one connects anew. */

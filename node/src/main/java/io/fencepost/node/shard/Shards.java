@@ -231,7 +231,7 @@ public final class Shards implements AutoCloseable {
             all ->
                 reports.stream()
                     .map(CompletableFuture::join)
-                    .map(node.probes::withOutages)
+                    .map(node::withDatabaseNotes)
                     .toList());
   }
 

@@ -14,6 +14,7 @@ import io.fencepost.node.health.Watchdog;
 import io.fencepost.node.health.WatchedPool;
 import io.fencepost.node.storage.Stores;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.ConnectionPolicy;
 import io.fencepost.targets.FenceOwner;
@@ -211,6 +212,10 @@ final class Surroundings implements AutoCloseable {
   void probeQuietDatabases(List<Database> listed) {
     Stream<Database> missed = listed.stream().filter(probes::misses);
     probes.probeQuiet(Stream.concat(databasesOfLeaders(), missed).toList(), this::probe);
+  }
+
+  ReplicaReport withDatabaseNotes(ReplicaReport report) {
+    return connections.withOrders(probes.withOutages(report));
   }
 
   /** A paused database may be in the middle of a restore, and is left in peace. */

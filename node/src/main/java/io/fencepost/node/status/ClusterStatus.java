@@ -155,6 +155,7 @@ public record ClusterStatus(
    * @param progress how much of the backlog's peak has been delivered, from 0 to 1
    * @param budgetUsed of the fullest shard, from 0 to 1, since that one refuses first
    * @param catchUpCap backlog entries a second, or 0 for no cap
+   * @param orderedBecause present if it gets all shards' updates in the order of their commits
    */
   public record Database(
       String name,
@@ -173,7 +174,8 @@ public record ClusterStatus(
       long budgetBytes,
       double budgetUsed,
       long catchUpCap,
-      @Nullable String lastError) {
+      @Nullable String lastError,
+      @Nullable String orderedBecause) {
 
     /** Whether a witness, or a write that met a gap, says that it lacks what it once confirmed. */
     public boolean wentBack() {

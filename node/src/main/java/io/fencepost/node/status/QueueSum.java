@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +43,12 @@ record QueueSum(List<QueueReport> queues) {
         sum(QueueReport::getBudgetBytes),
         queues.stream().mapToDouble(QueueSum::budgetUsed).max().orElse(0),
         sum(QueueReport::getCatchUpCap),
-        queues.stream()
-            .map(QueueReport::getLastError)
-            .filter(error -> !error.isEmpty())
-            .findFirst()
-            .orElse(null));
+        anyText(QueueReport::getLastError),
+        anyText(QueueReport::getOrderedBecause));
+  }
+
+  private @Nullable String anyText(Function<QueueReport, String> field) {
+    return queues.stream().map(field).filter(text -> !text.isEmpty()).findFirst().orElse(null);
   }
 
   private String state(boolean complete) {

@@ -130,7 +130,7 @@ final class Delivery {
   List<Answer> run(Connection connection) throws SQLException {
     requireLastApplied(connection);
     if (ties == null) {
-      ties = shared.ties().get(connection);
+      ties = shared.ties().forBatch(connection, batch.size());
     }
     if (ties.needOrder() && batch.get(0).getCouldBeOrdered()) {
       return withFirst(answers.all(), first -> first.setNeedsOrder(true));

@@ -303,6 +303,11 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   @Override
+  public String whyOrdered() {
+    return deliveries.ties().whyOrdered();
+  }
+
+  @Override
   public CompletableFuture<List<Finding>> check() {
     return calls
         .submit(

@@ -19,7 +19,8 @@ interface KeyCatalogue {
    * A unique, exclusion or foreign key. Its columns are in lower case.
    *
    * @param parent what a foreign key refers to, and null for the others
-   * @param isGenerated whether the server draws a new value for one of its columns
+   * @param drawn those of its columns for which the server draws a new value, unless one is given
+   * @param cascades whether a change of the parent's row changes or deletes this table's
    * @param deferrable its name for {@code SET CONSTRAINTS}, or empty if it cannot be deferred
    */
   record Key(
@@ -28,26 +29,36 @@ interface KeyCatalogue {
       List<String> columns,
       @Nullable Name parent,
       List<String> parentColumns,
-      boolean isGenerated,
+      List<String> drawn,
+      boolean cascades,
       String deferrable) {}
 
   /**
    * @param columns in lower case, and in the order in which an insert takes them
-   * @param triggers their SQL
-   * @param view its query, if it is one
+   * @param programs all that a write sets off: triggers, rules, defaults and checks
+   * @param view its query if it is one, which is "" if the account may not read it
    */
   record Table(
-      Name name, List<String> columns, List<Key> keys, List<String> triggers, String view) {}
+      Name name,
+      List<String> columns,
+      List<Key> keys,
+      List<Routine> programs,
+      Optional<String> view) {}
 
   /**
-   * @param body empty if the account may not read it
+   * @param body empty if the account may not read it, or if it is not SQL
    */
   record Routine(Name name, List<String> parameters, String body) {}
 
-  Optional<Table> table(Connection connection, Name name) throws SQLException;
+  /**
+   * Every table that the name may stand for.
+   *
+   * @param home the schema of the program in which the name stands, or empty for a statement
+   */
+  List<Table> tables(Connection connection, Name name, String home) throws SQLException;
 
-  /** Those of the department's routines that have one of these names. */
-  List<Routine> routines(Connection connection, List<Name> names) throws SQLException;
+  /** The same for those of the department's routines that can touch tables. */
+  List<Routine> routines(Connection connection, List<Name> names, String home) throws SQLException;
 
   /** Whether a key refused the write, because of another row. */
   boolean isConflict(SQLException rejection);

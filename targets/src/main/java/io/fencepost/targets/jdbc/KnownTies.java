@@ -1,9 +1,13 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.DatabaseSpec;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,37 +25,58 @@ final class KnownTies {
 
   private final Dialect dialect;
   private final KeyCatalogue catalogue;
+  private final List<SqlSketch.Written> own = new ArrayList<>();
   private final List<String> statements;
+  private final boolean isDeclaredIndependent;
   private volatile @Nullable Known known;
+  private volatile long busyNanos = System.nanoTime();
+  private volatile String whyOrdered = "";
 
   KnownTies(Dialect dialect, JdbcOptions options) {
     this.dialect = dialect;
     catalogue = dialect.inspector().keys();
-    List<String> forParts =
-        switch (options.getWayCase()) {
-          case COLUMNS ->
-              List.of(
-                  "UPDATE %s SET %s = :entity"
-                      .formatted(
-                          options.getColumns().getTable(), options.getColumns().getKeyColumn()));
-          case STATEMENTS ->
-              List.of(options.getStatements().getWrite(), options.getStatements().getDelete());
-          case WAY_NOT_SET -> List.of();
-        };
+    own.add(SqlSketch.Written.byKey(DatabaseSpec.fenceTable(options), "entity", Set.of()));
+    if (options.hasColumns()) {
+      ColumnMapping mapping = options.getColumns();
+      own.add(
+          SqlSketch.Written.byKey(
+              mapping.getTable(), mapping.getKeyColumn(), mapping.getFieldsMap().keySet()));
+    }
     statements =
-        Stream.concat(forParts.stream(), options.getEventsMap().values().stream()).toList();
+        Stream.concat(
+                Stream.of(options.getStatements().getWrite(), options.getStatements().getDelete()),
+                options.getEventsMap().values().stream())
+            .toList();
+    isDeclaredIndependent = options.getIndependentEntities();
+  }
+
+  /** As of the last search, which a delivery made. Empty if the database is not ordered. */
+  String whyOrdered() {
+    return whyOrdered;
+  }
+
+  /**
+   * As {@link #get}. Several writes after a quiet spell may begin a backlog, and the tables may
+   * have been altered in that pause or outage.
+   */
+  Ties forBatch(Connection connection, int writes) throws SQLException {
+    if (writes > 1) {
+      if (System.nanoTime() - busyNanos > TRUSTED_NANOS) {
+        forget();
+      }
+      busyNanos = System.nanoTime();
+    }
+    return get(connection);
   }
 
   /** It is called between transactions, and leaves none open. */
   Ties get(Connection connection) throws SQLException {
     Known last = known;
-    if (statements.isEmpty()) {
-      return Ties.NONE;
-    }
     if (last == null || System.nanoTime() - last.sinceNanos > VALID_NANOS) {
       last = new Known(search(connection), System.nanoTime());
       connection.rollback();
       known = last;
+      whyOrdered = last.ties.why();
     }
     return last.ties;
   }
@@ -59,7 +84,8 @@ final class KnownTies {
   /** A catalogue that is kept from this account stops no delivery. */
   Ties search(Connection connection) throws SQLException {
     try {
-      return new TieSearch(catalogue, connection).run(statements);
+      Ties found = new TieSearch(catalogue, connection).run(own, statements);
+      return isDeclaredIndependent ? found.withoutDoubts() : found;
     } catch (SQLException failure) {
       if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {
         throw failure;
@@ -76,7 +102,7 @@ final class KnownTies {
   /** Returns whether a key refused the write. That key may be a new one. */
   boolean noteIfConflict(SQLException rejection) {
     Known last = known;
-    boolean isConflict = !statements.isEmpty() && catalogue.isConflict(rejection);
+    boolean isConflict = catalogue.isConflict(rejection);
     if (isConflict && last != null && System.nanoTime() - last.sinceNanos > TRUSTED_NANOS) {
       forget();
     }

@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,10 +42,18 @@ final class MariaDbKeys implements KeyCatalogue {
       WHERE referenced_table_name IS NOT NULL AND%s GROUP BY 1, 3, 4"""
           .formatted(OF_TABLE);
 
+  /** An account with few rights is shown none, and then each foreign key may cascade. */
+  private static final String RESTRICTING =
+      """
+      SELECT constraint_name FROM information_schema.referential_constraints
+      WHERE constraint_schema = ? AND table_name = ?
+        AND delete_rule IN ('RESTRICT', 'NO ACTION') AND update_rule IN ('RESTRICT', 'NO ACTION')""";
+
+  /** Without the right TRIGGER, its statement is NULL. */
   private static final String TRIGGERS =
       """
-      SELECT action_statement FROM information_schema.triggers
-      WHERE event_object_schema = ? AND event_object_table = ? AND action_statement IS NOT NULL""";
+      SELECT trigger_name, action_statement FROM information_schema.triggers
+      WHERE event_object_schema = ? AND event_object_table = ?""";
 
   private static final String VIEW =
       "SELECT view_definition FROM information_schema.views WHERE" + OF_TABLE;
@@ -63,12 +70,16 @@ final class MariaDbKeys implements KeyCatalogue {
       ORDER BY ordinal_position""";
 
   @Override
-  public Optional<Table> table(Connection connection, Name given) throws SQLException {
-    Name name = new Name(schemaOr(connection, given.schema()), given.name());
+  public List<Table> tables(Connection connection, Name given, String home) throws SQLException {
+    Name name = new Name(schemaOr(connection, given.schema(), home), given.name());
     List<String> which = List.of(name.schema(), name.name());
     List<Map.Entry<String, Boolean>> columns =
         Sql.query(
             connection, COLUMNS, which, row -> Map.entry(row.getString(1), row.getBoolean(2)));
+    if (columns.isEmpty()) {
+      return List.of();
+    }
+    List<String> restricting = Sql.query(connection, RESTRICTING, which, row -> row.getString(1));
     List<String> generated =
         columns.stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).toList();
     List<Key> keys = new ArrayList<>();
@@ -84,7 +95,8 @@ final class MariaDbKeys implements KeyCatalogue {
                     listAt(row, 2),
                     null,
                     List.of(),
-                    !Collections.disjoint(listAt(row, 2), generated),
+                    listAt(row, 2).stream().filter(generated::contains).toList(),
+                    /* cascades= */ false,
                     "")));
     keys.addAll(
         Sql.query(
@@ -98,22 +110,36 @@ final class MariaDbKeys implements KeyCatalogue {
                     listAt(row, 2),
                     new Name(row.getString(3), row.getString(4)),
                     listAt(row, 5),
-                    false,
+                    List.of(),
+                    !restricting.contains(row.getString(1)),
                     "")));
-    return Optional.of(
+    return List.of(
         new Table(
             name,
             columns.stream().map(Map.Entry::getKey).toList(),
             keys,
-            Sql.query(connection, TRIGGERS, which, row -> row.getString(1)),
-            keys.isEmpty() ? Sql.text(connection, VIEW, which.toArray()) : ""));
+            Sql.query(
+                connection,
+                TRIGGERS,
+                which,
+                row ->
+                    new Routine(
+                        new Name(name.schema(), "the trigger " + row.getString(1)),
+                        List.of(),
+                        Objects.toString(row.getString(2), ""))),
+            keys.isEmpty()
+                ? Sql.query(connection, VIEW, which, row -> Objects.toString(row.getString(1), ""))
+                    .stream()
+                    .findFirst()
+                : Optional.empty()));
   }
 
   @Override
-  public List<Routine> routines(Connection connection, List<Name> names) throws SQLException {
+  public List<Routine> routines(Connection connection, List<Name> names, String home)
+      throws SQLException {
     List<Routine> found = new ArrayList<>();
     for (String schema : names.stream().map(Name::schema).distinct().toList()) {
-      List<String> arguments = Lists.newArrayList(schemaOr(connection, schema));
+      List<String> arguments = Lists.newArrayList(schemaOr(connection, schema, home));
       names.stream()
           .filter(it -> it.schema().equals(schema))
           .map(Name::name)
@@ -142,8 +168,10 @@ final class MariaDbKeys implements KeyCatalogue {
         .anyMatch(it -> it instanceof SQLException sql && CONFLICTS.contains(sql.getErrorCode()));
   }
 
-  private static String schemaOr(Connection connection, String schema) throws SQLException {
-    return schema.isEmpty() ? Sql.text(connection, "SELECT DATABASE()") : schema;
+  private static String schemaOr(Connection connection, String schema, String home)
+      throws SQLException {
+    String named = schema.isEmpty() ? home : schema;
+    return named.isEmpty() ? Sql.text(connection, "SELECT DATABASE()") : named;
   }
 
   private static List<String> listAt(ResultSet row, int column) throws SQLException {

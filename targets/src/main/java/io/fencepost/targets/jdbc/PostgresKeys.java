@@ -6,51 +6,83 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
 final class PostgresKeys implements KeyCatalogue {
   private static final Set<String> CONFLICTS = Set.of("23001", "23503", "23505", "23P01");
 
-  private static final String TABLE =
+  /** A program may have a search path of its own, so its names are looked for in every schema. */
+  private static final String TABLES =
       """
-      SELECT c.oid::int8, nspname, relname, CASE relkind WHEN 'v' THEN pg_get_viewdef(c.oid) ELSE '' END,
-        ARRAY(SELECT prosrc FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
-          WHERE tgrelid = c.oid AND NOT tgisinternal),
+      SELECT c.oid::int8, nspname, relname, CASE relkind WHEN 'v' THEN pg_get_viewdef(c.oid) END,
         ARRAY(SELECT lower(attname) FROM pg_attribute
           WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE relname IN (?::name, lower(?)::name) AND ? IN ('', nspname, lower(nspname))
-        AND relkind IN ('r', 'p', 'v')
-      ORDER BY pg_table_is_visible(c.oid) DESC, relname = ?::name DESC LIMIT 1""";
+      WHERE relname IN (?::name, lower(?)::name) AND relkind IN ('r', 'p', 'v')
+        AND lower(?) IN ('', lower(nspname)) AND (? OR pg_table_is_visible(c.oid))
+      ORDER BY 2, 3""";
+
+  private static final String TREE =
+      """
+      WITH RECURSIVE tree(member) AS (
+        SELECT ?::int8::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member)""";
+
+  /**
+   * Code in another language cannot be read. It touches no table if it is the server's own, is not
+   * volatile, or belongs to one of the extensions that only compute values.
+   */
+  private static final String BODY =
+      """
+      CASE WHEN prosrc = '' THEN regexp_replace(pg_get_functiondef(p.oid), '^[^\\n]*', '')
+        WHEN (SELECT lanname FROM pg_language WHERE oid = prolang) IN ('sql', 'plpgsql') THEN prosrc
+        WHEN provolatile <> 'v' OR pronamespace = 'pg_catalog'::regnamespace
+          OR probin ~ '(^|/)(uuid-ossp|pgcrypto|moddatetime|insert_username)$' THEN 'NULL'
+        ELSE '' END""";
+
+  /** A partition has triggers of its own. */
+  private static final String PROGRAMS =
+      """
+      %s SELECT proname::text, %s FROM tree JOIN pg_trigger ON tgrelid = member AND NOT tgisinternal
+        JOIN pg_proc p ON p.oid = tgfoid
+      UNION SELECT 'the rule ' || rulename, '' FROM tree JOIN pg_rewrite ON ev_class = member AND ev_type <> '1'
+      UNION SELECT proname::text, %2$s FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
+        WHERE refclassid = 'pg_proc'::regclass AND (classid, objid) IN (
+          SELECT d.tableoid, d.oid FROM tree JOIN pg_attrdef d ON adrelid = member
+          UNION SELECT k.tableoid, k.oid FROM tree JOIN pg_constraint k ON conrelid = member)
+      ORDER BY 1"""
+          .formatted(TREE, BODY);
 
   private static final String COLUMNS =
       "ARRAY(SELECT lower(attname) FROM pg_attribute WHERE attrelid = %s AND attnum = ANY (%s) ORDER BY attnum)";
 
+  /** The name stands for all of a schema's constraints that have it, and needs a right there. */
   private static final String DEFERRABLE =
-      "CASE WHEN condeferrable THEN format('%s.%I', connamespace::regnamespace, conname) ELSE '' END";
+      """
+      CASE WHEN k.condeferrable AND has_schema_privilege(k.connamespace, 'USAGE') AND NOT EXISTS (
+          SELECT FROM pg_constraint AS namesake WHERE namesake.conname = k.conname
+            AND namesake.connamespace = k.connamespace AND NOT namesake.condeferrable)
+        THEN format('%s.%I', k.connamespace::regnamespace, k.conname) ELSE '' END""";
 
   /** With those that a partition or a child table has of its own. */
   private static final String UNIQUE =
       """
-      WITH RECURSIVE tree(member) AS (
-        SELECT ?::int8::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member),
-      indexes AS (
+      %s, indexes AS (
         SELECT indexrelid, indrelid, (indkey::int2[])[0:indnkeyatts - 1] AS places
         FROM pg_index JOIN tree ON indrelid = member WHERE indisunique OR indisexclusion)
-      SELECT relname, %s, %s, EXISTS (
-          SELECT FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+      SELECT relname, %s, %s, ARRAY(
+          SELECT lower(attname) FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
           WHERE attrelid = indrelid AND attnum = ANY (places)
             AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '^(nextval|\\w*uuid\\w*)[(]'))
       FROM indexes JOIN pg_class ON pg_class.oid = indexrelid
-        LEFT JOIN pg_constraint ON conindid = indexrelid AND contype <> 'f'
+        LEFT JOIN pg_constraint k ON conindid = indexrelid AND contype <> 'f'
       WHERE NOT relispartition OR indrelid = ?::int8::oid ORDER BY 1"""
-          .formatted(COLUMNS.formatted("indrelid", "places"), DEFERRABLE);
+          .formatted(TREE, COLUMNS.formatted("indrelid", "places"), DEFERRABLE);
 
   private static final String FOREIGN =
       """
-      SELECT conname, %s, %s, %s, cn.nspname, c.relname, pn.nspname, p.relname FROM pg_constraint
+      SELECT conname, %s, %s, %s, cn.nspname, c.relname, pn.nspname, p.relname,
+        confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r') FROM pg_constraint k
         JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace cn ON cn.oid = c.relnamespace
         JOIN pg_class p ON p.oid = confrelid JOIN pg_namespace pn ON pn.oid = p.relnamespace
       WHERE contype = 'f' AND conparentid = 0 AND ?::int8::oid IN (conrelid, confrelid) ORDER BY 1"""
@@ -61,33 +93,45 @@ final class PostgresKeys implements KeyCatalogue {
 
   private static final String ROUTINES =
       """
-      SELECT nspname, proname, COALESCE(proargnames, '{}'),
-        CASE prosrc WHEN '' THEN pg_get_functiondef(p.oid) ELSE prosrc END
+      SELECT nspname, proname, COALESCE(proargnames, '{}'), %s
       FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
       WHERE proname IN (%s) AND prokind IN ('f', 'p')
         AND nspname NOT IN ('pg_catalog', 'information_schema')""";
 
-  private record Found(
-      long oid, Name name, String view, List<String> triggers, List<String> columns) {}
+  private record Found(long oid, Name name, Optional<String> view, List<String> columns) {}
 
   @Override
-  public Optional<Table> table(Connection connection, Name name) throws SQLException {
-    List<Found> found =
+  public List<Table> tables(Connection connection, Name name, String home) throws SQLException {
+    boolean mayBeOffPath = !home.isEmpty() || !name.schema().isEmpty();
+    List<Table> tables = new ArrayList<>();
+    for (Found found :
         Sql.query(
             connection,
-            TABLE,
-            List.of(name.name(), name.name(), name.schema(), name.name()),
+            TABLES,
+            List.of(name.name(), name.name(), name.schema(), mayBeOffPath),
             row ->
                 new Found(
                     row.getLong(1),
                     nameAt(row, 2),
-                    row.getString(4),
-                    listAt(row, 5),
-                    listAt(row, 6)));
-    if (found.isEmpty()) {
-      return Optional.empty();
+                    Optional.ofNullable(row.getString(4)),
+                    listAt(row, 5)))) {
+      Sql.Reply<List<Routine>> programs =
+          Sql.queryLater(
+              connection,
+              PROGRAMS,
+              List.of(found.oid),
+              row ->
+                  new Routine(
+                      new Name(found.name.schema(), row.getString(1)),
+                      List.of(),
+                      row.getString(2)));
+      List<Key> keys = keysOf(connection, found);
+      tables.add(new Table(found.name, found.columns, keys, programs.get(), found.view));
     }
-    Found table = found.get(0);
+    return tables;
+  }
+
+  private static List<Key> keysOf(Connection connection, Found table) throws SQLException {
     List<Key> keys = new ArrayList<>();
     keys.addAll(
         Sql.query(
@@ -101,7 +145,8 @@ final class PostgresKeys implements KeyCatalogue {
                     listAt(row, 2),
                     null,
                     List.of(),
-                    row.getBoolean(4),
+                    listAt(row, 4),
+                    /* cascades= */ false,
                     row.getString(3))));
     keys.addAll(
         Sql.query(
@@ -115,20 +160,20 @@ final class PostgresKeys implements KeyCatalogue {
                     listAt(row, 2),
                     nameAt(row, 7),
                     listAt(row, 4),
-                    false,
+                    List.of(),
+                    row.getBoolean(9),
                     row.getString(3))));
-    return Optional.of(
-        new Table(
-            table.name, table.columns, keys, table.triggers, Objects.toString(table.view, "")));
+    return keys;
   }
 
   @Override
-  public List<Routine> routines(Connection connection, List<Name> names) throws SQLException {
+  public List<Routine> routines(Connection connection, List<Name> names, String home)
+      throws SQLException {
     List<String> twice = new ArrayList<>();
     names.forEach(it -> twice.addAll(List.of(it.name(), it.name())));
     return Sql.query(
         connection,
-        ROUTINES.formatted(Sql.repeat("?::name, lower(?)::name", names.size())),
+        ROUTINES.formatted(BODY, Sql.repeat("?::name, lower(?)::name", names.size())),
         twice,
         row -> new Routine(nameAt(row, 1), listAt(row, 3), row.getString(4)));
   }

@@ -6,15 +6,18 @@ import io.fencepost.targets.jdbc.KeyCatalogue.Name;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * A rough reading of a department's SQL: which tables it writes, what it calls, and where the
- * entity's key goes. It only helps to choose the order of deliveries, so an error costs speed or
- * progress, and never an update.
+ * entity's key goes. Seeing too much costs speed, and seeing too little parks valid updates for
+ * good. So whatever it cannot follow is among its {@link #doubts}.
  */
 final class SqlSketch {
   private static final String WORD = "[\\p{L}\\p{N}_$]++";
@@ -25,13 +28,42 @@ final class SqlSketch {
   private static final Pattern WRITE =
       Pattern.compile(
           START
-              + "(?<verb>INSERT|REPLACE|MERGE|DELETE|(?<!KEY\\s|FOR\\s|DO\\s|THEN\\s(?=UPDATE\\sSET))UPDATE)\\s++"
+              + "(?<verb>INSERT|REPLACE|MERGE|DELETE|(?<!KEY\\s|FOR\\s|(?:DO|THEN)\\s(?=UPDATE\\sSET))UPDATE)\\s++"
               + "(?:(?:INTO|FROM|ONLY|IGNORE|LOW_PRIORITY)\\s++)*+"
               + NAME);
 
   private static final Pattern UPSERT = Pattern.compile("(?i)\\b(?:KEY|DO)\\s++UPDATE\\b");
-  private static final Pattern CALL = Pattern.compile(START + NAME + "\\s*+\\(");
-  private static final Pattern SOURCE = Pattern.compile(START + "(?:FROM|JOIN)[\\s(]++" + NAME);
+  private static final Pattern CALL =
+      Pattern.compile(START + "(?:(?<call>CALL )|(?=[\\p{L}\\p{N}_$.]++ ?\\())" + NAME + " ?\\(?");
+  private static final Pattern SOURCE =
+      Pattern.compile(
+          START
+              + "(?:(?<!DELETE |DISTINCT )FROM|JOIN|USING(?! ?\\())[\\s(]++"
+              + "(?<list>%1$s(?:(?: AS)?(?: %2$s)? ?, ?%1$s)*+)"
+                  .formatted("(?!SELECT )[\\p{L}\\p{N}_$.]++", WORD));
+  private static final Pattern LISTED = Pattern.compile("(?:^|, ?)" + NAME);
+  private static final Pattern WHERE = Pattern.compile(START + "WHERE\\b");
+  private static final Pattern UNION = Pattern.compile(START + "UNION\\b");
+  private static final Pattern SUBQUERY = Pattern.compile("(?i)\\( ?SELECT\\b.*");
+  private static final Pattern ASSIGNS_LIST = Pattern.compile("\\) ?=");
+  private static final Pattern COMMA = Pattern.compile(",");
+  private static final Pattern OR = Pattern.compile(START + "X?OR\\b");
+
+  /** What follows the table's name in an update or a deletion that has only that one. */
+  private static final Pattern ONE_TABLE =
+      Pattern.compile(
+          "(?i)(?: AS)?(?: %s)? ?(?:(?:SET|WHERE|USING|RETURNING)\\b|\\)|$)".formatted(WORD));
+
+  /** SQL that is put together as it runs, and the other ways to change tables. */
+  private static final Pattern OBSCURE =
+      Pattern.compile(
+          START
+              + "(?<![.:])(?:EXECUTE\\b|(?:PREPARE|TRUNCATE|COPY|CREATE|ALTER|DROP|REFRESH) [\\p{L}_]|DO (?:'|LANGUAGE)|"
+              + Pattern.quote(SqlWords.AMBIGUOUS)
+              + ")");
+
+  private static final Pattern INTO_NEW =
+      Pattern.compile(START + "(?:INTO |(?=NEW\\.%1$s ?:?=))NEW\\.(%1$s)".formatted(WORD));
   private static final Pattern EQUALS = Pattern.compile(START + "(" + WORD + ")\\s*+:?=");
   private static final Pattern ROW =
       Pattern.compile("(?i)(?: AS \\w++)?\\s*+(?:VALUES?\\s*+\\(|SELECT\\b)");
@@ -39,94 +71,184 @@ final class SqlSketch {
       Pattern.compile("(?i)\\s(?:AND|OR|WHERE|FROM|ON|THEN|RETURNING|LIMIT)\\b");
 
   /** An expression with one of these is more than the key under another spelling. */
-  private static final Pattern OTHER_DATA = Pattern.compile("(?i):value|\\b(?:SELECT|CASE)\\b");
+  private static final Pattern OTHER_DATA = Pattern.compile("(?i):value|=>|\\b(?:SELECT|CASE)\\b");
 
   /**
    * @param entityColumns in lower case: those that get the entity's key, or are compared with it
    * @param entityPlaces the same by their places from 0, for an insert that names no columns
+   * @param given in lower case: the columns that get a value. None, if any may
    * @param onlyInserts whether it leaves the rows that are there as they are
    */
   record Written(
-      Name table, Set<String> entityColumns, Set<Integer> entityPlaces, boolean onlyInserts) {}
+      Name table,
+      Set<String> entityColumns,
+      Set<Integer> entityPlaces,
+      Optional<Set<String>> given,
+      boolean onlyInserts) {
+    /** For a table that Fencepost writes itself. */
+    static Written byKey(String table, String key, Set<String> others) {
+      int dot = table.indexOf('.');
+      return new Written(
+          new Name(table.substring(0, Math.max(dot, 0)), table.substring(dot + 1)),
+          Set.of(lower(key)),
+          Set.of(),
+          Optional.of(others.stream().map(SqlSketch::lower).collect(Collectors.toSet())),
+          /* onlyInserts= */ false);
+    }
+
+    boolean mayGive(String column) {
+      return given.map(it -> it.contains(column)).orElse(true);
+    }
+
+    /** Once its table is known. */
+    Written into(Name found, List<String> columns) {
+      Set<String> all = new HashSet<>(entityColumns);
+      entityPlaces.stream().filter(it -> it < columns.size()).map(columns::get).forEach(all::add);
+      return new Written(found, all, Set.of(), given, onlyInserts);
+    }
+
+    /** A view may give its columns other names. */
+    Written throughViewOf(Name source) {
+      return new Written(source, entityColumns, Set.of(), Optional.empty(), onlyInserts);
+    }
+
+    /** With the columns that a trigger gives a value instead. */
+    Written alteredBy(String trigger) {
+      Set<String> columns = columnsIn(INTO_NEW, SqlWords.of(trigger));
+      return new Written(table, entityColumns, entityPlaces, Optional.of(columns), onlyInserts);
+    }
+  }
 
   /**
    * @param entityPlaces which arguments are the entity's key, from 0
+   * @param isProcedure whether it cannot be one of the server's own functions, or a keyword
    */
-  record Called(Name routine, Set<Integer> entityPlaces) {}
+  record Called(Name routine, Set<Integer> entityPlaces, boolean isProcedure) {}
 
   private final String text;
   private final List<Pattern> entityWords = new ArrayList<>();
+  private final List<Written> writes = new ArrayList<>();
+  private final List<String> doubts = new ArrayList<>();
 
   /**
    * @param entityWords what stands for the entity's key in it, such as a parameter's name
    */
   SqlSketch(String sql, Set<String> entityWords) {
-    text =
-        sql.replaceAll("(?s)('[^']*+')|--[^\\n]*+|/\\*.*?\\*/", "$1 ")
-            .replaceAll("[\"`]", "")
-            .replaceAll("\\s++", " ");
+    text = SqlWords.of(sql);
     for (String word : entityWords) {
       this.entityWords.add(
           Pattern.compile("(?i)(?<![\\w$.])" + Pattern.quote(word) + "(?![\\w$])"));
     }
-  }
-
-  List<Written> writes() {
-    List<Written> found = new ArrayList<>();
+    if (OBSCURE.matcher(text).find()) {
+      doubts.add("has SQL that cannot be followed");
+    }
     for (String statement : Splitter.on(';').split(text)) {
       for (Matcher write = WRITE.matcher(statement); write.find(); ) {
         Matcher next = WRITE.matcher(statement);
-        String rest =
-            statement.substring(
-                write.end(), next.find(write.end()) ? next.start() : statement.length());
-        boolean inserts = Ascii.equalsIgnoreCase(write.group("verb"), "INSERT");
-        Matcher row = ROW.matcher(rest);
-        Set<Integer> places = row.lookingAt() ? entityPlaces(items(rest, row.end())) : Set.of();
-        found.add(
-            new Written(
-                nameOf(write),
-                entityColumns(rest),
-                places,
-                inserts && !UPSERT.matcher(rest).find()));
+        int end = next.find(write.end()) ? next.start() : statement.length();
+        add(
+            Ascii.toUpperCase(write.group("verb")),
+            nameOf(write),
+            statement.substring(write.end(), end));
       }
     }
-    return found;
+  }
+
+  List<Written> writes() {
+    return writes;
+  }
+
+  /** Each is a reason why the order of entities may matter, in words that follow the SQL's name. */
+  List<String> doubts() {
+    return doubts;
   }
 
   List<Called> calls() {
     List<Called> found = new ArrayList<>();
     for (Matcher call = CALL.matcher(text); call.find(); ) {
-      found.add(new Called(nameOf(call), entityPlaces(items(text, call.end()))));
+      Set<Integer> places = entityPlaces(items(text, call.end()));
+      found.add(new Called(nameOf(call), places, call.group("call") != null));
     }
     return found;
   }
 
-  /** The tables that a view's query reads. */
-  List<Name> sources() {
+  /** The tables that it reads without asking for the entity's own rows. */
+  List<Name> sourcesOfAnyEntity() {
     List<Name> found = new ArrayList<>();
     for (Matcher source = SOURCE.matcher(text); source.find(); ) {
-      found.add(nameOf(source));
+      if (!keepsToEntity(text.substring(source.start()))) {
+        for (Matcher each = LISTED.matcher(source.group("list")); each.find(); ) {
+          found.add(nameOf(each));
+        }
+      }
     }
     return found;
   }
 
-  private Set<String> entityColumns(String rest) {
-    Set<String> columns = new HashSet<>();
-    for (Matcher equals = EQUALS.matcher(rest); equals.find(); ) {
-      if (isEntity(items(rest, equals.end()).get(0))) {
-        columns.add(Ascii.toLowerCase(equals.group(1)));
-      }
+  private void add(String verb, Name table, String rest) {
+    boolean makesRows = verb.equals("INSERT") || verb.equals("REPLACE");
+    if (!makesRows && !(ONE_TABLE.matcher(rest).lookingAt() && keepsToEntity(rest))) {
+      doubts.add("may change other entities' rows of " + table.name());
     }
+    Set<String> given = columnsIn(EQUALS, rest.substring(0, endOfClause(rest, WHERE)));
+    Set<String> entityColumns = new HashSet<>();
+    Matcher row = ROW.matcher(rest);
+    boolean byPlace = row.lookingAt();
+    Set<Integer> places = byPlace ? entityPlaces(items(rest, row.end())) : Set.of();
+    boolean namesAll = !ASSIGNS_LIST.matcher(rest).find();
     int close = rest.indexOf(')');
     int open = rest.lastIndexOf('(', close);
-    Matcher row = ROW.matcher(rest).region(close + 1, rest.length());
-    if (open >= 0 && row.lookingAt()) {
-      List<String> names = items(rest, open + 1);
+    if (!byPlace && open >= 0 && row.region(close + 1, rest.length()).lookingAt()) {
+      List<String> names = items(rest, open + 1).stream().map(SqlSketch::columnOf).toList();
+      given.addAll(names);
       entityPlaces(items(rest, row.end())).stream()
           .filter(place -> place < names.size())
-          .forEach(place -> columns.add(Ascii.toLowerCase(names.get(place).strip())));
+          .forEach(place -> entityColumns.add(names.get(place)));
+    } else if (ONE_TABLE.matcher(rest).lookingAt()) {
+      entityColumns.addAll(equalToEntity(rest));
+    } else {
+      namesAll = false;
+    }
+    writes.add(
+        new Written(
+            table,
+            entityColumns,
+            places,
+            namesAll ? Optional.of(given) : Optional.empty(),
+            verb.equals("INSERT") && !UPSERT.matcher(rest).find()));
+  }
+
+  /** Whether the statement or subquery that begins here has a condition which demands the key. */
+  private boolean keepsToEntity(String sql) {
+    String condition = sql.substring(endOfClause(sql, WHERE), endOfClause(sql, UNION));
+    return endOfClause(condition, OR) == condition.length()
+        && !equalToEntity(SUBQUERY.matcher(condition).replaceFirst("")).isEmpty();
+  }
+
+  private Set<String> equalToEntity(String sql) {
+    Set<String> columns = new HashSet<>();
+    for (Matcher equals = EQUALS.matcher(sql); equals.find(); ) {
+      if (isEntity(items(sql, equals.end()).get(0))) {
+        columns.add(columnOf(equals.group(1)));
+      }
     }
     return columns;
+  }
+
+  private static Set<String> columnsIn(Pattern pattern, String sql) {
+    return pattern
+        .matcher(sql)
+        .results()
+        .map(it -> columnOf(it.group(1)))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static String columnOf(String word) {
+    return lower(SqlWords.name(word.strip()));
+  }
+
+  private static String lower(String name) {
+    return name.toLowerCase(Locale.ROOT);
   }
 
   private Set<Integer> entityPlaces(List<String> expressions) {
@@ -146,30 +268,33 @@ final class SqlSketch {
 
   /** What commas divide, up to the end of the bracket or the clause. There is at least one. */
   private static List<String> items(String sql, int from) {
+    String rest = sql.substring(from);
+    rest = rest.substring(0, endOfClause(rest, CLAUSE));
     List<String> items = new ArrayList<>();
-    Matcher clause = CLAUSE.matcher(sql);
-    int start = from;
-    int at = from;
-    boolean quoted = false;
-    for (int depth = 0; at < sql.length(); at++) {
-      char next = sql.charAt(at);
-      quoted ^= next == '\'';
-      depth += quoted ? 0 : next == '(' ? 1 : next == ')' ? -1 : 0;
-      boolean isOutermost = !quoted && depth <= 0;
-      if (isOutermost
-          && (depth < 0 || next == ';' || clause.region(at, sql.length()).lookingAt())) {
-        break;
-      }
-      if (isOutermost && next == ',') {
-        items.add(sql.substring(start, at));
-        start = at + 1;
-      }
+    for (int end = endOfClause(rest, COMMA); end < rest.length(); end = endOfClause(rest, COMMA)) {
+      items.add(rest.substring(0, end));
+      rest = rest.substring(end + 1);
     }
-    items.add(sql.substring(start, at));
+    items.add(rest);
     return items;
   }
 
+  /** Where the pattern first stands outside brackets, or else the bracket or the statement ends. */
+  private static int endOfClause(String sql, Pattern ending) {
+    Matcher end = ending.matcher(sql).useTransparentBounds(true);
+    for (int at = 0, depth = 0; at < sql.length(); at++) {
+      char next = sql.charAt(at);
+      depth += next == '(' || next == '[' ? 1 : next == ')' || next == ']' ? -1 : 0;
+      if (depth < 0 || next == ';' || depth == 0 && end.region(at, sql.length()).lookingAt()) {
+        return at;
+      }
+    }
+    return sql.length();
+  }
+
   private static Name nameOf(Matcher found) {
-    return new Name(Objects.toString(found.group("schema"), ""), found.group("name"));
+    return new Name(
+        SqlWords.name(Objects.toString(found.group("schema"), "")),
+        SqlWords.name(found.group("name")));
   }
 }

@@ -4,6 +4,8 @@ import io.fencepost.targets.jdbc.KeyCatalogue.Key;
 import io.fencepost.targets.jdbc.KeyCatalogue.Name;
 import io.fencepost.targets.jdbc.KeyCatalogue.Routine;
 import io.fencepost.targets.jdbc.KeyCatalogue.Table;
+import io.fencepost.targets.jdbc.SqlSketch.Called;
+import io.fencepost.targets.jdbc.SqlSketch.Written;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -11,62 +13,95 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
- * Follows a delivery's SQL through routines, triggers and views to the tables that it writes, and
- * sorts their keys. A key that has the entity's own key among its columns concerns one entity, and
- * a unique one changes hands only where rows are changed or deleted.
+ * Follows a delivery through routines, triggers, views and cascades to the tables that it writes,
+ * and sorts their keys. A key that has the entity's own key among its columns concerns one entity,
+ * and a unique one changes hands only where rows are changed or deleted. Whatever it cannot follow
+ * is a doubt, which counts like a key. See journal/order-unless-shown.md.
  */
 final class TieSearch {
+  private record Use(Table table, List<Written> writes) {}
+
   private final KeyCatalogue catalogue;
   private final Connection connection;
-  private final Map<Name, Optional<Table>> tables = new HashMap<>();
+  private final Map<List<Object>, List<Table>> tables = new HashMap<>();
   private final Map<Name, Use> uses = new LinkedHashMap<>();
+  private final Set<Name> readWhole = new LinkedHashSet<>();
   private final Set<List<Object>> followed = new HashSet<>();
-  private final List<String> unreadable = new ArrayList<>();
-
-  private static final class Use {
-    final Table table;
-    final Set<String> entityColumns = new HashSet<>();
-    boolean changesRows;
-
-    Use(Table table) {
-      this.table = table;
-    }
-  }
+  private final Set<String> doubts = new LinkedHashSet<>();
 
   TieSearch(KeyCatalogue catalogue, Connection connection) {
     this.catalogue = catalogue;
     this.connection = connection;
   }
 
-  Ties run(List<String> statements) throws SQLException {
-    for (String sql : statements) {
-      follow(sql, Set.of(":entity"));
+  /**
+   * @param own what Fencepost writes itself. While such a table is missing, nothing is delivered
+   */
+  Ties run(List<Written> own, List<String> statements) throws SQLException {
+    for (Written written : own) {
+      for (Table table : tablesNamed(written.table(), "")) {
+        follow(table, written);
+      }
     }
+    for (String sql : statements) {
+      follow(new Name("", "a statement"), sql, Set.of(":entity"));
+    }
+    readWhole.stream()
+        .filter(uses::containsKey)
+        .forEach(it -> doubts.add("an update may read what others write into " + it.name()));
     List<Key> keys =
         uses.values().stream().flatMap(use -> use.table.keys().stream()).distinct().toList();
+    List<Key> between = new ArrayList<>();
+    for (Key key : keys) {
+      if (ties(key)) {
+        between.add(key);
+      }
+    }
     return new Ties(
-        keys.stream().filter(this::ties).toList(),
+        between,
         keys.stream().filter(this::leadsOutside).toList(),
-        unreadable.stream().distinct().toList(),
+        List.copyOf(doubts),
         keys.stream().map(Key::deferrable).filter(it -> !it.isEmpty()).toList());
   }
 
-  private boolean ties(Key key) {
+  private boolean ties(Key key) throws SQLException {
     Use use = uses.get(key.table());
     if (use == null || leadsOutside(key)) {
       return false;
     }
-    boolean isOwn = !Collections.disjoint(key.columns(), use.entityColumns);
+    boolean isOwn = hasEntity(use, key.columns());
     Use parent = uses.get(key.parent());
-    return parent == null
-        ? !isOwn && !key.isGenerated() && use.changesRows
-        : !isOwn || Collections.disjoint(key.parentColumns(), parent.entityColumns);
+    if (parent != null) {
+      return !isOwn || !hasEntity(parent, key.parentColumns());
+    }
+    boolean isDrawn =
+        key.drawn().stream().anyMatch(it -> use.writes.stream().noneMatch(one -> one.mayGive(it)));
+    return !isOwn && !isDrawn && changesRows(use.table, new HashSet<>());
+  }
+
+  private static boolean hasEntity(Use use, List<String> columns) {
+    return use.writes.stream().noneMatch(it -> Collections.disjoint(columns, it.entityColumns()));
+  }
+
+  /** Whether a delivery may change or delete rows of the table, if only through cascades. */
+  private boolean changesRows(Table table, Set<Name> met) throws SQLException {
+    Use use = uses.get(table.name());
+    boolean changes = use != null && !use.writes.stream().allMatch(Written::onlyInserts);
+    for (Key key : table.keys()) {
+      Name parent = key.parent();
+      if (parent != null && key.cascades() && key.table().equals(table.name()) && met.add(parent)) {
+        for (Table each : tablesNamed(parent, "")) {
+          changes = changes || changesRows(each, met);
+        }
+      }
+    }
+    return changes;
   }
 
   private boolean leadsOutside(Key key) {
@@ -74,32 +109,44 @@ final class TieSearch {
         && !(uses.containsKey(key.parent()) && uses.containsKey(key.table()));
   }
 
-  private void follow(String sql, Set<String> entityWords) throws SQLException {
-    if (!followed.add(List.of(sql, entityWords))) {
+  private void follow(Name program, String sql, Set<String> entityWords) throws SQLException {
+    if (!followed.add(List.of(program, sql, entityWords))) {
       return;
     }
     SqlSketch sketch = new SqlSketch(sql, entityWords);
-    for (SqlSketch.Written written : sketch.writes()) {
-      follow(written);
+    sketch.doubts().forEach(it -> doubts.add(program.name() + " " + it));
+    for (Written written : sketch.writes()) {
+      follow(program, written);
     }
-    List<SqlSketch.Called> calls = sketch.calls();
+    for (Name source : sketch.sourcesOfAnyEntity()) {
+      for (Table table : tablesNamed(source, program.schema())) {
+        readWhole.add(table.name());
+        follow(table.name(), table.view().orElse(""), Set.of());
+      }
+    }
+    followCalls(program, sketch.calls());
+  }
+
+  private void followCalls(Name program, List<Called> calls) throws SQLException {
     if (calls.isEmpty()) {
       return;
     }
-    List<Name> names = calls.stream().map(SqlSketch.Called::routine).distinct().toList();
-    for (Routine routine : catalogue.routines(connection, names)) {
-      for (SqlSketch.Called call : calls) {
-        if (isNamed(routine.name(), call.routine())) {
-          follow(routine, call.entityPlaces());
-        }
+    List<Name> names = calls.stream().map(Called::routine).distinct().toList();
+    List<Routine> routines = catalogue.routines(connection, names, program.schema());
+    for (Called call : calls) {
+      List<Routine> meant =
+          routines.stream().filter(it -> isNamed(it.name(), call.routine())).toList();
+      if (meant.isEmpty() && call.isProcedure()) {
+        doubts.add(
+            "%s calls %s, which was not found".formatted(program.name(), call.routine().name()));
+      }
+      for (Routine routine : meant) {
+        follow(routine, wordsFor(routine, call.entityPlaces()));
       }
     }
   }
 
-  private void follow(Routine routine, Set<Integer> entityPlaces) throws SQLException {
-    if (routine.body().isEmpty()) {
-      unreadable.add(routine.name().name());
-    }
+  private static Set<String> wordsFor(Routine routine, Set<Integer> entityPlaces) {
     Set<String> words = new HashSet<>();
     for (int place : entityPlaces) {
       words.add("$" + (place + 1));
@@ -108,36 +155,77 @@ final class TieSearch {
         words.add(routine.name().name() + "." + routine.parameters().get(place));
       }
     }
-    follow(routine.body(), words);
+    return words;
   }
 
-  private void follow(SqlSketch.Written written) throws SQLException {
+  private void follow(Routine routine, Set<String> entityWords) throws SQLException {
+    if (routine.body().isEmpty()) {
+      doubts.add("the code of %s cannot be read".formatted(routine.name().name()));
+    }
+    follow(routine.name(), routine.body(), entityWords);
+  }
+
+  private void follow(Name program, Written written) throws SQLException {
+    List<Table> meant = tablesNamed(written.table(), program.schema());
+    if (meant.isEmpty()) {
+      doubts.add(
+          "%s writes %s, which was not found".formatted(program.name(), written.table().name()));
+    }
+    for (Table table : meant) {
+      follow(table, written);
+    }
+  }
+
+  private void follow(Table table, Written given) throws SQLException {
+    Written written = given.into(table.name(), table.columns());
     if (!followed.add(List.of(written))) {
       return;
     }
-    if (!tables.containsKey(written.table())) {
-      tables.put(written.table(), catalogue.table(connection, written.table()));
+    Use use = uses.computeIfAbsent(table.name(), name -> new Use(table, new ArrayList<>()));
+    use.writes.add(written);
+    if (table.view().isPresent()) {
+      List<Name> sources = new SqlSketch(table.view().get(), Set.of()).sourcesOfAnyEntity();
+      if (sources.isEmpty()) {
+        doubts.add("the tables behind %s are not known".formatted(table.name().name()));
+      }
+      for (Name source : sources) {
+        follow(table.name(), written.throughViewOf(source));
+      }
     }
-    Optional<Table> found = tables.getOrDefault(written.table(), Optional.empty());
-    if (found.isEmpty()) {
+    table.programs().forEach(it -> use.writes.add(written.alteredBy(it.body())));
+    followEffects(table, written.entityColumns(), !written.onlyInserts());
+  }
+
+  /** A cascade only frees keys, which {@link #changesRows} allows for. But it fires triggers. */
+  private void followEffects(Table table, Set<String> entityColumns, boolean cascades)
+      throws SQLException {
+    if (!followed.add(List.of(table.name(), entityColumns, cascades))) {
       return;
     }
-    Table table = found.get();
-    Use use = uses.computeIfAbsent(table.name(), name -> new Use(table));
-    Set<String> entityColumns = new HashSet<>(written.entityColumns());
-    written.entityPlaces().stream()
-        .filter(place -> place < table.columns().size())
-        .forEach(place -> entityColumns.add(table.columns().get(place)));
-    use.entityColumns.addAll(entityColumns);
-    use.changesRows |= !written.onlyInserts();
-    for (Name source : new SqlSketch(table.view(), Set.of()).sources()) {
-      follow(new SqlSketch.Written(source, entityColumns, Set.of(), written.onlyInserts()));
-    }
     Set<String> words = new HashSet<>();
-    entityColumns.forEach(it -> words.addAll(List.of("NEW." + it, "OLD." + it)));
-    for (String trigger : table.triggers()) {
-      follow(trigger, words);
+    for (String column : entityColumns) {
+      words.addAll(List.of("NEW." + SqlWords.escaped(column), "OLD." + SqlWords.escaped(column)));
     }
+    for (Routine program : table.programs()) {
+      follow(program, words);
+    }
+    for (Key key : table.keys()) {
+      if (cascades && key.cascades() && table.name().equals(key.parent())) {
+        boolean isOwn = entityColumns.containsAll(key.parentColumns());
+        for (Table child : tablesNamed(key.table(), "")) {
+          followEffects(child, isOwn ? Set.copyOf(key.columns()) : Set.of(), /* cascades= */ true);
+        }
+      }
+    }
+  }
+
+  private List<Table> tablesNamed(Name name, String home) throws SQLException {
+    List<Table> found = tables.get(List.of(name, home));
+    if (found == null) {
+      found = catalogue.tables(connection, name, home);
+      tables.put(List.of(name, home), found);
+    }
+    return found;
   }
 
   private static boolean isNamed(Name full, Name written) {

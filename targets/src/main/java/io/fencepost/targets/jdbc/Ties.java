@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.base.CharMatcher;
 import io.fencepost.protocol.Finding;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.KeyCatalogue.Key;
@@ -13,21 +14,33 @@ import java.util.List;
  *
  * @param between those that tie entities together
  * @param outside foreign keys to or from a table that deliveries do not write
- * @param unreadable what the account could not look into
+ * @param doubts each says why the order of entities may matter although no key shows it
  * @param deferrable as {@code SET CONSTRAINTS} names them
  */
-record Ties(
-    List<Key> between, List<Key> outside, List<String> unreadable, List<String> deferrable) {
-  static final Ties NONE = new Ties(List.of(), List.of(), List.of(), List.of());
-
-  static final Ties UNKNOWN = new Ties(List.of(), List.of(), List.of("the catalogue"), List.of());
+record Ties(List<Key> between, List<Key> outside, List<String> doubts, List<String> deferrable) {
+  static final Ties UNKNOWN =
+      new Ties(List.of(), List.of(), List.of("the catalogue cannot be read"), List.of());
 
   private static final String SUBJECT = "constraints";
   private static final String IN_ORDER =
       "So this database gets all updates in the order of their commits, one batch at a time, and after an outage new ones wait for the backlog.";
 
   boolean needOrder() {
-    return !between.isEmpty() || !unreadable.isEmpty();
+    return !between.isEmpty() || !doubts.isEmpty();
+  }
+
+  /** Empty unless it needs order. */
+  String why() {
+    String why =
+        between.isEmpty()
+            ? String.join(", and ", doubts)
+            : "entities are tied together by " + listed(between);
+    // The department's names reach terminals.
+    return CharMatcher.javaIsoControl().replaceFrom(why, '?');
+  }
+
+  Ties withoutDoubts() {
+    return new Ties(between, outside, List.of(), deferrable);
   }
 
   /** For the present transaction. Triggers are left as they are. */
@@ -45,12 +58,12 @@ record Ties(
               SUBJECT,
               "Entities are tied together by %s. %s Keep the nodes' clocks in time."
                   .formatted(listed(between), IN_ORDER)));
-    } else if (!unreadable.isEmpty()) {
+    } else if (!doubts.isEmpty()) {
       findings.add(
           Findings.warning(
               SUBJECT,
-              "This account cannot read %s, and so cannot tell whether keys tie entities together. %s"
-                  .formatted(String.join(", ", unreadable), IN_ORDER)));
+              "One entity's update may depend on another's, since %s. %s If you know that none does, set the option independent_entities."
+                  .formatted(why(), IN_ORDER)));
     }
     if (!outside.isEmpty()) {
       findings.add(

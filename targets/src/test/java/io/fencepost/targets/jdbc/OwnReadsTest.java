@@ -27,7 +27,7 @@ class OwnReadsTest extends OnEachServer {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final String ID = "CAST(SUBSTR(:entity, 9) AS integer)";
   private static final String KEYS =
-      "SELECT CONCAT('patient/', patient) FROM orders WHERE patient > CAST(CONCAT('0', SUBSTR(:after, 9)) AS integer) GROUP BY patient ORDER BY patient LIMIT :limit";
+      "SELECT CONCAT('patient/', patient) FROM orders WHERE (:after = '' OR patient > CAST(NULLIF(SUBSTR(:after, 9), '') AS integer)) GROUP BY patient ORDER BY patient LIMIT :limit";
 
   private final String read;
 

@@ -1,0 +1,209 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.Target;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A database is ordered wherever its entities may meet, and not where they plainly cannot. */
+@ParameterizedClass
+@EnumSource(Server.class)
+class OrderNeededTest extends OnEachServer {
+  private static final String MAPPED = "{columns: {table: t, key_column: id, fields: {bed: bed}}}";
+  private static final String CALL = own("CALL p(:entity, :value.bed)");
+  private static final String MOVE = "UPDATE stays SET bed = there WHERE id = who";
+
+  private record Schema(String options, List<String> sql) {
+    Schema(String options, String... sql) {
+      this(options, List.of(sql));
+    }
+  }
+
+  OrderNeededTest(Server server) {
+    super(server);
+  }
+
+  @BeforeEach
+  void allowOtherSchema() throws SQLException {
+    if (server == Server.MARIADB) {
+      server.executeAsAdmin("GRANT ALL ON wards.* TO fencepost");
+    }
+  }
+
+  @AfterEach
+  void dropOtherSchema() {
+    server.execute("DROP SCHEMA IF EXISTS wards" + server.either(" CASCADE", ""));
+  }
+
+  @Test
+  void everyWayToAKeyOrToASharedRowNeedsOrder() {
+    Stream<Schema> onBoth =
+        Stream.of(
+            new Schema(
+                "{}", trigger("fencepost_parts", "UPDATE stays SET bed = 1 WHERE id = NEW.entity")),
+            new Schema(
+                MAPPED.replace("table: t", "table: 'north-ward 1'"),
+                "ALTER TABLE stays RENAME TO "
+                    + server.either("\"north-ward 1\"", "`north-ward 1`")),
+            new Schema(MAPPED, "DROP TABLE t", "CREATE VIEW t AS SELECT * FROM stays"),
+            new Schema(
+                MAPPED, "DROP TABLE t", "CREATE TABLE t (id int PRIMARY KEY, bed serial UNIQUE)"),
+            new Schema(
+                MAPPED.replace("}}}", "}}, events: {e: 'INSERT INTO stays VALUES (:entity, 1)'}}"),
+                "ALTER TABLE stays ADD FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE"),
+            new Schema(own("UPDATE t SET bed = bed - 1 WHERE id = :value.drug")),
+            new Schema(own("UPDATE log SET id = :entity WHERE bed = :value.bed")),
+            new Schema(own("DELETE FROM t WHERE id = :entity OR bed = :value.bed")),
+            new Schema(
+                own(
+                    "INSERT INTO log (id, bed) SELECT :entity, count(*) FROM log WHERE bed = :value.bed")),
+            new Schema(CALL, procedure("p", MOVE)),
+            new Schema(CALL, procedure("p", "CALL unknown(who)")),
+            new Schema(CALL, procedure("p", "INSERT INTO unknown VALUES (who)")),
+            new Schema(
+                CALL, procedure("p", server.either("EXECUTE", "EXECUTE IMMEDIATE") + " who")));
+    assertOrdered(true, Stream.concat(onBoth, server.either(onPostgres(), onMariaDb())));
+  }
+
+  private Stream<Schema> onPostgres() {
+    return Stream.of(
+        new Schema(MAPPED, "CREATE RULE r AS ON UPDATE TO t DO ALSO UPDATE stays SET bed = 1"),
+        new Schema(
+            MAPPED,
+            "DROP TABLE t",
+            "CREATE TABLE t (id text PRIMARY KEY, bed int) PARTITION BY LIST (id)",
+            "CREATE TABLE rest PARTITION OF t DEFAULT",
+            trigger("rest", "UPDATE stays SET bed = NEW.bed WHERE id = NEW.id")),
+        new Schema(
+            MAPPED,
+            "ALTER TABLE log ADD FOREIGN KEY (id) REFERENCES t ON DELETE SET NULL",
+            trigger("log", "DELETE FROM stays")),
+        new Schema(
+            CALL,
+            "CREATE SCHEMA wards",
+            "ALTER TABLE stays SET SCHEMA wards",
+            "CREATE TABLE stays (LIKE t)",
+            procedure("p", MOVE) + " SET search_path = wards"));
+  }
+
+  private Stream<Schema> onMariaDb() {
+    return Stream.of(
+        new Schema(CALL, procedure("p", "WHILE who DO " + MOVE + "; END WHILE")),
+        new Schema(own("DELETE s FROM stays s WHERE s.id = :entity")),
+        new Schema(own("UPDATE t JOIN stays USING (id) SET stays.bed = 1 WHERE id = :entity")),
+        new Schema(CALL, procedure("p", "# The patient's bed\n" + MOVE + " AND who <> ''")),
+        new Schema(
+            own("CALL wards.p(:entity, :value.bed)"),
+            "CREATE SCHEMA wards",
+            "RENAME TABLE stays TO wards.stays, t TO stays",
+            procedure("wards.p", MOVE)));
+  }
+
+  @Test
+  void plainTablesAndTheirAuditsDoNot() {
+    assertOrdered(
+        false,
+        Stream.of(
+            new Schema("{}"),
+            new Schema(MAPPED),
+            new Schema(
+                "{}", trigger("fencepost_parts", "INSERT INTO log (id) VALUES (NEW.entity)")),
+            new Schema(MAPPED, trigger("t", "INSERT INTO log (id) VALUES ('UPDATE stays')")),
+            new Schema(MAPPED, "ALTER TABLE t ADD n serial UNIQUE"),
+            new Schema(
+                MAPPED,
+                "ALTER TABLE stays ADD FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE"),
+            new Schema(own("INSERT INTO log (id, bed) VALUES (:entity, :value.bed)")),
+            new Schema(
+                CALL,
+                procedure(
+                    "p",
+                    "DELETE FROM log WHERE id = who; INSERT INTO log (id, bed) VALUES (who, there)"))));
+  }
+
+  @Test
+  void aDeclarationAnswersADoubtButNotAKey() {
+    String declared = "{independent_entities: true, ";
+    assertOrdered(
+        false,
+        Stream.of(new Schema(declared + CALL.substring(1), procedure("p", "CALL unknown(who)"))));
+    assertOrdered(true, Stream.of(new Schema(declared + CALL.substring(1), procedure("p", MOVE))));
+  }
+
+  @Test
+  void aBacklogAfterAQuietSpellMeetsTheKeysThatWereAddedInIt() throws InterruptedException {
+    server.execute("CREATE TABLE t (id int PRIMARY KEY, bed int)");
+    Target target = connect(MAPPED);
+    offer(target, write("1", 1, 0, "{}"), write("2", 1, 0, "{}"));
+    server.execute("CREATE UNIQUE INDEX one_a_bed ON t (bed)");
+    Thread.sleep(1_100);
+
+    Write next = write("1", 2, 1, "{}").toBuilder().setCouldBeOrdered(true).build();
+    assertThat(offer(target, next, write("2", 2, 1, "{}")).get(0).getNeedsOrder()).isTrue();
+    assertThat(target.whyOrdered()).contains("one_a_bed");
+  }
+
+  @Test
+  void aKeyThatCannotBeDeferredByItsNameStopsNothing() {
+    server.execute("CREATE TABLE t (id int PRIMARY KEY, bed int)");
+    String child = "CREATE TABLE %s (id int, CONSTRAINT %s FOREIGN KEY (id) REFERENCES t (id) %s)";
+    server.execute(
+        child.formatted("visits", "fk", server.either("DEFERRABLE", "")),
+        child.formatted("letters", server.either("fk", "fk2"), ""));
+
+    assertThat(verdicts(connect(MAPPED), write("1", 1, 0, "{}"))).containsExactly(APPLIED);
+  }
+
+  private void assertOrdered(boolean expected, Stream<Schema> schemas) {
+    // It follows no token, so none of the department's SQL runs.
+    Write probe = write("1", 9, 8, "{}").toBuilder().setCouldBeOrdered(true).build();
+    SoftAssertions softly = new SoftAssertions();
+    schemas.forEach(
+        schema -> {
+          dropOtherSchema();
+          server.empty();
+          server.execute(
+              "CREATE TABLE t (id varchar(9) PRIMARY KEY, bed int)",
+              "CREATE TABLE stays (id varchar(9) PRIMARY KEY, bed int UNIQUE)",
+              "CREATE TABLE log (n serial PRIMARY KEY, id varchar(20), bed int)");
+          try (Target maker = server.connect("{}");
+              Target target = server.connect(schema.options())) {
+            maker.createTables().join();
+            schema.sql().forEach(server::execute);
+            softly
+                .assertThat(offer(target, probe).get(0).getNeedsOrder())
+                .as("%s", schema)
+                .isEqualTo(expected);
+          }
+        });
+    softly.assertAll();
+  }
+
+  private static String own(String write) {
+    return "{statements: {write: '" + write + "'}}";
+  }
+
+  private String procedure(String name, String body) {
+    return "CREATE PROCEDURE %s(who varchar(9), there int) ".formatted(name)
+        + server.either("LANGUAGE plpgsql AS $$ BEGIN %s; END $$", "BEGIN %s; END").formatted(body);
+  }
+
+  private String trigger(String table, String body) {
+    String trigger = "CREATE TRIGGER fire AFTER UPDATE ON " + table + " FOR EACH ROW ";
+    return server.either(
+        "CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NULL; END $$; %s EXECUTE FUNCTION fire()"
+            .formatted(body, trigger),
+        trigger + body);
+  }
+}
