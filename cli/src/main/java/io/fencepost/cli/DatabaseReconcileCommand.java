@@ -270,6 +270,10 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     Reconciliation.Choice choice =
         (record, found) -> {
           requireVersion(record);
+          if (all && keepsRow() && Sides.mayBeUnfilled(database, found)) {
+            throw new IllegalArgumentException(
+                "Its row lacks values of its part, and may never have been given them. Keep the part, or keep the row by naming this entity.");
+          }
           return decided.value != null
               ? RecordJson.checkedValue(decided.value)
               : Sides.keepable(

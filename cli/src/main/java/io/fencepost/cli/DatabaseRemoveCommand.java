@@ -9,6 +9,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.PlacementChange;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -117,11 +118,11 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
   /** An empty queue and no alarm do not tell: it may have been restored while nobody looked. */
   private void requireEveryPart() throws InterruptedException {
     Tally tally = new Tally(0);
-    Losses.Summary lost;
+    List<Losses.Line> lost;
     try (ComparisonCalls calls = new ComparisonCalls(endpoints);
         Sweep sweep = new Sweep(calls, name, 0)) {
       sweep.records(CompareRequest.getDefaultInstance(), tally);
-      lost = new Losses(calls, name).summary(0);
+      lost = new Losses(calls, name).lines(loss -> true);
     } catch (ExecutionException failed) {
       throw new IllegalStateException(
           "%s could not be compared with the records, so it may lack updates. %s Mend it, or give --discard-backlog to lose whatever it lacks. %s"
@@ -137,7 +138,7 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
     if (tally.count(Standing.GIVEN_UP, Standing.UNCHECKED) > 0) {
       throw new IllegalStateException(GIVEN_UP.formatted(name, KEPT));
     }
-    if (lost.entities() > 0) {
+    if (!lost.isEmpty()) {
       throw new IllegalStateException(LOST.formatted(name, KEPT));
     }
   }

@@ -6,6 +6,10 @@ import io.fencepost.core.base.Json;
 import io.fencepost.core.compare.RowOverlay;
 import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.ParkedChain.Reason;
+import java.util.Collection;
+import java.util.Set;
 
 /** An entity's part and its row, as {@code database reconcile} prints and keeps them. */
 final class Sides {
@@ -38,7 +42,26 @@ final class Sides {
     if (!found.hasRow()) {
       throw new IllegalArgumentException("This database gives no values back. Give --value.");
     }
-    return textOf(RowOverlay.of(database, found.getPart(), found.getRow()));
+    return textOf(overlay(database, found, found.getUnwrittenColumnsList()));
+  }
+
+  /**
+   * Whether the row lacks something of its part, and no digest tells if someone has removed that,
+   * or if its column or table was mapped later and still awaits a resync.
+   */
+  static boolean mayBeUnfilled(Database database, ComparedEntity found) {
+    if (found.getReason() != Reason.ROW_CHANGED || found.getSince() != HeldRow.Since.UNRECORDED) {
+      return false;
+    }
+    Set<String> columns = database.getJdbc().getColumns().getFieldsMap().keySet();
+    return found.getRow().isEmpty()
+        ? database.getMovedToEmptyTable()
+        : !overlay(database, found, columns).equals(overlay(database, found, Set.of()));
+  }
+
+  private static ByteString overlay(
+      Database database, ComparedEntity found, Collection<String> unwritten) {
+    return RowOverlay.of(database, found.getPart(), found.getRow(), unwritten);
   }
 
   /** An earlier version, or the database's own writers, may have left what no commit takes. */

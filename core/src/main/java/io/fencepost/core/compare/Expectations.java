@@ -332,11 +332,9 @@ public final class Expectations {
     return latest;
   }
 
-  /** Later events do not bring the value that was given up. */
+  /** Later events do not bring the value that was given up, and giving them up leaves it. */
   private static Optional<GiveUp> givenUpOf(GivenUp givenUp, String entity, StoredPart part) {
-    return givenUp
-        .find(entity, RecordDraft.valueTokenOf(part))
-        .or(() -> givenUp.find(entity, part.getToken()));
+    return givenUp.find(entity, RecordDraft.valueTokenOf(part));
   }
 
   private static Optional<StoredPart> partOf(StoredRecord record, int database) {

@@ -54,15 +54,22 @@ public record Expected(
     if (held < confirmed) {
       return Standing.BEHIND;
     }
-    if (held == confirmed
-        && !hasQueuedPart()
-        && row.hasValue()
-        && !matches.test(value, row.getValue())) {
-      return Standing.DIFFERENT;
+    if (parked.filter(chain -> isForeign(held, chain)).isPresent()) {
+      return Standing.AHEAD;
     }
-    return parked
-        .map(chain -> isForeign(held, chain) ? Standing.AHEAD : Standing.PARKED)
-        .orElse(Standing.LAGGING);
+    boolean differs = held >= valueToken && row.hasValue() && !matches.test(value, row.getValue());
+    return differs ? Standing.DIFFERENT : whileQueued();
+  }
+
+  /** How it stands if the database lacks only what is queued. */
+  public Standing whileQueued() {
+    return parked.isPresent() ? Standing.PARKED : Standing.LAGGING;
+  }
+
+  /** A database may have a token whose confirmation is still on the way. */
+  public Expected withReached(long held) {
+    return new Expected(
+        entity, token, valueToken, value, adopted, Math.max(confirmed, held), awaitsChange, parked);
   }
 
   /**

@@ -8,12 +8,15 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.JsonTrees;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,23 +33,33 @@ public final class RowOverlay {
    * The part with the row's fields in place of its own. Either may be empty. A row that is missing
    * deletes the whole part, and one that is not JSON is returned as it is.
    *
+   * @param unwritten columns that were never given their fields, so that a NULL there says nothing
    * @throws IllegalArgumentException if the part cannot be taken apart. It quotes no data
    */
-  public static ByteString of(Database database, ByteString part, ByteString row) {
+  public static ByteString of(
+      Database database, ByteString part, ByteString row, Collection<String> unwritten) {
     JdbcOptions options = database.getJdbc();
-    List<JsonPointer> mapped =
-        options.getColumns().getFieldsMap().values().stream().map(JsonTrees::pointer).toList();
+    Map<String, JsonPointer> mapped =
+        Maps.transformValues(options.getColumns().getFieldsMap(), JsonTrees::pointer);
     boolean isWhole =
         options.hasColumns()
-            ? mapped.stream().anyMatch(JsonPointer::matches)
+            ? mapped.values().stream().anyMatch(JsonPointer::matches)
             : !options.hasStatements();
     if (isWhole || part.isEmpty() || !Json.isUnambiguous(row)) {
       return row;
     }
     try {
       JsonNode theirs = treeOf(row);
-      JsonNode kept =
-          options.hasColumns() ? lay(treeOf(part), theirs, mapped) : layRead(treeOf(part), theirs);
+      JsonNode ours = treeOf(part);
+      List<JsonPointer> fields = new ArrayList<>();
+      mapped.forEach(
+          (column, field) -> {
+            boolean erases = isAbsent(theirs.at(field)) && !isAbsent(ours.at(field));
+            if (!erases || !unwritten.contains(column)) {
+              fields.add(field);
+            }
+          });
+      JsonNode kept = options.hasColumns() ? lay(ours, theirs, fields) : layRead(ours, theirs);
       return kept == theirs ? row : Json.write(kept);
     } catch (IOException | NumberFormatException unreadable) {
       throw new IllegalArgumentException(

@@ -331,7 +331,9 @@ final class Adopter {
     }
     ByteString part = new RecordDraft(record).value(database.getId());
     try {
-      return row.toBuilder().setValue(RowOverlay.of(database, part, row.getValue())).build();
+      return row.toBuilder()
+          .setValue(RowOverlay.of(database, part, row.getValue(), row.getUnwrittenColumnsList()))
+          .build();
     } catch (IllegalArgumentException unreadable) {
       return row.toBuilder().setUnfit(String.valueOf(unreadable.getMessage())).build();
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Database;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,18 @@ class RowOverlayTest {
   }
 
   @Test
+  void aNullInAColumnThatWasNeverWrittenErasesNothing() {
+    Database.Builder database = Database.newBuilder();
+    List.of("a", "b", "c")
+        .forEach(it -> database.getJdbcBuilder().getColumnsBuilder().putFields(it, it));
+
+    assertThat(
+            overlay(
+                database, "{\"a\":1,\"b\":2,\"c\":3}", "{\"a\":null,\"b\":null,\"c\":9}", "b", "c"))
+        .isEqualTo("{\"a\":null,\"b\":2,\"c\":9}");
+  }
+
+  @Test
   void aReadStatementSpeaksOnlyForTheFieldsThatItGives() {
     assertThat(overlay(withStatements(), "{\"last\":1,\"total\":2}", "{\"total\":9}"))
         .isEqualTo("{\"last\":1,\"total\":9}");
@@ -65,9 +78,13 @@ class RowOverlayTest {
     return database;
   }
 
-  private static String overlay(Database.Builder database, String part, String row) {
+  private static String overlay(
+      Database.Builder database, String part, String row, String... unwritten) {
     return RowOverlay.of(
-            database.build(), ByteString.copyFromUtf8(part), ByteString.copyFromUtf8(row))
+            database.build(),
+            ByteString.copyFromUtf8(part),
+            ByteString.copyFromUtf8(row),
+            List.of(unwritten))
         .toStringUtf8();
   }
 }

@@ -49,13 +49,16 @@ final class Pair {
     return expected.confirmed() < expected.token();
   }
 
+  /** Where only tokens are compared, the right one may have come without its data. */
   boolean isSuspect() {
-    return row.getToken() > expected.token() || is(Standing.DIFFERENT);
+    return row.getToken() > expected.token()
+        || is(Standing.DIFFERENT)
+        || (is(Standing.IN_STEP) && !row.hasValue());
   }
 
   /** It may be an update whose confirmation is on the way. */
   boolean mayBeForeign() {
-    return (is(Standing.LAGGING) || is(Standing.PARKED))
+    return (is(Standing.LAGGING) || is(Standing.PARKED) || is(Standing.DIFFERENT))
         && expected.confirmed() < row.getToken()
         && row.getToken() < expected.token();
   }
@@ -64,18 +67,23 @@ final class Pair {
   void settle(Latest latest) {
     long held = row.getToken();
     result.setToken(latest.token());
-    if (held < latest.token()) {
-      if (!is(Standing.DIFFERENT)) {
-        standAs(Standing.LAGGING);
-      } else if (held < latest.valueToken() || latest.givenUp().isPresent()) {
-        standAs(expected.parked().isPresent() ? Standing.PARKED : Standing.LAGGING);
-      }
-    } else if (held == latest.token() && latest.givenUp().isPresent()) {
-      isGivenUp = true;
-      standAs(standingAfter(latest.givenUp().get()));
-    } else if (held == latest.token() && is(Standing.AHEAD)) {
-      // The part that was read is older than the row, so only the digest can speak of its value.
-      standAs(row.getSince() == HeldRow.Since.CHANGED ? Standing.DIFFERENT : Standing.IN_STEP);
+    if (held > latest.token()) {
+      return;
+    }
+    if (held < latest.valueToken()) {
+      standAs(expected.whileQueued());
+      return;
+    }
+    // If the part that was read is older than the row, only the digest can speak of its value.
+    boolean differs =
+        expected.valueToken() == latest.valueToken()
+            ? row.hasValue() && !holds(expected.value())
+            : row.getSince() == HeldRow.Since.CHANGED;
+    standAs(differs ? Standing.DIFFERENT : Standing.IN_STEP);
+    isGivenUp = latest.givenUp().isPresent();
+    latest.givenUp().map(this::standingAfter).ifPresent(this::standAs);
+    if (held < latest.token() && !is(Standing.DIFFERENT)) {
+      standAs(expected.whileQueued());
     }
   }
 
@@ -163,6 +171,8 @@ final class Pair {
     ComparedEntity.Builder shown =
         result().toBuilder()
             .setPart(expected.value())
+            .setSince(row.getSince())
+            .addAllUnwrittenColumns(row.getUnwrittenColumnsList())
             .addAllChangedColumns(row.getChangedColumnsList());
     if (row.hasValue()) {
       shown.setRow(row.getValue());
@@ -179,8 +189,7 @@ final class Pair {
     return switch (row.getSince()) {
       case UNCHANGED -> Standing.GIVEN_UP;
       case CHANGED -> Standing.DIFFERENT;
-      case UNRECORDED -> hasLostRow ? Standing.DIFFERENT : Standing.UNCHECKED;
-      default -> hasLostRow ? Standing.DIFFERENT : Standing.GIVEN_UP;
+      default -> hasLostRow ? Standing.DIFFERENT : Standing.UNCHECKED;
     };
   }
 }

@@ -35,7 +35,7 @@ record Repair(Pair pair, Write write, List<Loss> losses) {
    */
   static Optional<Repair> resuming(
       Pair pair, NextUpdate queued, Database database, CompareRequest word) {
-    Expected expected = pair.expected;
+    Expected expected = pair.expected.withReached(pair.row.getToken());
     boolean rightlyHasNoRow =
         queued.oldest().filter(QueueEntry::first).isPresent()
             && pair.row.getValue().isEmpty()

@@ -6,10 +6,12 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.compare.Expectations.Latest;
 import io.fencepost.core.compare.Expected;
 import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HeldRow;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PairTest {
   @ParameterizedTest
@@ -30,5 +32,35 @@ class PairTest {
     pair.settle(new Latest(6, 6, Optional.empty()));
 
     assertThat(pair.result().getStanding()).isEqualTo(standing);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 6, 7, 8, 9})
+  void aWrongRowIsFoundHoweverManyOfItsEventsHaveArrived(long held) {
+    Pair pair = pairWith(7, HeldRow.newBuilder().setToken(held).setValue(ByteString.EMPTY));
+
+    pair.settle(new Latest(9, 5, Optional.empty()));
+
+    assertThat(pair.result().getStanding()).isEqualTo(Standing.DIFFERENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, UNCHECKED", "false, GIVEN_UP"})
+  void aPartThatWasGivenUpIsNeverInStepWithoutDigests(boolean givesValues, Standing standing) {
+    HeldRow.Builder row = HeldRow.newBuilder().setToken(5);
+    Pair pair = pairWith(5, givesValues ? row.setValue(ByteString.copyFromUtf8("77")) : row);
+
+    pair.settle(new Latest(5, 5, Optional.of(GiveUp.getDefaultInstance())));
+
+    assertThat(pair.result().getStanding()).isEqualTo(standing);
+  }
+
+  /** A suspect, whose part came with the token 5. */
+  private static Pair pairWith(long token, HeldRow.Builder row) {
+    Expected part =
+        new Expected("a", token, 5, ByteString.copyFromUtf8("1"), false, 5, true, Optional.empty());
+    Pair pair = new Pair(part, row.build(), ByteString::equals);
+    assertThat(pair.isSuspect()).isTrue();
+    return pair;
   }
 }

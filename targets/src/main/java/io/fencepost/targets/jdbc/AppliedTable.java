@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Where a way of writing keeps what it last {@link Applied}.
@@ -80,6 +81,9 @@ record AppliedTable(FenceTable table, boolean isFence) {
         baseline.changedColumns().stream()
             .filter(place -> !Baseline.notesOn(found, baseline.found(), place, noted).isEmpty())
             .forEach(place -> result.addChangedColumns(nameOfColumn.apply(place)));
+        IntStream.range(0, noted.hasRow() ? baseline.found().cells().size() : 0)
+            .filter(place -> Baseline.notesOn(found, baseline.found(), place, noted).isEmpty())
+            .forEach(place -> result.addUnwrittenColumns(nameOfColumn.apply(place)));
         result.setSince(baseline.since());
       }
       judged.add(result.build());
