@@ -117,7 +117,9 @@ final class Attempt {
     begun = succession.passed();
     succession.run(manner == Manner.IN_ANY_ORDER);
     List<Write> passed = succession.passed();
-    anticipateCommit(sideEffects, rows, passed);
+    if (!passed.isEmpty()) {
+      anticipateCommit(sideEffects, rows);
+    }
     tokens.note(connection, rows.finish(passed));
     events.finish(connection);
     restores.requireRepaired();
@@ -155,16 +157,19 @@ final class Attempt {
     return tokens.of(write.getEntity());
   }
 
-  private void anticipateCommit(SideEffects sideEffects, RowChanges rows, List<Write> passed)
-      throws SQLException {
-    if (passed.isEmpty() || !sideEffects.awaitCommit()) {
-      return;
+  private void anticipateCommit(SideEffects sideEffects, RowChanges rows) throws SQLException {
+    boolean isWorkLeft = sideEffects.awaitCommit();
+    if (isWorkLeft) {
+      if (writes.size() > 1 && manner != Manner.AS_ONE) {
+        throw new Entangled(Entangled.By.COMMIT);
+      }
+      sideEffects.runDeferredTriggers();
     }
-    if (writes.size() > 1 && manner != Manner.AS_ONE) {
-      throw new Entangled(Entangled.By.COMMIT);
+    sideEffects.putSettingsBackIfAllowed();
+    if (isWorkLeft) {
+      rows.readBackAgain();
     }
-    sideEffects.runDeferredTriggers();
-    rows.readBackAgain();
+    sideEffects.requireNoRowsHidden(rows.table().orElse(""));
   }
 
   private Set<Write> unlikeTheirRows(Connection connection, List<Write> some) throws SQLException {

@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.QueuedEvent;
@@ -71,6 +72,7 @@ final class Delivery {
       Suspects suspects,
       LockWaits lockWaits,
       KnownTies ties,
+      UnansweredWrites unanswered,
       Function<Throwable, String> words) {}
 
   private final Shared shared;
@@ -218,7 +220,10 @@ final class Delivery {
       }
       withdrawn = answers.withdraw(piece);
       requireNonNull(ties).defer(connection);
-      answers.committed(piece, shared.batchSizer().time(piece.size(), attempt::commit, connection));
+      List<Answer> given = shared.batchSizer().time(piece.size(), attempt::commit, connection);
+      answers.committed(
+          piece,
+          Streams.zip(writes.stream(), given.stream(), shared.unanswered()::explain).toList());
       shared.suspects().acquit(writes);
       shared.lockWaits().committed();
       hasCommitted = true;
@@ -237,6 +242,7 @@ final class Delivery {
     } finally {
       if (attempt.isInDoubt()) {
         answers.mayHaveCommitted(piece);
+        shared.unanswered().add(attempt.begun());
       }
     }
   }

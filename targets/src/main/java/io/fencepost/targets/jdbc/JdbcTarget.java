@@ -137,6 +137,7 @@ public final class JdbcTarget implements StampedTarget {
             new Suspects(),
             new LockWaits(),
             new KnownTies(dialect, database.getJdbc()),
+            new UnansweredWrites(),
             calls::describe);
   }
 

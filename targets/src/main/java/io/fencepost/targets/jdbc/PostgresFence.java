@@ -46,6 +46,7 @@ final class PostgresFence implements FenceTable {
   private final String fence;
   private final boolean keepsValues;
   private final LocalSettings localSettings = new LocalSettings();
+  private final PolicyDoubt policyDoubt = new PolicyDoubt();
 
   /** The database's, as of the latest statement. */
   private volatile Charset encoding = UTF_8;
@@ -113,7 +114,7 @@ final class PostgresFence implements FenceTable {
   @Override
   public SideEffects sideEffects(Connection connection, List<String> statements) {
     return new PostgresSideEffects(
-        connection, () -> localSettings.puttingBack(connection, statements));
+        connection, () -> localSettings.puttingBack(connection, statements), policyDoubt);
   }
 
   @Override
@@ -310,10 +311,12 @@ final class PostgresFence implements FenceTable {
 
   /** A write that tells where its rows went, if they will be read back. */
   private Step noticing(String sql, List<Object> arrays, PostgresPlaces places) {
-    return keepsValues && places.areUsable()
-        ? Step.of(sql + " RETURNING f.entity, f.ctid", arrays)
-            .eachRow(row -> places.written(row.getString(1), row.getString(2)))
-        : Step.of(sql, arrays);
+    Step write =
+        keepsValues && places.areUsable()
+            ? Step.of(sql + " RETURNING f.entity, f.ctid", arrays)
+                .eachRow(row -> places.written(row.getString(1), row.getString(2)))
+            : Step.of(sql, arrays);
+    return write.asDepartments();
   }
 
   private String insertSql() {

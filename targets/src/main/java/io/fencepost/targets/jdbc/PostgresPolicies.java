@@ -18,14 +18,14 @@ final class PostgresPolicies {
       (SELECT (bool_or(polpermissive AND shows_all)
           AND bool_and(polpermissive OR shows_all IS NOT FALSE)) IS NOT TRUE
         FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) = 'true' AS shows_all) AS q
-        WHERE polrelid = c.oid AND polcmd IN ('r', '*') AND EXISTS (SELECT FROM unnest(polroles) AS r
+        WHERE polrelid = c.oid AND polcmd IN ('%s', '*') AND EXISTS (SELECT FROM unnest(polroles) AS r
           WHERE CASE WHEN r = 0 THEN true ELSE pg_has_role(%s, r, 'USAGE') END))""";
 
   private static final String KIND_OF_SUSPECT =
       """
       SELECT CASE WHEN relkind = 'v' THEN 'v' WHEN %s THEN 'hiding' ELSE 'showing' END
       FROM pg_class AS c WHERE oid = to_regclass(?) AND (relkind = 'v' OR row_security_active(oid))"""
-          .formatted(MAY_HIDE_ROWS.formatted("current_user"));
+          .formatted(mayHideRows('r', "current_user"));
 
   /** A view reads with its owner's rights, unless it is set to use those of the account. */
   private static final String HIDING_BEHIND_VIEW =
@@ -41,7 +41,7 @@ final class PostgresPolicies {
       SELECT 1 FROM reached JOIN pg_class AS c ON c.oid = relation JOIN pg_roles ON rolname = reader
       WHERE relrowsecurity AND NOT (rolsuper OR rolbypassrls)
         AND (relforcerowsecurity OR NOT pg_has_role(reader, relowner, 'USAGE')) AND %s"""
-          .formatted(MAY_HIDE_ROWS.formatted("reader"));
+          .formatted(mayHideRows('r', "reader"));
 
   /**
    * Only the server knows as whom a view or a function has read a table. So a table is beyond doubt
@@ -55,9 +55,14 @@ final class PostgresPolicies {
         SELECT FROM met AS c, (SELECT current_user AS reader
           UNION SELECT pg_get_userbyid(relowner) FROM met WHERE relkind = 'v') AS readers
         WHERE relrowsecurity AND %s)"""
-          .formatted(MAY_HIDE_ROWS.formatted("reader"));
+          .formatted(mayHideRows('r', "reader"));
 
   private PostgresPolicies() {}
+
+  /** A condition on the table {@code c}, for a command as {@code pg_policy} spells it. */
+  static String mayHideRows(char command, String role) {
+    return MAY_HIDE_ROWS.formatted(command, role);
+  }
 
   /** See {@link Dialect#refusePoliciesIfInDoubt}. */
   static boolean refuseIfInDoubt(Connection connection) throws SQLException {

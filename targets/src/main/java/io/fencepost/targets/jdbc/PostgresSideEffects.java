@@ -47,21 +47,26 @@ final class PostgresSideEffects implements SideEffects {
 
   private final Connection connection;
   private final Sql.Reply<Optional<Step>> presentSettings;
+  private final PolicyDoubt policyDoubt;
   private final List<Long> tables = new ArrayList<>();
   private boolean areRowByRow = true;
+  private boolean mayHaveMetPolicy;
   private long writtenByOthers;
   private Optional<Step> puttingBack = Optional.empty();
 
   /**
    * @param presentSettings gives {@link LocalSettings#puttingBack}
    */
-  PostgresSideEffects(Connection connection, Sql.Reply<Optional<Step>> presentSettings) {
+  PostgresSideEffects(
+      Connection connection, Sql.Reply<Optional<Step>> presentSettings, PolicyDoubt policyDoubt) {
+    this.policyDoubt = policyDoubt;
     this.presentSettings = presentSettings;
     this.connection = connection;
   }
 
   @Override
-  public void noteSettings() throws SQLException {
+  public void begin() throws SQLException {
+    policyDoubt.beforeWriting(connection);
     puttingBack = presentSettings.get();
   }
 
@@ -73,6 +78,11 @@ final class PostgresSideEffects implements SideEffects {
             throw new Entangled(Entangled.By.COMMIT);
           }
         });
+  }
+
+  @Override
+  public void putSettingsBackIfAllowed() {
+    forEachChangedSetting(any -> {});
   }
 
   @Override
@@ -104,12 +114,22 @@ final class PostgresSideEffects implements SideEffects {
 
   @Override
   public boolean awaitCommit() throws SQLException {
+    Sql.queue(
+        connection, Step.of(PolicyDoubt.MET_ANY_POLICY).eachRow(any -> mayHaveMetPolicy = true));
     return Sql.text(connection, AWAITS_COMMIT).equals("t");
   }
 
   @Override
   public void runDeferredTriggers() throws SQLException {
-    Sql.run(connection, PostgresAtomicity.RUN_DEFERRED);
+    Sql.await(connection, List.of(Step.of(PostgresAtomicity.RUN_DEFERRED).asDepartments()));
+    mayHaveMetPolicy = true;
+  }
+
+  @Override
+  public void requireNoRowsHidden(String table) throws SQLException {
+    if (mayHaveMetPolicy) {
+      policyDoubt.afterWriting(connection, table);
+    }
   }
 
   private void forEachChangedSetting(Step.RowVisitor visitor) {

@@ -8,11 +8,14 @@ interface SideEffects {
   /** MariaDB runs each row's triggers with that row, and lets none of them write its table. */
   SideEffects ROW_BY_ROW = new SideEffects() {};
 
-  /** Before the first of several updates. */
-  default void noteSettings() throws SQLException {}
+  /** Before the first update. */
+  default void begin() throws SQLException {}
 
   /** Queues the undoing of what an update has set for the rest of its transaction. */
   default void putSettingsBack() {}
+
+  /** The same after the last update, for the sake of Fencepost's own statements. */
+  default void putSettingsBackIfAllowed() {}
 
   /** Whether a statement on that table is done with each row before it writes the next. */
   default Sql.Reply<Boolean> allowSharing(String table) {
@@ -32,6 +35,9 @@ interface SideEffects {
   default boolean awaitCommit() throws SQLException {
     return false;
   }
+
+  /** After {@link #awaitCommit}. The rows of that table, if it names one, are read back. */
+  default void requireNoRowsHidden(String table) throws SQLException {}
 
   /** After the last write, since a trigger that has been run is deferred no longer. */
   default void runDeferredTriggers() throws SQLException {}

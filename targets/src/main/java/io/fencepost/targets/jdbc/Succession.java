@@ -73,9 +73,10 @@ final class Succession {
    * @param inAnyOrder whether the writes of different entities may change places
    */
   void run(boolean inAnyOrder) throws SQLException {
-    if (judged.size() > 1) {
-      sideEffects.noteSettings();
+    if (judged.isEmpty()) {
+      return;
     }
+    sideEffects.begin();
     List<List<Write>> stretches = stretches();
     Sql.Reply<Boolean> mayShare =
         rows.table()
@@ -121,7 +122,9 @@ final class Succession {
   private void runSingly(List<Write> writes) throws SQLException {
     for (Write write : writes) {
       runTogether(List.of(write));
-      sideEffects.putSettingsBack();
+      if (judged.size() > 1) {
+        sideEffects.putSettingsBack();
+      }
     }
   }
 

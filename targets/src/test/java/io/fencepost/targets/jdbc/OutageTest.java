@@ -51,6 +51,25 @@ class OutageTest extends OnEachServer {
   }
 
   @Test
+  void aWriteWhoseAnswerWasLostIsKnownAgainHoweverItsRowIsSpelled() throws IOException {
+    server.execute("CREATE TABLE charges (id varchar(9))");
+    String options =
+        """
+        {statements: {write: 'INSERT INTO charges VALUES (:entity)',
+          read: 'SELECT 1 FROM charges WHERE id = :entity',
+          keys: 'SELECT id FROM charges WHERE id > :after ORDER BY id LIMIT :limit'}}""";
+    try (Relay relay = new Relay(server.process())) {
+      Target target = connect(relay.url(), options);
+      offer(target, write("a", 1, 0));
+      relay.arm(Relay.Fault.LOSE_ANSWER, "COMMIT");
+      offer(target, write("b", 2, 0, "true"));
+
+      assertThat(offer(target, write("b", 2, 0, "true"))).containsExactly(answer(STALE, 2));
+      assertThat(offer(target, write("b", 2, 0, "7")).get(0).getHoldsOther()).isTrue();
+    }
+  }
+
+  @Test
   void aSessionThatHasFailedIsNotUsedAgain() {
     server.execute("CREATE TABLE spent (id bigint)");
     Target target = connect("{connections: 1}");

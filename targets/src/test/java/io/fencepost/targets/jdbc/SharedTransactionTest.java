@@ -4,6 +4,8 @@ import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.targets.Target;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,18 @@ class SharedTransactionTest extends OnEachServer {
     assertThat(verdicts(target, write("a", 1, 0), write("b", 2, 0), write("c", 3, 0)))
         .containsOnly(APPLIED);
     assertThat(server.query("SELECT id FROM t WHERE found")).isEmpty();
+  }
+
+  @Test
+  void aProceduresSearchPathDoesNotMisleadFencepostsOwnStatements() {
+    server.execute(
+        "CREATE PROCEDURE stray() LANGUAGE plpgsql AS $$ BEGIN SET LOCAL search_path = elsewhere; END $$");
+    Target target = connect("{events: {stray: 'CALL stray()'}}");
+    QueuedEvent event =
+        QueuedEvent.newBuilder().setType("stray").setValue(ByteString.copyFromUtf8("1")).build();
+
+    assertThat(verdicts(target, write("a", 1, 0).toBuilder().addEvents(event).build()))
+        .containsExactly(APPLIED);
   }
 
   @Test

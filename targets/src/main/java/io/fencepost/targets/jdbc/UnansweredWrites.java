@@ -1,0 +1,39 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Write;
+import java.util.List;
+
+/**
+ * The latest writes that passed the fence, and whose commits were not answered. If one of them is
+ * then found to be there, the token is its own, however a department's {@code read} spells the row.
+ */
+final class UnansweredWrites {
+  private static final int MAX_WRITES = 65_536;
+
+  private final Cache<HashCode, Boolean> known =
+      CacheBuilder.newBuilder().maximumSize(MAX_WRITES).build();
+
+  void add(List<Write> writes) {
+    writes.forEach(write -> known.put(hashOf(write), true));
+  }
+
+  Answer explain(Write write, Answer answer) {
+    return answer.getHoldsOther() && known.getIfPresent(hashOf(write)) != null
+        ? answer.toBuilder().clearHoldsOther().build()
+        : answer;
+  }
+
+  private static HashCode hashOf(Write write) {
+    return Hashing.sha256()
+        .newHasher()
+        .putUnencodedChars(write.getEntity())
+        .putLong(write.getToken())
+        .putBytes(write.getValue().asReadOnlyByteBuffer())
+        .hash();
+  }
+}
