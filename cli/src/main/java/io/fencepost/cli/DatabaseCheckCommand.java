@@ -1,9 +1,12 @@
 package io.fencepost.cli;
 
+import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.PlacementChange;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +23,19 @@ import picocli.CommandLine.Parameters;
       "It may be a listed one, with or without changes, or one that is yet to be added. No data is changed, but a new one may get its empty fence table."
     },
     exitCodeListHeading = "%nExit codes:%n",
-    exitCodeList = {"0:No problem was found. There may be warnings.", "1:There is a problem."},
+    exitCodeList = {
+      "0:No problem was found. There may be warnings.",
+      "1:There is a problem, or deliveries to it are failing."
+    },
     footerHeading = "%nExamples:%n",
     footer = {
       "  fencepost database check pharmacy",
       "  fencepost database check lab jdbc:postgresql://lab-db/lab --options lab.json"
     })
 final class DatabaseCheckCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final long PAUSE_MILLIS = 250;
+
   @Mixin private Endpoints endpoints;
   @Mixin private DatabaseOptions options;
   @Mixin private DatabaseChecks checks;
@@ -60,7 +69,39 @@ final class DatabaseCheckCommand implements Callable<Integer> {
     if (!checks.pass(charter, database, isNew && !importing)) {
       throw new IllegalStateException("The check of " + name + " found a problem.");
     }
+    if (charter.getDatabasesList().contains(database)) {
+      requireDeliveries();
+    }
     return ExitCode.OK;
+  }
+
+  /**
+   * A check runs none of a department's code, so only deliveries can tell whether that works. One
+   * that has just been mended is given time for its next try.
+   */
+  private void requireDeliveries() throws InterruptedException {
+    StatusSource status = new StatusSource(endpoints);
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    for (Optional<String> failure; (failure = failureIn(status.fetch())).isPresent(); ) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException("Deliveries to " + name + " are failing: " + failure.get());
+      }
+      Thread.sleep(PAUSE_MILLIS);
+    }
+  }
+
+  private Optional<String> failureIn(ClusterStatus status) {
+    return status.databases().stream()
+        .filter(it -> it.name().equals(name) && !it.state().equals("paused"))
+        .findAny()
+        .map(
+            it ->
+                it.parkedChains().stream()
+                            .anyMatch(
+                                chain -> chain.reason().equals(ParkedChain.Reason.FAILING.name()))
+                        && it.lastError() == null
+                    ? "Updates are parked because they kept failing. See `fencepost status`."
+                    : it.lastError());
   }
 
   private Charter charter() {

@@ -4,7 +4,6 @@ import io.fencepost.protocol.Finding;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 
 /** What {@link Checkup} asks a server. Names are quoted, and the caller rolls back afterwards. */
 interface Inspector {
@@ -39,12 +38,6 @@ interface Inspector {
   String placeOf(Connection connection, String table) throws SQLException;
 
   boolean isUnique(Connection connection, String table, String column) throws SQLException;
-
-  /** The sequences that the user may not draw from, by the column whose default would. */
-  default Map<String, String> forbiddenSequences(Connection connection, String table)
-      throws SQLException {
-    return Map.of();
-  }
 
   KeyCatalogue keys();
 

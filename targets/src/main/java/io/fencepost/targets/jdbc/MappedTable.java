@@ -312,15 +312,6 @@ final class MappedTable implements WriteStrategy {
                     .formatted(column)));
       }
     }
-    for (var drawn : inspector.forbiddenSequences(connection, layout.table()).entrySet()) {
-      if (isUnmapped(drawn.getKey())) {
-        findings.add(
-            Findings.problem(
-                "rights",
-                "No row can be inserted, since %s draws from the sequence %s. Grant USAGE on it."
-                    .formatted(drawn.getKey(), drawn.getValue())));
-      }
-    }
     return findings;
   }
 

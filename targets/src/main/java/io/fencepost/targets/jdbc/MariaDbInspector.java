@@ -24,6 +24,9 @@ final class MariaDbInspector implements Inspector {
       "@@log_bin AND @@sql_log_bin AND @@binlog_format = 'STATEMENT'";
   private static final Pattern ENGINE = Pattern.compile("(?m)^\\) ENGINE=(\\w+)");
 
+  private static final Pattern ROW_END =
+      Pattern.compile("(?m)^ +(`[^`]+`) [^'\\n]* GENERATED ALWAYS AS ROW END\\b");
+
   private static final Pattern CALL =
       Pattern.compile(
           "(?is)\\s*CALL\\s++(?:(?<schema>[^\\s.(]+)\\.)?(?<name>[^\\s(]+)\\s*(?:\\((?<arguments>.*)\\))?\\s*");
@@ -98,6 +101,12 @@ final class MariaDbInspector implements Inspector {
               "connection",
               "Unless the binary log leaves this database out, InnoDB refuses every write. Set binlog_format to MIXED or ROW."));
     }
+    if (!Transactions.of(connection).session().handover().toDepartment().contains("STRICT_")) {
+      findings.add(
+          Findings.warning(
+              "connection",
+              "The sql_mode is not strict, so your own statements may cut or change a value without an error. Add STRICT_TRANS_TABLES."));
+    }
     if (MariaDb.isReadOnly(connection)) {
       findings.add(Findings.problem("rights", "The server is read-only. Name the primary."));
     }
@@ -111,9 +120,7 @@ final class MariaDbInspector implements Inspector {
 
   @Override
   public List<Finding> checkStorage(Connection connection, String table) throws SQLException {
-    String sql = "SHOW CREATE TABLE " + table;
-    Matcher engine =
-        ENGINE.matcher(Sql.query(connection, sql, List.of(), row -> row.getString(2)).get(0));
+    Matcher engine = ENGINE.matcher(definitionOf(connection, table));
     if (!engine.find() || engine.group(1).equals("InnoDB")) {
       return holds(connection, LOGS_STATEMENTS) ? checkLogged(connection, table, table) : List.of();
     }
@@ -187,7 +194,12 @@ final class MariaDbInspector implements Inspector {
         row ->
             columnsByIndex.merge(
                 row.getString("Key_name"), quoted(row, "Column_name"), String::concat));
-    return columnsByIndex.values().stream().anyMatch(column::equalsIgnoreCase);
+    // Every unique key of a table that keeps its history ends so. Its present rows all agree there.
+    Matcher end = ROW_END.matcher(definitionOf(connection, table));
+    String implied = end.find() ? end.group(1) : "";
+    return columnsByIndex.values().stream()
+        .map(it -> it.replace(implied, ""))
+        .anyMatch(column::equalsIgnoreCase);
   }
 
   @Override
@@ -200,6 +212,11 @@ final class MariaDbInspector implements Inspector {
     String sql =
         "SHOW COLUMNS FROM " + table + " WHERE `Null` = 'NO' AND `Default` IS NULL AND Extra = ''";
     return Sql.query(connection, sql, List.of(), row -> quoted(row, "Field"));
+  }
+
+  private static String definitionOf(Connection connection, String table) throws SQLException {
+    return Sql.query(connection, "SHOW CREATE TABLE " + table, List.of(), row -> row.getString(2))
+        .get(0);
   }
 
   /** The log's filters cannot be read without a right, so a write of no rows finds out. */

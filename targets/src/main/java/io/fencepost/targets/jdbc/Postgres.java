@@ -323,7 +323,8 @@ record Postgres(String url) implements Dialect {
     if ("exec_stmt_raise".equals(said.getRoutine()) || state.startsWith("38")) {
       return Dialect.raisedByDepartment(failure);
     }
-    if (ABOUT_THE_SERVER.matcher(state).lookingAt()) {
+    if (ABOUT_THE_SERVER.matcher(state).lookingAt()
+        || "CheckCmdReplicaIdentity".equals(said.getRoutine())) {
       return line;
     }
     if (said.getWhere() != null) {

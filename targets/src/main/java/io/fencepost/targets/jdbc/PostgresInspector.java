@@ -8,8 +8,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.postgresql.core.BaseConnection;
 
@@ -43,7 +41,13 @@ final class PostgresInspector implements Inspector {
       parameters = described.getParameterMetaData().getParameterCount();
     }
     if (!outline.matches("(?is)\\s*CALL\\b.*")) {
-      Sql.query(connection, "EXPLAIN " + sql, Collections.nCopies(parameters, null), row -> "");
+      requireSequences(
+          connection,
+          Sql.query(
+              connection,
+              "EXPLAIN VERBOSE " + sql,
+              Collections.nCopies(parameters, null),
+              row -> row.getString(1)));
     }
   }
 
@@ -109,25 +113,22 @@ final class PostgresInspector implements Inspector {
   }
 
   /**
-   * EXPLAIN does not test this right. An identity column needs none, and another function than
-   * nextval may have its own.
+   * EXPLAIN does not test this right. But a plan shows the defaults of columns and domains that it
+   * uses, with the bodies of simple functions. An identity column needs no right, and has no cast.
    */
-  @Override
-  public Map<String, String> forbiddenSequences(Connection connection, String table)
+  private static void requireSequences(Connection connection, List<String> plan)
       throws SQLException {
     String sql =
         """
-        SELECT '"' || attname || '"', seqrelid::regclass::text FROM pg_attrdef
-          JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
-          JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
-          JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND refobjid = seqrelid
-        WHERE adrelid = ?::regclass AND NOT has_sequence_privilege(seqrelid, 'USAGE, UPDATE')
-          AND strpos(' ' || replace(pg_get_expr(adbin, adrelid), '(', '( '),
-            ' nextval( ' || quote_literal(seqrelid::regclass::text)) > 0""";
-    Map<String, String> found = new TreeMap<>();
-    Sql.query(connection, sql, List.of(table), row -> Map.entry(row.getString(1), row.getString(2)))
-        .forEach(it -> found.put(it.getKey(), it.getValue()));
-    return found;
+        SELECT seqrelid::regclass::text FROM pg_sequence
+        WHERE NOT has_sequence_privilege(seqrelid, 'USAGE, UPDATE') AND strpos(replace(?, '(', '( '),
+          ' nextval( ' || quote_literal(seqrelid::regclass::text) || '::regclass') > 0""";
+    String forbidden = Sql.text(connection, sql, String.join(" ", plan));
+    if (!forbidden.isEmpty()) {
+      throw new SQLException(
+          "A statement draws from the sequence %s, which the account may not use. Grant USAGE on it."
+              .formatted(forbidden));
+    }
   }
 
   @Override

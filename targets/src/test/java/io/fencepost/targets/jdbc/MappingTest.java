@@ -14,6 +14,7 @@ import io.fencepost.protocol.Finding.Level;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,58 @@ class MappingTest extends OnEachServer {
       ByteString changed = target.read(List.of("patient/7"), true).join().get(0).getValue();
       assertThat(target.matches(write.getValue(), changed)).as(change).isFalse();
       offer(target, of(Write.Kind.RESTORE, write));
+    }
+  }
+
+  @Test
+  void anEventNeedsTheSequencesOfTheColumnsThatItLeavesOut() {
+    if (server == Server.POSTGRES) {
+      server.execute(
+          "CREATE SEQUENCE numbers; REVOKE ALL ON numbers FROM CURRENT_USER",
+          "CREATE DOMAIN numbered AS bigint DEFAULT nextval('numbers')",
+          "CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('numbers') $$");
+      Target drawing = connect("{events: {charge: 'INSERT INTO t (v) VALUES (:token)'}}");
+      Target giving = connect("{events: {charge: 'INSERT INTO t VALUES (1, :token)'}}");
+      for (String type :
+          List.of("int DEFAULT nextval('numbers')", "numbered", "int DEFAULT draw()")) {
+        server.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (id %s, v int)".formatted(type));
+        assertThat(problemsOf(drawing)).as(type).contains("sequence numbers");
+        assertThat(problemsOf(giving)).as(type).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aTableThatKeepsItsHistoryHasOneRowForEachKey() {
+    if (server == Server.MARIADB) {
+      server.execute(
+          "CREATE TABLE t (id int PRIMARY KEY, v int, since timestamp(6) AS ROW START, until timestamp(6) AS ROW END, PERIOD FOR SYSTEM_TIME (since, until)) WITH SYSTEM VERSIONING");
+      Target target = connect("{columns: {table: t, key_column: id, fields: {v: v}}}");
+
+      assertThat(problemsOf(target)).isEmpty();
+      assertThat(
+              verdicts(
+                  target,
+                  write("1", 1, 0, json("{'v':5}")),
+                  write("1", 2, 1, json("{'v':6}")),
+                  write("1", 3, 2, ""),
+                  write("1", 4, 3, json("{'v':7}"))))
+          .containsOnly(APPLIED);
+      assertThat(target.page("", 10, true).join()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aMissingReplicaIdentityIsNamed() throws SQLException {
+    if (server == Server.POSTGRES) {
+      server.execute("CREATE TABLE t (id int NOT NULL UNIQUE, v int)");
+      server.executeAsAdmin("CREATE PUBLICATION feed FOR TABLE t");
+      try {
+        assertThat(problemsOf(connect("{columns: {table: t, key_column: id, fields: {v: v}}}")))
+            .contains("replica identity");
+      } finally {
+        server.executeAsAdmin("DROP PUBLICATION feed");
+      }
     }
   }
 
