@@ -1,11 +1,11 @@
-# N887. `database check` misses a sequence behind a function or a domain (open)
+# N887. `database check` missed a sequence behind a function or a domain
 
-**How it showed.** An unmapped column's default called a function that drew from a sequence, on which the account had no right. `add` and `check` exited 0, and the database was down from its first insert. A domain's default did the same.
+**How it showed.** A column's default drew from a forbidden sequence through a function or a domain. `add` and `check` exited 0, and the database was down from its first insert.
 
-**Who found it.** Found by an independent tester, who attacked the fix of [N772](N772-check-misses-a-sequence.md).
+**Who found it.** An independent tester, who attacked the fix of [N772](N772-check-misses-a-sequence.md).
 
-**Cause.** The check looks only at a column's own default. The catalogue does not know what a function's body uses, and a check runs none of a department's code.
+**Cause.** The check looked only at a column's own default.
 
-**Still open.** No fix was built. The updates are kept, status quotes the server's refusal, and they are delivered once the right is granted.
+**Fix.** That of [HU2](HU2-check-misses-the-sequence-of-an-events-table.md). A plan shows a domain's default and the body of a simple SQL function. What any other function or a trigger needs shows only once a delivery has failed, and `check` then fails too.
 
-**Test.** The case N887, which is expected to fail.
+**Test.** `MappingTest`, and the case N887.

@@ -88,6 +88,7 @@ final class DriverParameters {
           "MariaDB",
           Stream.of(
               each(Purpose.SESSION, Values.TEXT, "user galeraAllowedState"),
+              each(Purpose.SESSION, Values.FLAG, "useAffectedRows"),
               each(Purpose.SESSION, Values.VARIABLES, "sessionVariables"),
               each(Purpose.TUNING, Values.TEXT, "connectionAttributes"),
               each(Purpose.TUNING, Values.NUMBER, "connectTimeout socketTimeout"),

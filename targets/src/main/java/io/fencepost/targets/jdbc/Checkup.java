@@ -117,7 +117,7 @@ record Checkup(
 
   private List<Finding> checkReach(Connection connection) throws SQLException {
     dialect.atomicity(events.writingBeside(strategy)).requireBeforeWriting(connection);
-    return List.of();
+    return dialect.inspector().checkMeaning(connection, events.writingBeside(strategy));
   }
 
   private List<Finding> checkExistingRows(Connection connection) throws SQLException {

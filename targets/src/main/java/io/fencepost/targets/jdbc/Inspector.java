@@ -34,6 +34,12 @@ interface Inspector {
    */
   List<Finding> checkWritten(Connection connection, List<String> statements) throws SQLException;
 
+  /** Nothing, unless what the statements run may mean one thing or another, by who runs it. */
+  default List<Finding> checkMeaning(Connection connection, List<String> statements)
+      throws SQLException {
+    return List.of();
+  }
+
   /** Tells the table from any other, on any server, until its server restarts. */
   String placeOf(Connection connection, String table) throws SQLException;
 

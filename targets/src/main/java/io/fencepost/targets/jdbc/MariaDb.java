@@ -91,6 +91,19 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
           1643, 1644, // A SIGNAL.
           3819); // A check, in MySQL.
 
+  /** The warnings that a value was out of range, cut, or stored as another. */
+  private static final Set<Integer> ALTERING_CODES = Set.of(1048, 1263, 1264, 1265, 1366, 1406);
+
+  /** Follows a statement whose mode is not strict. */
+  private static final Step REQUIRE_WHOLE_VALUES =
+      Step.of("SHOW WARNINGS")
+          .eachRow(
+              row -> {
+                if (row.getString(1).equals("Warning") && ALTERING_CODES.contains(row.getInt(2))) {
+                  throw new RejectedValue(row.getString(3));
+                }
+              });
+
   static {
     // The driver would log each error, with whatever data it quotes.
     System.setProperty("mariadb.logging.disable", "true");
@@ -233,6 +246,9 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
       Sql.queue(
           connection,
           Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it)));
+      if (!Transactions.of(connection).session().handover().toDepartment().contains("STRICT_")) {
+        Sql.queue(connection, REQUIRE_WHOLE_VALUES);
+      }
     }
   }
 

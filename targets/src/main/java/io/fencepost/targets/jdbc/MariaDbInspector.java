@@ -27,6 +27,11 @@ final class MariaDbInspector implements Inspector {
   private static final Pattern ROW_END =
       Pattern.compile("(?m)^ +(`[^`]+`) [^'\\n]* GENERATED ALWAYS AS ROW END\\b");
 
+  private static final Pattern ROW_COUNT =
+      Pattern.compile("(?i)\\bROW_COUNT\\s*\\(|=\\s*ROW_COUNT\\b|SQL%ROWCOUNT");
+  private static final String COUNT_UNSAID =
+      "A statement, routine or trigger uses ROW_COUNT(), which differs from client to client. Add useAffectedRows=true to the URL if it expects the rows that changed, as in the mariadb command, or useAffectedRows=false for those that were found, as in most JDBC programs.";
+
   private static final Pattern CALL =
       Pattern.compile(
           "(?is)\\s*CALL\\s++(?:(?<schema>[^\\s.(]+)\\.)?(?<name>[^\\s(]+)\\s*(?:\\((?<arguments>.*)\\))?\\s*");
@@ -101,12 +106,6 @@ final class MariaDbInspector implements Inspector {
               "connection",
               "Unless the binary log leaves this database out, InnoDB refuses every write. Set binlog_format to MIXED or ROW."));
     }
-    if (!Transactions.of(connection).session().handover().toDepartment().contains("STRICT_")) {
-      findings.add(
-          Findings.warning(
-              "connection",
-              "The sql_mode is not strict, so your own statements may cut or change a value without an error. Add STRICT_TRANS_TABLES."));
-    }
     if (MariaDb.isReadOnly(connection)) {
       findings.add(Findings.problem("rights", "The server is read-only. Name the primary."));
     }
@@ -174,6 +173,24 @@ final class MariaDbInspector implements Inspector {
                 "durability",
                 "Some tables have no transactions: %s. No update is delivered while a procedure, trigger, join or view might write one."
                     .formatted(String.join(", ", others))));
+  }
+
+  /** Each client chooses what ROW_COUNT() counts, so there is no default to follow. */
+  @Override
+  public List<Finding> checkMeaning(Connection connection, List<String> statements)
+      throws SQLException {
+    if (engines.dialect().url().matches("(?is).*[?&]useAffectedRows=.*")) {
+      return List.of();
+    }
+    return MariaDbCatalogue.reachedFrom(
+            MariaDbCatalogue.statements(connection, statements),
+            MariaDbCatalogue.programs(connection),
+            MariaDbCatalogue.Entry::mayName)
+        .stream()
+        .filter(it -> ROW_COUNT.matcher(it.text()).find())
+        .limit(1)
+        .map(it -> Findings.problem("connection", COUNT_UNSAID))
+        .toList();
   }
 
   @Override

@@ -9,10 +9,12 @@ final class PostgresAtomicity implements Atomicity {
 
   /**
    * A procedure, or a reload of the server's settings, may have turned the commit's sync off. It is
-   * set even if it is on, since another reload may come before the commit.
+   * set even if it is on, since another reload may come before the commit. A procedure may also
+   * have silenced the warning that tells of a cancelled wait for the standby.
    */
   static final String KEEP_SYNC_ON =
       """
+      SELECT set_config('client_min_messages', 'warning', true);
       SELECT set_config('synchronous_commit', replace(it, 'off', 'on'), true)
       FROM current_setting('synchronous_commit') AS it""";
 

@@ -35,7 +35,7 @@ final class PostgresFence implements FenceTable {
   /** The search path may lead to a table of this name that lies beside another schema's fence. */
   private static final String IS_READABLE =
       """
-      SELECT 1 FROM pg_class AS c WHERE oid = to_regclass(?) AND has_table_privilege(oid, 'SELECT')
+      SELECT 1 FROM pg_class AS c WHERE oid = to_regclass(?) AND has_any_column_privilege(oid, 'SELECT')
         AND NOT EXISTS (SELECT FROM pg_class AS own JOIN pg_class AS other USING (relname)
           WHERE own.oid = to_regclass(?) AND other.relnamespace = c.relnamespace AND other.oid <> own.oid)""";
 

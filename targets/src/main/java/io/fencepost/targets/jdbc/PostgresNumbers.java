@@ -3,6 +3,8 @@ package io.fencepost.targets.jdbc;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
@@ -10,19 +12,23 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Types;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
  * One department's statement, on one connection. Its arguments go without a type, so that each gets
  * the one that its place needs. Where the place leaves that open, as in {@code ? > ?}, the server
  * chooses text, and 10.2 is then less than 5.1. So a number that would be text gets the type of a
- * literal, if the server accepts the statement with that.
+ * literal, if the server accepts the statement with that, and no string becomes a number by it.
  */
 final class PostgresNumbers {
+  private static final String TEXT = "text";
   private static final int MOST_VARIANTS = 256;
 
   private final String sql;
@@ -47,28 +53,38 @@ final class PostgresNumbers {
 
   /** The statement as it is sent. It asks the server once for each mix of types. */
   String sqlFor(Connection connection, List<JsonNode> arguments) throws SQLException {
-    Map<Integer, String> numbers = new TreeMap<>();
+    Map<Integer, String> types = new TreeMap<>();
     for (int i : open) {
-      if (i < arguments.size() && arguments.get(i).isNumber()) {
-        numbers.put(i, typeOf(arguments.get(i)));
+      if (i < arguments.size() && Fields.text(arguments.get(i)) != null) {
+        types.put(i, typeOf(arguments.get(i)));
       }
     }
-    String variant = numbers.isEmpty() ? sql : variants.getIfPresent(numbers);
+    String variant =
+        types.values().stream().allMatch(TEXT::equals) ? sql : variants.getIfPresent(types);
     if (variant == null) {
-      variant = typed(connection, numbers);
-      variants.put(numbers, variant);
+      variant = typed(connection, types);
+      variants.put(types, variant);
     }
     return variant;
   }
 
-  private String typed(Connection connection, Map<Integer, String> numbers) throws SQLException {
+  private String typed(Connection connection, Map<Integer, String> types) throws SQLException {
+    List<Integer> texts =
+        takenForText(connection, sql).stream().filter(types::containsKey).toList();
+    List<Integer> strings = texts.stream().filter(i -> TEXT.equals(types.get(i))).toList();
+    Set<Integer> numbers = new TreeSet<>(texts);
+    strings.forEach(numbers::remove);
+    // Two that meet behind a subquery are accepted only together.
+    Set<Set<Integer>> groups = new LinkedHashSet<>(List.of(numbers));
+    for (int size = 1; size <= Math.min(2, numbers.size()); size++) {
+      groups.addAll(Sets.combinations(numbers, size));
+    }
     TreeMap<Integer, String> casts = new TreeMap<>();
-    for (int i : takenForText(connection, sql)) {
-      if (numbers.containsKey(i)) {
-        casts.put(i, numbers.get(i));
-        if (!isAccepted(connection, with(casts))) {
-          casts.remove(i);
-        }
+    for (Set<Integer> group : groups) {
+      TreeMap<Integer, String> more = new TreeMap<>(casts);
+      more.putAll(Maps.filterKeys(types, group::contains));
+      if (more.size() > casts.size() && keeps(connection, with(more), strings)) {
+        casts = more;
       }
     }
     return with(casts);
@@ -82,11 +98,13 @@ final class PostgresNumbers {
     return text.toString();
   }
 
-  private static boolean isAccepted(Connection connection, String variant) throws SQLException {
+  /** Whether the server accepts it, and still takes those parameters for text. */
+  private static boolean keeps(Connection connection, String variant, List<Integer> strings)
+      throws SQLException {
     Savepoint before = connection.setSavepoint();
-    boolean isAccepted = true;
+    boolean isAccepted;
     try {
-      takenForText(connection, variant);
+      isAccepted = takenForText(connection, variant).containsAll(strings);
     } catch (SQLException refusal) {
       if (!Objects.toString(refusal.getSQLState()).matches("(22|42)...")) {
         throw refusal;
@@ -112,11 +130,13 @@ final class PostgresNumbers {
     }
   }
 
-  private static String typeOf(JsonNode number) {
-    if (!number.isIntegralNumber() || !number.canConvertToLong()) {
+  private static String typeOf(JsonNode value) {
+    if (!value.isNumber()) {
+      return TEXT;
+    } else if (!value.isIntegralNumber() || !value.canConvertToLong()) {
       return "numeric";
     }
-    return number.canConvertToInt() ? "integer" : "bigint";
+    return value.canConvertToInt() ? "integer" : "bigint";
   }
 
   private static boolean isCast(String outline, int at) {

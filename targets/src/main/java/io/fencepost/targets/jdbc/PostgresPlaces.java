@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PostgresPlaces {
   /**
-   * A view has no places, and a rule or policy may keep an update from saying where its row went.
+   * A view has no places, and a rule or policy may keep an update from saying where its row went. A
+   * right on single columns does not cover them.
    */
   private static final String IS_PLAIN =
       """
       SELECT relkind = 'r' AND NOT (relhasrules OR relhassubclass OR relrowsecurity)
+        AND has_table_privilege(oid, 'SELECT')
       FROM pg_class WHERE oid = to_regclass(?)""";
 
   record Sighting(String place, long token) {}

@@ -113,14 +113,44 @@ class DepartmentSettingsTest extends OnEachServer {
           GREATEST(:value.nine, :value.ten)                                  | 10
           CASE WHEN LOWER('9') = :value.nine THEN LOWER(:value.low) END | 5.1
           COALESCE(:value.low, 'none')                                       | 5.1
+          COALESCE(:value.code, :value.nine)                                 | 007
+          (SELECT 'yes' FROM (SELECT :value.high AS a, :value.low AS b) AS g WHERE a > b AND LOWER('9') = :value.nine) | yes
           :value.round                                                       | 1e3
           """)
   void aNumberCountsAsOneWhereverItCan(String expression, String expected) {
-    String part = json("{'high':10.2,'low':5.1,'nine':9,'ten':10,'same':9.0,'round':1e3}");
+    String part =
+        json("{'high':10.2,'low':5.1,'nine':9,'ten':10,'code':'007','same':9.0,'round':1e3}");
 
     offer(noting("", expression), write("a", 2, 0, part));
 
     assertThat(server.query("SELECT it FROM seen")).containsExactly(expected);
+  }
+
+  @Test
+  void aRightToReadEachColumnIsEnough() {
+    if (server == Server.POSTGRES) {
+      Target target = connect("{}");
+      offer(target, write("a", 1, 0));
+      server.execute(
+          "REVOKE SELECT ON fencepost_parts FROM CURRENT_USER",
+          "GRANT SELECT (entity, token, value) ON fencepost_parts TO CURRENT_USER");
+
+      assertThat(verdicts(target, write("a", 2, 1))).containsExactly(APPLIED);
+      assertThat(target.check().join().toString()).contains("may be read and written");
+    }
+  }
+
+  @Test
+  void aModeThatIsNotStrictFillsAColumnButCutsNoValue() throws SQLException {
+    if (server == Server.MARIADB) {
+      setDefault("sql_mode = ''");
+      server.execute("CREATE TABLE doses (mg tinyint, note text NOT NULL)");
+      Target target = connect("{statements: {write: 'INSERT INTO doses (mg) VALUES (:token)'}}");
+
+      assertThat(verdicts(target, write("a", 5, 0), write("b", 500, 0), write("c", 6, 0)))
+          .containsExactly(APPLIED, Answer.Verdict.REJECTED, APPLIED);
+      assertThat(server.query("SELECT mg FROM doses")).containsExactly("5", "6");
+    }
   }
 
   @Test
@@ -132,6 +162,21 @@ class DepartmentSettingsTest extends OnEachServer {
       offer(target, write("a", 1, 0), write("b", 2, 0));
 
       assertThat(server.query("SELECT id FROM charges")).containsExactly("1", "2");
+    }
+  }
+
+  @Test
+  void theUrlMustSayWhatRowCountCounts() {
+    if (server == Server.MARIADB) {
+      server.execute(
+          "CREATE TABLE t AS SELECT 1 AS n",
+          "CREATE FUNCTION touch() RETURNS int BEGIN UPDATE t SET n = n; RETURN ROW_COUNT(); END");
+      Target changed = noting("&useAffectedRows=true", "touch()");
+
+      assertThat(problemsOf(noting("", "touch()"))).contains("useAffectedRows");
+      assertThat(problemsOf(changed)).isEmpty();
+      assertThat(valueOf(changed)).isEqualTo("0");
+      assertThat(valueOf(noting("&useAffectedRows=false", "touch()"))).isEqualTo("1");
     }
   }
 

@@ -25,6 +25,7 @@ class SynchronousStandbyTest extends OnEachServer {
   void aCommitWhoseWaitForTheStandbyIsCancelledConfirmsNothing() throws SQLException {
     Target target = connect("{connections: 1}");
     offer(target, write("a", 1, 0));
+    addTrigger("fencepost_parts", "SET LOCAL client_min_messages = error");
     server.requireStandby("absent");
     try {
       for (String offer : List.of("the write", "its repeat, which changes nothing")) {
