@@ -8,6 +8,6 @@
 
 **The fix.** `Adopter` uses the same `RowOverlay`.
 
-**Cost.** An unmapped field has its value from the backup, even if a later update changed it. So has a field that `read` no longer gives because an update removed it.
+**Cost.** An unmapped field has its value from the backup, even if a later update changed it.
 
 **Test.** The case BK1. Also `RowOverlayTest`.

@@ -1,5 +1,6 @@
 package io.fencepost.core.compare;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.core.JsonPointer;
@@ -14,6 +15,7 @@ import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.JsonTrees;
+import io.fencepost.protocol.OwnStatements;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,7 +36,8 @@ public final class RowOverlay {
    * deletes the whole part, and one that is not JSON is returned as it is.
    *
    * @param unwritten columns that were never given their fields, so that a NULL there says nothing
-   * @throws IllegalArgumentException if the part cannot be taken apart. It quotes no data
+   * @throws IllegalArgumentException if the part cannot be taken apart, or nothing tells what the
+   *     row speaks for. It quotes no data
    */
   public static ByteString of(
       Database database, ByteString part, ByteString row, Collection<String> unwritten) {
@@ -59,7 +62,10 @@ public final class RowOverlay {
               fields.add(field);
             }
           });
-      JsonNode kept = options.hasColumns() ? lay(ours, theirs, fields) : layRead(ours, theirs);
+      JsonNode kept =
+          options.hasColumns()
+              ? lay(ours, theirs, fields)
+              : layRead(options.getStatements(), ours, theirs);
       return kept == theirs ? row : Json.write(kept);
     } catch (IOException | NumberFormatException unreadable) {
       throw new IllegalArgumentException(
@@ -75,10 +81,20 @@ public final class RowOverlay {
     return Json.parseUnambiguous(json);
   }
 
-  private static JsonNode layRead(JsonNode part, JsonNode row) {
-    return part instanceof ObjectNode ours && row instanceof ObjectNode theirs && !row.isEmpty()
-        ? ours.setAll(theirs)
-        : row;
+  private static JsonNode layRead(OwnStatements statements, JsonNode part, JsonNode row) {
+    if (!(part instanceof ObjectNode ours && row instanceof ObjectNode theirs) || row.isEmpty()) {
+      return row;
+    }
+    List<String> missing =
+        part.propertyStream()
+            .filter(it -> !it.getValue().isNull() && !row.has(it.getKey()))
+            .map(Map.Entry::getKey)
+            .toList();
+    ReadScope scope = ReadScope.of(statements, Lists.newArrayList(row.fieldNames()), missing);
+    checkArgument(
+        scope != ReadScope.UNKNOWN || missing.isEmpty(),
+        "Its row lacks fields of its part, and the read statement does not show whether they were removed. Let that name each field that it gives, or select just the column that holds the whole part.");
+    return scope == ReadScope.SOME_FIELDS ? ours.setAll(theirs) : row;
   }
 
   /** Changes the part, and returns what stands in its place. */

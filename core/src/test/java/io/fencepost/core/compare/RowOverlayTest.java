@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Database;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +60,38 @@ class RowOverlayTest {
   void aReadStatementSpeaksOnlyForTheFieldsThatItGives() {
     assertThat(overlay(withStatements(), "{\"last\":1,\"total\":2}", "{\"total\":9}"))
         .isEqualTo("{\"last\":1,\"total\":9}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          :value   | SELECT chart FROM charts                              | {"a":9}
+          :value   | select c.chart::text from charts c                    | {"a":9}
+          :value   | SELECT json_build_object('a', a) FROM charts          | {"a":9,"b":2}
+          :value.a | SELECT to_jsonb(c) FROM charts c                      | {"a":9,"b":2}
+          :value.a | SELECT chart FROM view_of_charts                      | {"a":9,"b":2}
+          :value   | SELECT chart_of(:entity)                              | refused
+          :value   | SELECT chart - 'b' FROM charts                        | refused
+          :value.a | SELECT jsonb_strip_nulls(to_jsonb(c)) FROM charts c   | refused
+          """)
+  void aFieldThatReadLacksIsKeptOrRemovedOnlyWhereTheStatementsTellWhich(
+      String argument, String read, String kept) {
+    Database.Builder database = Database.newBuilder();
+    database
+        .getJdbcBuilder()
+        .getStatementsBuilder()
+        .setWrite("CALL put(" + argument + ")")
+        .setRead(read);
+    Supplier<String> keeping = () -> overlay(database, "{\"a\":1,\"b\":2}", "{\"a\":9}");
+
+    if (kept.equals("refused")) {
+      assertThatIllegalArgumentException().isThrownBy(keeping::get);
+    } else {
+      assertThat(keeping.get()).isEqualTo(kept);
+    }
   }
 
   @Test

@@ -16,6 +16,9 @@ import java.util.function.BiPredicate;
 
 /** One entity's part and its row, and how they stand. One step of a call at a time works on it. */
 final class Pair {
+  static final String NO_PART =
+      "No update has ever written or deleted its part, so its row is not deleted. Reconcile it with `--keep row`, or delete it with `--value null`.";
+
   private static final int MAX_MESSAGE_CHARS = 500;
 
   final Expected expected;
@@ -94,14 +97,20 @@ final class Pair {
 
   /**
    * Whether its row may be the only copy of what someone else has written. A database that keeps no
-   * digests shows that only by a row that has had the part, and differs from it.
+   * digests shows that only by a row that has had the part or has no token, and differs from it.
    */
   boolean mayHoldAnothersValues() {
     boolean mayBeChanged =
         row.getSince() == HeldRow.Since.SINCE_UNSPECIFIED
-            ? row.getToken() >= expected.valueToken()
+            ? row.getToken() == 0 || row.getToken() >= expected.valueToken()
             : row.getSince() != HeldRow.Since.UNCHANGED;
     return mayBeChanged && !row.getValue().isEmpty() && !holds(expected.value());
+  }
+
+  /** Whether writing its part would delete a row, although no update has ever deleted that. */
+  boolean mayHaveRowWithoutPart() {
+    return expected.hasNeverHadValue()
+        && (row.hasValue() ? !row.getValue().isEmpty() : is(Standing.AHEAD));
   }
 
   /** Whether its row is known to be what writing that part leaves. */

@@ -27,9 +27,6 @@ final class Reconciler {
   /** With one more entity, the answer still fits the 4 MiB that a caller takes. */
   private static final int MAX_ANSWER_BYTES = 1 << 20;
 
-  private static final String NO_PART =
-      "No update has ever written or deleted its part, so keeping the part would delete a row that nobody deleted. Keep the row, or delete it with `--value null`.";
-
   private static final CompareRequest NO_WORD = CompareRequest.getDefaultInstance();
 
   private final ReconcileRequest request;
@@ -98,10 +95,8 @@ final class Reconciler {
   }
 
   private Optional<Repair> keepPart(Pair pair, NextUpdate next) {
-    boolean mayHaveRow =
-        pair.row.hasValue() ? !pair.row.getValue().isEmpty() : pair.is(Standing.AHEAD);
-    if (pair.expected.hasNeverHadValue() && mayHaveRow) {
-      return pair.leave(NO_PART);
+    if (pair.mayHaveRowWithoutPart()) {
+      return pair.leave(Pair.NO_PART);
     }
     boolean canResume =
         (pair.is(Standing.BEHIND) || pair.is(Standing.DIFFERENT)) && next.beginsWithEvents();

@@ -49,6 +49,9 @@ record Resync(CompareRequest request, Database database) {
   }
 
   Optional<Repair> plan(Pair pair, NextUpdate next, boolean isTied) {
+    if (pair.mayHaveRowWithoutPart()) {
+      return pair.leave(Pair.NO_PART);
+    }
     return repairOf(pair, next, isTied).flatMap(repair -> ifAllowed(repair, next));
   }
 

@@ -52,6 +52,23 @@ class ResyncPlanTest {
   }
 
   @Test
+  void anImportedRowThatHasLostItsTokenMayBeAnothers() {
+    expected = new Expected("a", 5, 5, CONFIRMED, true, 5, false, Optional.empty());
+    row.setToken(0);
+    word.setOnlyFenceLost(true);
+
+    assertLeft();
+  }
+
+  @Test
+  void noOptionDeletesTheRowOfAnEntityThatHasHadOnlyEvents() {
+    expected = expecting(5, 0, ByteString.EMPTY);
+    word.setReplaceUnadopted(true).setReplaceChanged(true);
+
+    assertLeft();
+  }
+
+  @Test
   void aLostFenceLetsNoLaterPartOvertakeAnEvent() {
     queueAnEventAndAPart(/* replaces= */ null);
     row.setToken(0);
