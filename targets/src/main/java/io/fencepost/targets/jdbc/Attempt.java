@@ -117,6 +117,10 @@ final class Attempt {
     begun = succession.passed();
     succession.run(manner == Manner.IN_ANY_ORDER);
     List<Write> passed = succession.passed();
+    if (passed.stream().map(Write::getEntity).distinct().count() < passed.size()
+        && manner != Manner.AS_ONE) {
+      sideEffects.requireNoVersioning();
+    }
     if (!passed.isEmpty()) {
       anticipateCommit(sideEffects, rows);
     }

@@ -355,8 +355,23 @@ final class Delivery {
         pieces.addFirst(piece);
       }
       case ROW -> divide(piece, piece.size() / 2);
+      case VERSION -> divideAtRepeats(piece);
       case COMMIT -> Lists.reverse(piece).forEach(place -> pieces.addFirst(List.of(place)));
     }
+  }
+
+  private void divideAtRepeats(List<Integer> piece) {
+    Set<String> seen = new HashSet<>();
+    int until = piece.size();
+    for (int i = until - 1; i >= 0; i--) {
+      String entity = batch.get(piece.get(i)).getEntity();
+      if (!seen.add(entity)) {
+        pieces.addFirst(piece.subList(i + 1, until));
+        until = i + 1;
+        seen.retainAll(Set.of(entity));
+      }
+    }
+    pieces.addFirst(piece.subList(0, until));
   }
 
   private void abandonGroup(List<Integer> piece) {

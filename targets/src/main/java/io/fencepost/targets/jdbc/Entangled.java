@@ -15,6 +15,8 @@ final class Entangled extends SQLException {
     STATEMENT,
     /** One has changed the row by which a later one had been judged. */
     ROW,
+    /** A trigger takes what one transaction writes to a row for one version of it. */
+    VERSION,
     /** They leave work for the end of the transaction, so each needs an end of its own. */
     COMMIT
   }

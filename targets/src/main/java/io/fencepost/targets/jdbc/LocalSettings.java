@@ -29,6 +29,18 @@ final class LocalSettings {
         LEFT JOIN pg_settings ON lower(name) = sought
       WHERE name IS NOT NULL OR sought = 'role' OR sought LIKE '_%._%'""";
 
+  /** Whether a statement or a trigger may call code that sets what it does not name. */
+  private static final String SETS_THE_UNNAMED =
+      """
+      WITH RECURSIVE code(id, name, text) AS (SELECT 0::oid, NULL::name, ?::text COLLATE "C"
+          UNION ALL SELECT oid, proname, coalesce(nullif(prosrc, ''), pg_get_functiondef(oid))
+          FROM pg_proc WHERE oid >= 16384),
+        setting AS (SELECT id, name FROM code
+          WHERE text ~* $$set_config\\s*\\((?!\\s*'+[\\w.]+'+(::text)?\\s*,)|set\\s+local\\s+[%']|set\\s+constraints\\s$$
+          UNION SELECT code.id, code.name FROM code, setting
+          WHERE text ~* ($$\\m$$ || regexp_replace(setting.name, $$\\W$$, '.', 'g') || $$"?\\s*\\($$))
+      SELECT 1 FROM setting WHERE id = 0 OR id IN (SELECT tgfoid FROM pg_trigger)""";
+
   private static final String VALUES =
       """
       SELECT json_object_agg(name, coalesce(current_setting(name, true), ''))
@@ -40,13 +52,13 @@ final class LocalSettings {
       FROM json_each_text(?::json) WHERE coalesce(current_setting(key, true), '') <> value""";
 
   /** Commas part the names. */
-  private record Found(String names, String settable, long untilNanos) {}
+  private record Found(String names, String settable, boolean hasUnnamed, long untilNanos) {}
 
   private volatile @Nullable Found found;
 
   /**
    * A statement that puts them back as they are now. For each that had changed, it gives whether
-   * that was allowed. Empty if there are none.
+   * that was possible. Empty if there are none.
    */
   Optional<Step> puttingBack(Connection connection, List<String> statements) throws SQLException {
     Found last = found;
@@ -54,11 +66,14 @@ final class LocalSettings {
       last = search(connection, statements);
       found = last;
     }
-    if (last.names().isEmpty()) {
+    if (last.names().isEmpty() && !last.hasUnnamed()) {
       return Optional.empty();
     }
     String values = Sql.text(connection, VALUES, last.names());
-    return Optional.of(Step.of(PUT_BACK, List.of(last.settable(), values)));
+    return Optional.of(
+        Step.of(
+            PUT_BACK + (last.hasUnnamed() ? " UNION ALL SELECT false" : ""),
+            List.of(last.settable(), values.isEmpty() ? "{}" : values)));
   }
 
   private static Found search(Connection connection, List<String> statements) throws SQLException {
@@ -73,6 +88,7 @@ final class LocalSettings {
     return new Found(
         all.stream().map(Map.Entry::getKey).collect(joining(",")),
         all.stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).collect(joining(",")),
+        !Sql.text(connection, SETS_THE_UNNAMED, String.join("\n", statements)).isEmpty(),
         startNanos + SHARE_OF_TIME * (System.nanoTime() - startNanos));
   }
 }

@@ -45,6 +45,19 @@ final class PostgresSideEffects implements SideEffects {
         SELECT FROM pg_locks JOIN awaiting ON relation = id
         WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')) END""";
 
+  /** A trigger that asks whether this very transaction wrote the old row, by its id or its time. */
+  private static final String MET_VERSIONING =
+      """
+      SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgenabled <> 'D'
+        AND tgrelid = ANY (ARRAY(SELECT relation FROM pg_locks
+          WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'))
+        AND (SELECT probin ~ 'temporal_tables|periods' OR prosrc ~* $$\\mxmin\\M|%1$s%3$s%2$s|%2$s%3$s%1$s$$
+          FROM pg_proc WHERE oid = tgfoid)"""
+          .formatted(
+              "(lower\\()?old\\.[\\w\"]+\\)?",
+              "(now\\(\\)|current_timestamp|transaction_timestamp\\(\\)|txid_current\\(\\)|pg_current_xact_id\\(\\))",
+              "\\s*([<>=!]+|is\\s+(not\\s+)?distinct\\s+from)\\s*");
+
   private final Connection connection;
   private final Sql.Reply<Optional<Step>> presentSettings;
   private final PolicyDoubt policyDoubt;
@@ -110,6 +123,15 @@ final class PostgresSideEffects implements SideEffects {
             throw new Entangled(Entangled.By.STATEMENT);
           }
         });
+  }
+
+  @Override
+  public void requireNoVersioning() {
+    Step.RowVisitor refuse =
+        any -> {
+          throw new Entangled(Entangled.By.VERSION);
+        };
+    Sql.queue(connection, Step.of(MET_VERSIONING).eachRow(refuse));
   }
 
   @Override

@@ -31,6 +31,9 @@ interface SideEffects {
     writing.run();
   }
 
+  /** Queues a check that an entity's updates may share this transaction. */
+  default void requireNoVersioning() {}
+
   /** Whether the commit may run triggers, or empty a temporary table. */
   default boolean awaitCommit() throws SQLException {
     return false;

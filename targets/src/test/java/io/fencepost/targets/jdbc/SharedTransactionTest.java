@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No update finds what another has left for the rest of its transaction. */
 class SharedTransactionTest extends OnEachServer {
@@ -27,6 +28,7 @@ class SharedTransactionTest extends OnEachServer {
       textBlock =
           """
           PERFORM set_config('ward.author', 'Ada', true) | current_setting('ward.author', true) = 'Ada'
+          PERFORM set_config(concat('ward.', 'by'), 'Ada', true) | current_setting('ward.by', true) = 'Ada'
           SET LOCAL ward.Quiet TO on                     | current_setting('ward.quiet', true) = 'on'
           SET LOCAL TIME ZONE 'Asia/Tokyo'               | current_setting('timezone') = 'Asia/Tokyo'
           SET LOCAL log_temp_files = 7                   | current_setting('log_temp_files') = '7kB'
@@ -48,6 +50,30 @@ class SharedTransactionTest extends OnEachServer {
     assertThat(verdicts(target, write("a", 1, 0), write("b", 2, 0), write("c", 3, 0)))
         .containsOnly(APPLIED);
     assertThat(server.query("SELECT id FROM t WHERE found")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "OLD.since <> now()",
+        "CURRENT_TIMESTAMP > OLD.since",
+        "OLD.xmin <> xid(pg_current_xact_id())"
+      })
+  void aTemporalTableKeepsEveryVersion(String isEarlier) {
+    server.execute(
+        "CREATE TABLE t (id text PRIMARY KEY, v int, since timestamptz DEFAULT now())",
+        "CREATE TABLE history (v int)");
+    addTrigger("t", "IF " + isEarlier + " THEN INSERT INTO history VALUES (OLD.v); END IF");
+
+    offer(
+        connect(MAPPED),
+        write("a", 1, 0),
+        write("b", 2, 0),
+        write("a", 3, 1),
+        write("b", 4, 2),
+        write("b", 5, 4));
+
+    assertThat(server.query("SELECT v FROM history ORDER BY v")).containsExactly("1", "2", "4");
   }
 
   @Test
