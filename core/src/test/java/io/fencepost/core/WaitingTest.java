@@ -177,15 +177,30 @@ class WaitingTest {
   }
 
   @Test
-  void aLockIsGrantedThoughItsDatabaseAnswersLaterThanOthersWouldWait() {
+  void aLockIsGrantedThoughItsDatabasesAnswerLaterThanOthersWouldWait() {
+    shard.bringPharmacyBack();
     write("records");
+    write("pharmacy");
     shard.pass(LONG);
-    shard.delayAnswers("records", Duration.ofSeconds(2));
+    shard.delayAnswers("records", Duration.ofMillis(2_300));
+    shard.delayAnswers("pharmacy", Duration.ofMillis(600));
 
-    long waiting = shard.send(lockAfter("records"));
+    long waiting = shard.send(lockAfter("records", "pharmacy"));
     shard.pass(Duration.ofSeconds(3));
 
     assertThat(shard.answerTo(waiting).hasGranted()).isTrue();
+  }
+
+  @Test
+  void aLongWaitDoesNotEndOnWhatADatabaseSaidAtItsStart() {
+    write("records");
+    long waiting = shard.send(await(write("pharmacy"), "records", "pharmacy"));
+    shard.pass(LONG);
+
+    shard.showToken(0);
+    shard.pass(Duration.ofSeconds(30));
+
+    assertThat(statesIn(shard.answerTo(waiting))).containsExactly(State.LOST, State.TIMED_OUT);
   }
 
   @Test
@@ -410,9 +425,9 @@ class WaitingTest {
         .toList();
   }
 
-  private static Request.Builder lockAfter(String database) {
+  private static Request.Builder lockAfter(String... databases) {
     Request.Builder lock = lock(PATIENT);
-    lock.getLockBuilder().addWaitFor(database);
+    lock.getLockBuilder().addAllWaitFor(List.of(databases));
     return lock;
   }
 

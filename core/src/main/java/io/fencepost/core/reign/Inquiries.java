@@ -1,5 +1,7 @@
 package io.fencepost.core.reign;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fencepost.core.courier.Courier;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Fates.Span;
@@ -17,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  * can rule a restore out: behind a proxy, a fail-over need not even end a connection.
  */
 final class Inquiries {
-  /** A database that is well answers sooner, and a row that was read longer ago is old. */
+  /** A database that is well answers sooner. */
   static final long PROMPT_MILLIS = 400;
 
-  /** What counts of a row, and when it came. */
-  record Sighting(long token, boolean lacksRow, long atMillis) {}
+  /** A request that goes on waiting asks again this often, so that it ends on no old answer. */
+  private static final long RENEWAL_MILLIS = 1_000;
+
+  /** What counts of a row, and until when it may stand in for a new read. */
+  record Sighting(long token, boolean lacksRow, long freshUntilMillis) {}
 
   private record Source(ApplyQueue queue, boolean withValues) {}
 
@@ -40,6 +45,8 @@ final class Inquiries {
     private @Nullable Sighting sighting;
     private @Nullable State state;
     private boolean cancelled;
+    private long askedMillis;
+    private Timers.@Nullable Timer renewal;
 
     private Inquiry(ApplyQueue queue, String entity, Span update, Runnable changed) {
       this.queue = queue;
@@ -65,6 +72,9 @@ final class Inquiries {
 
     void cancel() {
       cancelled = true;
+      if (renewal != null) {
+        reign.timers().cancel(renewal);
+      }
       if (reader != null) {
         reader.cancel(entity, this);
       }
@@ -72,6 +82,8 @@ final class Inquiries {
 
     @Override
     public void delayed() {
+      state = null;
+      sighting = null;
       changed.run();
     }
 
@@ -81,7 +93,11 @@ final class Inquiries {
       if (row.getToken() < confirmed) {
         couriers.apply(queue).foundBehind(entity, confirmed, row.getToken());
       }
-      judge(new Sighting(row.getToken(), lacksRow, reign.proposals().timeMillis()));
+      long tookMillis = nowMillis() - askedMillis;
+      // A slow database cannot be asked within a lock's turn, so its latest answer has to do.
+      long lastsMillis =
+          PROMPT_MILLIS + (tookMillis < PROMPT_MILLIS ? 0 : RENEWAL_MILLIS + tookMillis);
+      judge(new Sighting(row.getToken(), lacksRow, nowMillis() + lastsMillis));
     }
 
     private void begin(PartTokens tokens, @Nullable Sighting earlier) {
@@ -100,19 +116,30 @@ final class Inquiries {
               && !queue.givenUp().contains(entity, confirmed);
       if (update.most() == 0 && !needsRow) {
         end(State.APPLIED);
-      } else if (earlier != null && isFresh(earlier) && verdictOn(earlier) == State.APPLIED) {
+        return;
+      }
+      reader = readerOf(queue, needsRow);
+      if (earlier != null
+          && nowMillis() < earlier.freshUntilMillis()
+          && verdictOn(earlier) == State.APPLIED) {
         judge(earlier);
       } else {
-        reader = readerOf(queue, needsRow);
-        reader.read(entity, this);
+        ask();
         if (reader.silentMillis() > 0) {
-          delayed();
+          changed.run();
         }
       }
     }
 
+    private void ask() {
+      askedMillis = nowMillis();
+      requireNonNull(reader).read(entity, this);
+    }
+
     private void judge(Sighting seen) {
       sighting = seen;
+      // On one beat, so that all renewals share a call.
+      renewal = reign.timers().after(RENEWAL_MILLIS - nowMillis() % RENEWAL_MILLIS, this::ask);
       end(verdictOn(seen));
     }
 
@@ -150,8 +177,8 @@ final class Inquiries {
     return inquiry;
   }
 
-  private boolean isFresh(Sighting sighting) {
-    return reign.proposals().timeMillis() - sighting.atMillis() < PROMPT_MILLIS;
+  private long nowMillis() {
+    return reign.proposals().timeMillis();
   }
 
   private RowReader readerOf(ApplyQueue queue, boolean withValues) {
