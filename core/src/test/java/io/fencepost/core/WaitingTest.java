@@ -361,6 +361,24 @@ class WaitingTest {
   }
 
   @Test
+  void whatIsFromBeforeALeapOfTheTokensMayHaveGoneWithTheDisks() {
+    long kept = write("records");
+    long lost = shard.ask(lock(PATIENT)).getGranted().getToken();
+    shard.pass(LONG);
+
+    shard.skipTokens(Shard.FORGOTTEN_TOKENS);
+    assertThat(stateOf(kept, "records")).isEqualTo(State.APPLIED);
+    assertThat(codeOf(commit(lost, part("records", "1")))).isEqualTo(Code.TOO_OLD);
+    long later = write("records");
+    assertThat(codeOf(await(lost, "records"))).isEqualTo(Code.TOO_OLD);
+
+    Database.Builder takenOver = Database.newBuilder().setId(1).setName("records");
+    shard.relist(1, takenOver.setTokensAbove(later + Shard.FORGOTTEN_TOKENS));
+    assertThat(codeOf(await(lost, "records"))).isEqualTo(Code.TOO_OLD);
+    assertThat(codeOf(await(later + 1, "records"))).isEqualTo(Code.TOO_OLD);
+  }
+
+  @Test
   void whatCannotBeWaitedForIsRefused() {
     long version = write("records");
 

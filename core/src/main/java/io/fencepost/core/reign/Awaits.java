@@ -5,6 +5,7 @@ import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Fates.Span;
 import io.fencepost.core.state.Receipts;
+import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.DeliveryReport;
@@ -19,10 +20,10 @@ import java.util.Map;
  * read, since a deposed one may not know that the update was given up or lost.
  */
 final class Awaits {
-  private static final Failure PREDATES_RESTORE =
+  private static final Failure PREDATES_LEAP =
       Failures.ofThisCopy(
           Code.TOO_OLD,
-          "The update is from before a restore from a backup, so it is unknown what became of it. Look in the database to find out.");
+          "The update is from before a restore from a backup, an override or a take-over, so it is unknown what became of it. Look in the database to find out.");
 
   private final Context reign;
   private final DeliveryWatches watches;
@@ -78,7 +79,7 @@ final class Awaits {
       return;
     }
     if (mayHaveBeenLost(version, record.record().getVersion())) {
-      call.fail(PREDATES_RESTORE);
+      call.fail(PREDATES_LEAP);
       return;
     }
     if (version > record.record().getVersion()) {
@@ -99,12 +100,14 @@ final class Awaits {
     watches.begin(new Watch(call, updates), Limits.waitMillisOf(call.request()));
   }
 
-  /** Only a record that is as the backup had it shows which updates were in the backup. */
+  /** Only a record that has had no update since the leap shows which updates the log has kept. */
   private boolean mayHaveBeenLost(long version, long latest) {
     Receipts receipts = reign.state().receipts();
     return version > 0
-        && receipts.predatesRestore(version)
-        && (version > latest || !receipts.predatesRestore(latest));
+        && receipts.predatesLeap(version)
+        && (version > latest
+            || !receipts.predatesLeap(latest)
+            || Restored.leapLiesBetween(version, latest));
   }
 
   private static Failure invalid(String detail) {

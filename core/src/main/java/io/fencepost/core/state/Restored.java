@@ -39,9 +39,12 @@ public final class Restored {
    * does not, since an override or another restore may have gone on without the update.
    */
   public static boolean wentOnFrom(Database database, long updateToken, long rowToken) {
-    // A leap may begin somewhat below a token that was lost.
-    return isFromBefore(database, updateToken)
-        && rowToken - updateToken < Shard.FORGOTTEN_TOKENS / 2;
+    return isFromBefore(database, updateToken) && !leapLiesBetween(updateToken, rowToken);
+  }
+
+  /** A leap may begin somewhat below a token that was lost. */
+  public static boolean leapLiesBetween(long earlier, long later) {
+    return later - earlier >= Shard.FORGOTTEN_TOKENS / 2;
   }
 
   private static boolean isFromBefore(Database database, long token) {

@@ -301,12 +301,14 @@ public final class ShardState {
     reign++;
     term = begin.getTerm();
     nextSequence = 0;
+    long ownCeiling = tokenCeiling;
     begin
         .getDatabasesList()
         .forEach(it -> reserve(Math.max(0, it.getTokensAbove() - tokenCeiling)));
     reserve(begin.getSkipTokens());
     firstTokenOfReign = tokenCeiling + 1;
-    if (wasWaiting) {
+    // Tokens leap only over a past that this log may lack.
+    if (wasWaiting || tokenCeiling > ownCeiling) {
       receipts.doubtBelow(firstTokenOfReign);
     }
     lineage.beganReign(queues.all(), firstTokenOfReign);

@@ -271,13 +271,20 @@ final class AnswerCheck {
 
   private void checkTooOld(Exchange exchange) {
     Request request = exchange.request();
+    if (request.hasAwait()) {
+      Rule.OUTCOMES.require(
+          truth.predatesLeap(request.getAwait().getVersion()),
+          "a wait was called too old, though no leap has followed its update");
+      return;
+    }
     world.saw(request.hasPatch() ? Sighting.PATCH_TOO_OLD : Sighting.COMMIT_TOO_OLD);
     long bornMillis =
         request.hasPatch()
             ? request.getPatch().getWriteId().getBornMs()
             : leases.askedLogMillis(request.getCommit().getToken());
     Rule.OUTCOMES.require(
-        truth.logMillis() - bornMillis >= settings.receiptMillis(),
+        truth.logMillis() - bornMillis >= settings.receiptMillis()
+            || (request.hasCommit() && truth.predatesLeap(request.getCommit().getToken())),
         "a write was called too old after %d ms",
         truth.logMillis() - bornMillis);
   }

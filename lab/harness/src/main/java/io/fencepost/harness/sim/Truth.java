@@ -47,6 +47,8 @@ final class Truth {
   private long term;
   private long nextSequence;
   private long logMillis;
+  private long tokenCeiling;
+  private long leaptTo;
   private int logSize;
 
   Truth(World world, Settings settings, List<DatabaseModel> databases) {
@@ -70,6 +72,13 @@ final class Truth {
     range = parent.range.toBuilder().setFrom(from).build();
     reign = parent.reign;
     logMillis = parent.logMillis;
+    tokenCeiling = parent.tokenCeiling;
+    leaptTo = parent.leaptTo;
+  }
+
+  /** Whether the tokens have leapt over that one, as after an override. */
+  boolean predatesLeap(long token) {
+    return token <= leaptTo;
   }
 
   HashRange range() {
@@ -126,6 +135,9 @@ final class Truth {
       world.saw(Sighting.REIGN);
       sawIf(entry.getBeginReign().getTerm() == term, Sighting.SECOND_REIGN_IN_ONE_TERM);
       term = entry.getBeginReign().getTerm();
+      tokenCeiling += entry.getBeginReign().getSkipTokens();
+      leaptTo = entry.getBeginReign().getSkipTokens() > 0 ? tokenCeiling : leaptTo;
+      tokenCeiling += entry.getBeginReign().getReserveTokens();
       reign++;
       nextSequence = 0;
     } else if (entry.getReign() != reign || entry.getSequence() != nextSequence) {
@@ -133,6 +145,7 @@ final class Truth {
     } else {
       nextSequence++;
       logMillis = Math.max(logMillis, entry.getTimeMs());
+      tokenCeiling += entry.getReserveTokens();
       entry.getIntentsList().forEach(this::take);
       entry.getProgressList().forEach(this::take);
       sawIf(entry.getReserveTokens() > 0, Sighting.TOKEN_BLOCK_RESERVED);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.Lists;
 import io.fencepost.core.base.Settings;
+import io.fencepost.protocol.Code;
 import io.fencepost.protocol.DatabaseDelivery.State;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.Loss;
@@ -112,6 +113,9 @@ class FatesTest {
           versions.stream().map(it -> hospital.look(PATIENT, it, PHARMACY, "records")).toList();
       for (int i = 0; i < waits.size(); i++) {
         Response answer = waits.get(i).answer();
+        if (answer.getFailure().getCode() == Code.TOO_OLD) {
+          continue; // A simulated election is now and then an override.
+        }
         State state = answer.getDeliveries().getDatabases(0).getState();
         seen.add(state);
         assertThat(answer.getDeliveries().getDatabases(1).getState()).isEqualTo(State.APPLIED);
