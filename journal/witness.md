@@ -28,6 +28,8 @@ The obvious witness, the latest, is blind under traffic: a write to an entity th
 | the last of every 2 s, the time between reads | 0 | 50 | 0 | 0 |
 | **the last of every 250 ms** | 0 | 0 | 0 | 0 |
 
+That still missed [a quicker fail-over](bugs/DC6-quick-failover-loses-an-update-with-no-alarm.md), so every batch now leaves witnesses.
+
 None missed a restore while all nodes were down, or while the database was paused: the first read then comes before any write.
 
 The first plan was one witness, pinned whenever a batch failed. But an idle courier sees no outage, and a pool reconnects without

@@ -314,12 +314,13 @@ class Rules:
 
     def look(self, look: dict) -> None:
         name, promise, chain = look["database"], "P111" if look["why"] == "grant" else "P110", self.chains[look["e"]]
-        if any(each["database"] == name and each["t0"] < look["t1"] and look["t0"] < each["t1"] for each in self.notes["unnoticed"]):
-            return
+        if any(look["t0"] < each["t"] < look["t1"] for each in self.notes["servers stopped"]):
+            return  # Fencepost may have asked the server before its restore, and this check afterwards.
         accepted = any(each["database"] == name and each["t"] < look["told"] for each in self.notes["accepting"])
+        last = max((token for token, order in chain if token <= look["version"] and (name in order["parts"] or order["events"].get(name))), default=0)
         count, sent, parts = 0, 0, {None}
         for token, order in chain:
-            excused = token > look["version"] or self.fate(name, token, order) and (accepted or look["why"] == "write" and token < look["version"])
+            excused = token > look["version"] or self.fate(name, token, order) and (accepted if look["why"] == "grant" else token < last)
             if name in order["parts"]:
                 parts = parts if excused else set()
                 parts.add(order["id"] if order["parts"][name] else None)

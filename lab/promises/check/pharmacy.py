@@ -114,12 +114,10 @@ class Pharmacy(Repairs, Departments):
                 server.start()
 
             def alarm(name: str) -> None:
-                """Until then Fencepost goes by what the database had confirmed, as the documents say."""
                 self.verdict(wait_for(lambda: self.state(name).get("restore_alarms"), ALARM), "a restored database raised no alarm", "P49", detail=name)
-                rig.note("unnoticed", database=name, t0=start, t1=clock())
-            start = clock()
             for server in servers:
                 server.stop()
+            rig.note("servers stopped", t=clock())
             self.declare("restored", *DATABASES)
             together(*(lambda server=server: restore(server) for server in servers))
             together(*(lambda name=name: alarm(name) for name in DATABASES))
