@@ -2,6 +2,7 @@ package io.fencepost.cli;
 
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.DatabaseSpec;
 import picocli.CommandLine.Option;
 
@@ -21,6 +22,17 @@ final class FenceMove {
 
   void requireNothingHidden(Charter charter, Database before, Database after)
       throws InterruptedException {
+    boolean leavesItsRows =
+        DatabaseSpec.mapsOtherRows(before, after)
+            && (after.getMovedToEmptyTable()
+                || after.getJdbc().getWayCase() == JdbcOptions.WayCase.WAY_NOT_SET);
+    if (!empty
+        && before.getImporting()
+        && leavesItsRows
+        && Contents.of(before, charter) != Contents.NOTHING) {
+      throw new IllegalStateException(
+          "Nothing was changed. With another table, the rows that are not adopted yet would pass for absent. Let `fencepost import` end first. If the present table was named by mistake, give --empty.");
+    }
     if (empty || !DatabaseSpec.givesOnlyTokens(after)) {
       return;
     }

@@ -161,6 +161,19 @@ final class ImportTest {
   }
 
   @Test
+  void onlyADepartmentsOwnKeysMayListAnEntityWithoutARow() {
+    assertThat(adopt("gone").getUnfitCount()).isOne();
+    Database.Builder own = RECORDS.toBuilder();
+    own.getJdbcBuilder().getStatementsBuilder().setRead("SELECT part(:entity)");
+    world.relist(1, List.of(own.build(), PHARMACY));
+    world.pass(20);
+
+    assertThat(
+            adopt(AdoptRequest.newBuilder().setDatabase(own).addEntities("gone")).getUnfitCount())
+        .isZero();
+  }
+
+  @Test
   void aRowIsNeverAdoptedAsADeletion() {
     tables.put("records", "void", 0, "null");
 

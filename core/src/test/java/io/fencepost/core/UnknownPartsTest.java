@@ -182,6 +182,27 @@ final class UnknownPartsTest {
     assertThat(next.get(0).getGranted().getRecord().getUnknownPartsList()).isEmpty();
   }
 
+  @Test
+  void eventsAloneDoNotMakeThePartKnown() {
+    Database.Builder charged = RECORDS.toBuilder();
+    charged.getJdbcBuilder().putEvents("charge", "SELECT 1");
+    world.relist(1, List.of(charged.setImporting(false).build(), PHARMACY));
+    world.pass(20);
+    Request.Builder charge = patch("a", increment("pharmacy"));
+    charge
+        .getPatchBuilder()
+        .addEventsBuilder()
+        .setDatabase("records")
+        .setType("charge")
+        .setValue(ROW.getValue());
+    assertThat(world.ask(charge).hasSaved()).isTrue();
+    world.relist(2, List.of(charged.setImporting(true).build(), PHARMACY));
+    world.pass(20);
+
+    assertThat(ask(read()).getRecord().getUnknownPartsList()).containsExactly("records");
+    assertBusy(ask(patch("b", increment("records"))));
+  }
+
   private Response ask(Request.Builder request) {
     return world.ask(request.setAllowUnknownParts(true));
   }

@@ -90,7 +90,7 @@ public final class PatchTurn {
   }
 
   public boolean hasCurrentPart(Database database) {
-    return !record.isFirstFor(database.getId())
+    return record.hasPart(database.getId())
         && !Restored.mayBeAhead(database, record.token(database.getId()));
   }
 

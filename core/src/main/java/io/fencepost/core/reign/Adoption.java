@@ -41,13 +41,8 @@ record Adoption(Kind kind, String why) {
     return kind == Kind.UNFIT || kind == Kind.UNAVAILABLE;
   }
 
-  /** Events alone make none, and say nothing of the row. */
   static boolean hasPart(StoredRecord record, int database) {
-    return record.getPartsList().stream()
-        .anyMatch(
-            part ->
-                part.getDatabase() == database
-                    && (RecordDraft.valueTokenOf(part) > 0 || !part.getValue().isEmpty()));
+    return new RecordDraft(record).hasPart(database);
   }
 
   /** Whether the row has had an update that the cluster's backup lacked. */

@@ -105,7 +105,12 @@ final class ImportPage {
     switch (adoption.kind()) {
       case ADOPTED -> response.setAdopted(response.getAdopted() + 1);
       case HAD_PART -> {}
-      case NO_ROW -> report(entity, NOT_FOUND);
+      case NO_ROW -> {
+        // A department's keys may list more than its read gives, such as rows marked as deleted.
+        if (!request.getDatabase().getJdbc().hasStatements()) {
+          report(entity, NOT_FOUND);
+        }
+      }
       case UNFIT -> report(entity, adoption);
       case UNAVAILABLE -> {
         trouble = Failures.busy(entity + ": " + adoption.why());

@@ -14,6 +14,7 @@ final class PartTokens {
   private final int[] databases;
   private final long[] tokens;
   private final boolean[] deleted;
+  private final boolean[] onlyEvents;
 
   PartTokens(StoredRecord record) {
     List<StoredPart> parts = new ArrayList<>(record.getPartsList());
@@ -21,7 +22,9 @@ final class PartTokens {
     databases = new int[parts.size()];
     tokens = new long[databases.length];
     deleted = new boolean[databases.length];
+    onlyEvents = new boolean[databases.length];
     for (int i = 0; i < databases.length; i++) {
+      onlyEvents[i] = !RecordDraft.isPart(parts.get(i));
       deleted[i] = parts.get(i).getValue().isEmpty();
       databases[i] = parts.get(i).getDatabase();
       tokens[i] = parts.get(i).getToken();
@@ -33,7 +36,8 @@ final class PartTokens {
   }
 
   boolean hasCurrent(Database database) {
-    return has(database.getId()) && !Restored.mayBeAhead(database, of(database.getId()));
+    int place = Ints.indexOf(databases, database.getId());
+    return place >= 0 && !onlyEvents[place] && !Restored.mayBeAhead(database, tokens[place]);
   }
 
   boolean hasValue(int database) {

@@ -44,6 +44,15 @@ public final class RecordDraft {
     return !has(database) || isBlank(parts.get(indexOf(database)));
   }
 
+  public boolean hasPart(int database) {
+    return has(database) && isPart(parts.get(indexOf(database)));
+  }
+
+  /** Events alone make none, and say nothing of the row. */
+  public static boolean isPart(StoredPart part) {
+    return valueTokenOf(part) > 0 || !part.getValue().isEmpty();
+  }
+
   /** An earlier version adopted some rows as deletions. Such a part knows nothing of its row. */
   public static boolean isBlank(StoredPart part) {
     return part.getToken() == 0 && part.getValue().isEmpty();

@@ -50,7 +50,7 @@ public final class AdoptedColumns {
       JsonPointer field = each.getValue();
       JsonNode theirs = row.at(field);
       if (found.getChangedColumnsList().contains(each.getKey())
-          || isAbsent(part.at(field)) && !isAbsent(theirs)) {
+          || lacks(found, part.at(field)) && !isAbsent(theirs)) {
         checkArgument(
             hasPlaceFor(part, field) && !(field.matches() && isAbsent(theirs)),
             "Its part has no place for the value of %s.",
@@ -67,6 +67,11 @@ public final class AdoptedColumns {
       }
     }
     return hasTaken ? Optional.of(part.toString()) : Optional.empty();
+  }
+
+  /** A null was saved by someone, unless the part is still the row that it was imported from. */
+  private static boolean lacks(ComparedEntity found, JsonNode field) {
+    return field.isMissingNode() || field.isNull() && found.getToken() == 0;
   }
 
   private static boolean isAbsent(JsonNode field) {

@@ -95,7 +95,9 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
   private static Cell recorded(Seen row, RowDigest found, int place, RowDigest applied) {
     Cell cell = found.cells().get(place);
     // Fencepost has put nothing into a column that was not mapped.
-    Cell other = cell.holding(0);
+    Cell none = cell.holding(0).unwritten();
+    Cell other =
+        applied.cells().stream().filter(it -> it.column() == none.column()).findAny().orElse(none);
     for (Cell noted : notesOn(row, found, place, applied)) {
       if (noted.value() == cell.value()
           || noted.type() != cell.type() && row.isConvertedFrom(place, noted)) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
@@ -158,6 +159,9 @@ final class OwnReads {
     try (ResultSet result = oneColumnOf(statement, "read")) {
       if (result.next()) {
         json = result.getString(1);
+        if (json != null && isMangled(json, result)) {
+          return unfit("The read statement gives bytes that are not UTF-8. Convert its columns.");
+        }
         if (result.next()) {
           return unfit("The read statement gives several rows for it.");
         }
@@ -173,6 +177,11 @@ final class OwnReads {
     return value.size() > Limits.MAX_PART_BYTES
         ? unfit("Its value is over 1 MiB.")
         : HeldRow.newBuilder().setValue(value).build();
+  }
+
+  /** The driver puts the replacement character for bytes that it cannot decode. */
+  private static boolean isMangled(String text, ResultSet result) throws SQLException {
+    return text.indexOf(0xfffd) >= 0 && !Utf8.isWellFormed(result.getBytes(1));
   }
 
   private static boolean wasCutShort(PreparedStatement statement) throws SQLException {
@@ -215,6 +224,10 @@ final class OwnReads {
         if (key == null || key.isEmpty()) {
           throw new SQLException(
               "The keys statement gives a key that is NULL or empty, and so names no entity. Correct that row.");
+        }
+        if (isMangled(key, result)) {
+          throw new SQLException(
+              "The keys statement gives a key that is not UTF-8. Convert it, or correct that row.");
         }
         page.add(key);
       }

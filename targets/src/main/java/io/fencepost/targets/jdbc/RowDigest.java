@@ -37,6 +37,14 @@ record RowDigest(int table, List<Cell> cells) implements Baseline.Seen {
       return value == null ? 0 : hashOf(key + '\0' + value) >>> TYPE_BITS | 1;
     }
 
+    /**
+     * The same, for a column that should hold this although Fencepost is not known to have written
+     * it. An earlier version takes it for a column that is no longer mapped.
+     */
+    Cell unwritten() {
+      return new Cell(~column, type, value);
+    }
+
     boolean isNamed(String name) {
       return column == (int) hashOf(name);
     }

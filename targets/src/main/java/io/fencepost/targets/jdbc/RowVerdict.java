@@ -161,7 +161,11 @@ final class RowVerdict {
       return null;
     }
     ByteString part = write.getFirst() ? ByteString.EMPTY : write.getReplaces();
-    return row.digestWith(part);
+    RowDigest whole = row.digestWith(part);
+    // Only an imported part is sure to have had each of its fields in today's columns.
+    return write.getPrevious() == 0
+        ? whole
+        : new RowDigest(whole.table(), whole.cells().stream().map(Cell::unwritten).toList());
   }
 
   private void judge(Baseline baseline, LockedRows.Found row, List<Write> updates)

@@ -35,7 +35,12 @@ class AdoptedColumnsTest {
   @Test
   void nothingOfThePartsOwnIsReplaced() {
     for (String part :
-        List.of("{'risks':{'allergy':'bees'}}", "{'risks':'none'}", "{'risks':[1]}", "")) {
+        List.of(
+            "{'risks':{'allergy':'bees'}}",
+            "{'risks':{'allergy':null}}",
+            "{'risks':'none'}",
+            "{'risks':[1]}",
+            "")) {
       assertThatIllegalArgumentException()
           .as(part)
           .isThrownBy(() -> adopt(part, "{'risks':{'allergy':'nuts'}}"))
@@ -54,6 +59,7 @@ class AdoptedColumnsTest {
     return new AdoptedColumns(MAPPING, List.of("allergy"))
         .partWithRow(
             ComparedEntity.newBuilder()
+                .setToken(1)
                 .setStanding(ComparedEntity.Standing.DIFFERENT)
                 .setPart(ByteString.copyFromUtf8(json(part)))
                 .setRow(ByteString.copyFromUtf8(json(row)))

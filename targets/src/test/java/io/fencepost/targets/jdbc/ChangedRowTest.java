@@ -310,12 +310,34 @@ class ChangedRowTest extends OnEachServer {
         .containsExactly(APPLIED, APPLIED, ROW_CHANGED);
     assertThat(rows()).containsExactly("1 corrected 3 nuts", "2 555 2");
     assertThat(adopting.read(List.of("1"), true).join().get(0).getChangedColumnsList())
-        .containsExactly("allergy", "phone");
+        .containsExactly("phone");
     assertThat(verdicts(wider, visit(1, 4))).containsExactly(ROW_CHANGED);
 
     Write adopted = write("1", 4, 3, json("{'phone':'corrected','allergy':'nuts','visits':3}"));
     assertThat(verdicts(adopting, adopted, visit(1, 5))).containsOnly(APPLIED);
     assertThat(rows()).containsExactly("1 555 5", "2 555 2");
+  }
+
+  @Test
+  void aRenewedDigestGuardsANewColumnButDoesNotCallItWritten() {
+    offer(target, visit(1, 1), visit(2, 1), visit(3, 1));
+    server.execute(
+        "UPDATE t SET allergy = 'none known' WHERE id < 3",
+        "UPDATE fencepost_fence SET applied = NULL WHERE entity = '2'");
+    target = connect(WIDER);
+    ByteString part = ByteString.copyFromUtf8(json("{'phone':'555','visits':1,'allergy':'nuts'}"));
+    Target charged = connect(WIDER.replace("}}}", "}}, events: {e: 'SELECT length(:entity)'}}"));
+    for (String id : List.of("1", "2", "3")) {
+      Write.Builder event = of(TOKEN_ONLY, write(id, 2, 1, "")).toBuilder().setReplaces(part);
+      event.addEventsBuilder().setType("e").setValue(ByteString.copyFromUtf8("1"));
+      assertThat(verdicts(charged, event.build())).containsExactly(APPLIED);
+    }
+    server.execute("UPDATE t SET allergy = 'none known'");
+
+    for (int id = 1; id <= 3; id++) {
+      assertThat(held(id).getChangedColumnsList()).isEmpty();
+      assertThat(verdicts(target, visit(id, 3))).containsExactly(ROW_CHANGED);
+    }
   }
 
   @Test

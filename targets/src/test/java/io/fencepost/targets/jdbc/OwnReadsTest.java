@@ -193,6 +193,16 @@ class OwnReadsTest extends OnEachServer {
     assertThat(blind.holdsAnything().join()).isTrue();
   }
 
+  @Test
+  void bytesThatAreNotUtf8AreUnfitButTheReplacementCharacterIsNot() {
+    String read = server.either("SELECT convert_from('\\x22%s22', 'UTF8')", "SELECT x'22%s22'");
+
+    assertThat(with(read.formatted("efbfbd"), KEYS).read(List.of("a"), true).join())
+        .allMatch(row -> row.getValue().size() == 5);
+    assertThat(with(read.formatted("f8"), KEYS).read(List.of("a"), true).join())
+        .allMatch(row -> !row.getUnfit().isEmpty() || row.getValue().equals(Reading.UNREADABLE));
+  }
+
   private Target with(String reading, String keys) {
     return connect(options(reading, keys));
   }
