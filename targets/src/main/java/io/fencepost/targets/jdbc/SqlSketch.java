@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import io.fencepost.targets.jdbc.KeyCatalogue.Name;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,7 +33,14 @@ final class SqlSketch {
               + "(?:(?:INTO|FROM|ONLY|IGNORE|LOW_PRIORITY)\\s++)*+"
               + NAME);
 
-  private static final Pattern UPSERT = Pattern.compile("(?i)\\b(?:KEY|DO)\\s++UPDATE\\b");
+  private static final Pattern UPSERT =
+      Pattern.compile("(?i)\\b(?:KEY UPDATE|ON CONFLICT|IGNORE)\\b");
+
+  /** Where a key's refusal is caught, the first insert wins. */
+  private static final Pattern CATCHES =
+      Pattern.compile("(?i)\\b(?:EXCEPTION WHEN|HANDLER FOR)\\b");
+
+  private static final Pattern JOIN = Pattern.compile(START + "(?:STRAIGHT_)?JOIN\\b|,");
   private static final Pattern CALL =
       Pattern.compile(START + "(?:(?<call>CALL )|(?=[\\p{L}\\p{N}_$.]++ ?\\())" + NAME + " ?\\(?");
   private static final Pattern SOURCE =
@@ -77,7 +85,7 @@ final class SqlSketch {
    * @param entityColumns in lower case: those that get the entity's key, or are compared with it
    * @param entityPlaces the same by their places from 0, for an insert that names no columns
    * @param given in lower case: the columns that get a value. None, if any may
-   * @param onlyInserts whether it leaves the rows that are there as they are
+   * @param onlyInserts whether it neither changes the rows that are there, nor gives way to them
    */
   record Written(
       Name table,
@@ -125,7 +133,15 @@ final class SqlSketch {
    */
   record Called(Name routine, Set<Integer> entityPlaces, boolean isProcedure) {}
 
+  /**
+   * A table whose rows are read, or chosen to be changed.
+   *
+   * @param entityColumns those that must hold the entity's key in each such row
+   */
+  record Source(Name table, Set<String> entityColumns) {}
+
   private final String text;
+  private final List<Source> chosen = new ArrayList<>();
   private final List<Pattern> entityWords = new ArrayList<>();
   private final List<Written> writes = new ArrayList<>();
   private final List<String> doubts = new ArrayList<>();
@@ -146,10 +162,7 @@ final class SqlSketch {
       for (Matcher write = WRITE.matcher(statement); write.find(); ) {
         Matcher next = WRITE.matcher(statement);
         int end = next.find(write.end()) ? next.start() : statement.length();
-        add(
-            Ascii.toUpperCase(write.group("verb")),
-            nameOf(write),
-            statement.substring(write.end(), end));
+        add(write, statement.substring(write.end(), end));
       }
     }
   }
@@ -172,25 +185,32 @@ final class SqlSketch {
     return found;
   }
 
-  /** The tables that it reads without asking for the entity's own rows. */
-  List<Name> sourcesOfAnyEntity() {
-    List<Name> found = new ArrayList<>();
+  /** In a join, it is not told which table a condition is about. */
+  List<Source> sources() {
+    List<Source> found = new ArrayList<>(chosen);
     for (Matcher source = SOURCE.matcher(text); source.find(); ) {
-      if (!keepsToEntity(text.substring(source.start()))) {
-        for (Matcher each = LISTED.matcher(source.group("list")); each.find(); ) {
-          found.add(nameOf(each));
-        }
+      String query = text.substring(source.start());
+      boolean joins = JOIN.matcher(query.substring(0, endOfClause(query, WHERE))).find();
+      for (Matcher each = LISTED.matcher(source.group("list")); each.find(); ) {
+        found.add(new Source(nameOf(each), joins ? Set.of() : demandedBy(query)));
       }
     }
     return found;
   }
 
-  private void add(String verb, Name table, String rest) {
-    boolean makesRows = verb.equals("INSERT") || verb.equals("REPLACE");
-    if (!makesRows && !(ONE_TABLE.matcher(rest).lookingAt() && keepsToEntity(rest))) {
-      doubts.add("may change other entities' rows of " + table.name());
+  private void add(Matcher write, String rest) {
+    String verb = Ascii.toUpperCase(write.group("verb"));
+    Name table = nameOf(write);
+    String changes = rest.substring(0, endOfClause(rest, WHERE));
+    Set<String> given = columnsIn(EQUALS, changes);
+    if (!verb.equals("INSERT") && !verb.equals("REPLACE")) {
+      Set<String> kept = new HashSet<>(demandedBy(rest));
+      kept.removeAll(Sets.difference(given, equalToEntity(changes)));
+      chosen.add(new Source(table, kept));
+      if (kept.isEmpty() || !ONE_TABLE.matcher(rest).lookingAt()) {
+        doubts.add("may change other entities' rows of " + table.name());
+      }
     }
-    Set<String> given = columnsIn(EQUALS, rest.substring(0, endOfClause(rest, WHERE)));
     Set<String> entityColumns = new HashSet<>();
     Matcher row = ROW.matcher(rest);
     boolean byPlace = row.lookingAt();
@@ -215,14 +235,18 @@ final class SqlSketch {
             entityColumns,
             places,
             namesAll ? Optional.of(given) : Optional.empty(),
-            verb.equals("INSERT") && !UPSERT.matcher(rest).find()));
+            verb.equals("INSERT")
+                && !UPSERT.matcher(write.group() + rest).find()
+                && !CATCHES.matcher(text).find()));
   }
 
-  /** Whether the statement or subquery that begins here has a condition which demands the key. */
-  private boolean keepsToEntity(String sql) {
-    String condition = sql.substring(endOfClause(sql, WHERE), endOfClause(sql, UNION));
-    return endOfClause(condition, OR) == condition.length()
-        && !equalToEntity(SUBQUERY.matcher(condition).replaceFirst("")).isEmpty();
+  /** The columns in which the statement or subquery that begins here demands the entity's key. */
+  private Set<String> demandedBy(String sql) {
+    String query = sql.substring(0, endOfClause(sql, UNION));
+    String condition = query.substring(endOfClause(query, WHERE));
+    return endOfClause(condition, OR) < condition.length()
+        ? Set.of()
+        : equalToEntity(SUBQUERY.matcher(condition).replaceFirst(""));
   }
 
   private Set<String> equalToEntity(String sql) {

@@ -5,6 +5,7 @@ import io.fencepost.targets.jdbc.KeyCatalogue.Name;
 import io.fencepost.targets.jdbc.KeyCatalogue.Routine;
 import io.fencepost.targets.jdbc.KeyCatalogue.Table;
 import io.fencepost.targets.jdbc.SqlSketch.Called;
+import io.fencepost.targets.jdbc.SqlSketch.Source;
 import io.fencepost.targets.jdbc.SqlSketch.Written;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -31,7 +32,7 @@ final class TieSearch {
   private final Connection connection;
   private final Map<List<Object>, List<Table>> tables = new HashMap<>();
   private final Map<Name, Use> uses = new LinkedHashMap<>();
-  private final Set<Name> readWhole = new LinkedHashSet<>();
+  private final Set<Source> sources = new LinkedHashSet<>();
   private final Set<List<Object>> followed = new HashSet<>();
   private final Set<String> doubts = new LinkedHashSet<>();
 
@@ -52,9 +53,12 @@ final class TieSearch {
     for (String sql : statements) {
       follow(new Name("", "a statement"), sql, Set.of(":entity"));
     }
-    readWhole.stream()
-        .filter(uses::containsKey)
-        .forEach(it -> doubts.add("an update may read what others write into " + it.name()));
+    for (Source source : sources) {
+      Use use = uses.get(source.table());
+      if (use != null && !hasEntity(use, List.copyOf(source.entityColumns()))) {
+        doubts.add("an update may meet what others write into " + source.table().name());
+      }
+    }
     List<Key> keys =
         uses.values().stream().flatMap(use -> use.table.keys().stream()).distinct().toList();
     List<Key> between = new ArrayList<>();
@@ -118,9 +122,9 @@ final class TieSearch {
     for (Written written : sketch.writes()) {
       follow(program, written);
     }
-    for (Name source : sketch.sourcesOfAnyEntity()) {
-      for (Table table : tablesNamed(source, program.schema())) {
-        readWhole.add(table.name());
+    for (Source source : sketch.sources()) {
+      for (Table table : tablesNamed(source.table(), program.schema())) {
+        sources.add(new Source(table.name(), source.entityColumns()));
         follow(table.name(), table.view().orElse(""), Set.of());
       }
     }
@@ -184,12 +188,12 @@ final class TieSearch {
     Use use = uses.computeIfAbsent(table.name(), name -> new Use(table, new ArrayList<>()));
     use.writes.add(written);
     if (table.view().isPresent()) {
-      List<Name> sources = new SqlSketch(table.view().get(), Set.of()).sourcesOfAnyEntity();
-      if (sources.isEmpty()) {
+      List<Source> behind = new SqlSketch(table.view().get(), Set.of()).sources();
+      if (behind.isEmpty()) {
         doubts.add("the tables behind %s are not known".formatted(table.name().name()));
       }
-      for (Name source : sources) {
-        follow(table.name(), written.throughViewOf(source));
+      for (Source source : behind) {
+        follow(table.name(), written.throughViewOf(source.table()));
       }
     }
     table.programs().forEach(it -> use.writes.add(written.alteredBy(it.body())));

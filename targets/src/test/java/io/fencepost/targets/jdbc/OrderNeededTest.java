@@ -68,6 +68,18 @@ class OrderNeededTest extends OnEachServer {
             new Schema(
                 own(
                     "INSERT INTO log (id, bed) SELECT :entity, count(*) FROM log WHERE bed = :value.bed")),
+            new Schema(
+                own(
+                    "INSERT INTO log (id, bed) SELECT :entity, count(*) FROM log WHERE n = :entity")),
+            new Schema(own("UPDATE log SET id = :value.other WHERE id = :entity")),
+            new Schema(
+                own(
+                    "INSERT INTO log (id, bed) SELECT :entity, count(*) FROM log me JOIN log mate ON mate.bed = me.bed WHERE me.id = :entity")),
+            new Schema(
+                own(
+                    server.either(
+                        "INSERT INTO stays VALUES (:entity, 1) ON CONFLICT DO NOTHING",
+                        "INSERT IGNORE INTO stays VALUES (:entity, 1)"))),
             new Schema(CALL, procedure("p", MOVE)),
             new Schema(CALL, procedure("p", "CALL unknown(who)")),
             new Schema(CALL, procedure("p", "INSERT INTO unknown VALUES (who)")),
@@ -117,6 +129,9 @@ class OrderNeededTest extends OnEachServer {
         Stream.of(
             new Schema("{}"),
             new Schema(MAPPED),
+            new Schema(
+                own(
+                    "INSERT INTO log (id, bed) SELECT :entity, count(*) FROM log WHERE id = :entity")),
             new Schema(
                 "{}", trigger("fencepost_parts", "INSERT INTO log (id) VALUES (NEW.entity)")),
             new Schema(MAPPED, trigger("t", "INSERT INTO log (id) VALUES ('UPDATE stays')")),

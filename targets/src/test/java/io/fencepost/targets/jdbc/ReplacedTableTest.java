@@ -87,19 +87,24 @@ class ReplacedTableTest extends OnEachServer {
   /** The call gives the same answer when it has to wait for the table's replacement. */
   private void assertUnmoved(String table, Supplier<CompletableFuture<?>> call)
       throws SQLException {
-    Object usual = call.get().join();
     server.execute(
         "DROP TABLE IF EXISTS spare", "CREATE TABLE spare (LIKE " + table + " INCLUDING ALL)");
-    try (Connection other = server.process().connect()) {
+    assertSameBehind(replacing.formatted(table), call);
+  }
+
+  static void assertSameBehind(String sql, Supplier<CompletableFuture<?>> call)
+      throws SQLException {
+    Object usual = call.get().join();
+    try (Connection other = Server.POSTGRES.process().connect()) {
       other.setAutoCommit(false);
-      Sql.run(other, replacing.formatted(table));
+      Sql.run(other, sql);
       CompletableFuture<?> answer = call.get();
       while (!answer.isDone()
           && Sql.text(other, "SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
         Thread.onSpinWait();
       }
       other.commit();
-      assertThat(answer.join()).as(table).isEqualTo(usual);
+      assertThat(answer.join()).as(sql).isEqualTo(usual);
     }
   }
 }

@@ -108,6 +108,27 @@ class UnseenRowsTest extends OnEachServer {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t DETACH PARTITION one; INSERT INTO t TABLE one; DROP TABLE one",
+        "INSERT INTO u TABLE t; CREATE OR REPLACE VIEW v AS TABLE u",
+        "INSERT INTO u TABLE t; SAVEPOINT s; CREATE OR REPLACE VIEW v AS TABLE u",
+        "LOCK v; SAVEPOINT s; CREATE OR REPLACE VIEW v AS TABLE u; ROLLBACK TO s"
+      })
+  void aReadFindsARowThatMovesBehindItsViewOrParentMeanwhile(String move) throws SQLException {
+    server.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY LIST (id)",
+        "CREATE TABLE one PARTITION OF t FOR VALUES IN (1)",
+        "CREATE TABLE rest PARTITION OF t DEFAULT",
+        "CREATE TABLE u (LIKE t)",
+        "CREATE VIEW v AS TABLE t",
+        "INSERT INTO t VALUES (1, 7)");
+    Target target = connect(MAPPED.formatted("v"));
+
+    ReplacedTableTest.assertSameBehind(move, () -> target.read(List.of("1"), true));
+  }
+
   @Test
   void aPageThatDisagreesWithACountFails() {
     server.execute(
