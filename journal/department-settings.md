@@ -8,7 +8,7 @@ Time-outs and durability hold for the whole transaction. The forms of values hol
 Behind a pooler, whatever the session has set is undone, and the defaults of the account and the database are read from the catalogue, since the session may be older than they are.
 A connection gives way within 2 s when one of the defaults that it watches has changed.
 
-Triggers on PostgreSQL's mapped tables run inside Fencepost's own statements, and so keep its forms. A setting that the server does not list, and that only another user of a pooled session has made, cannot be found.
+A mapped table's triggers, and a department's reads, keep only the forms that Fencepost needs there. A setting that the server does not list, and that only another user of a pooled session has made, cannot be found.
 
 ## PostgreSQL's time zone
 

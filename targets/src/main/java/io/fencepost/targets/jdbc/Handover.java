@@ -1,27 +1,52 @@
 package io.fencepost.targets.jdbc;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 
-/**
- * The statements that give a session the department's settings, and Fencepost's again. They are the
- * same if the settings are.
- */
-record Handover(String toDepartment, String back) {
-  /** Puts them around each run of the department's steps. */
+/** Switches a session between Fencepost's settings and the department's, where those differ. */
+final class Handover {
+  /** What a statement runs under. */
+  enum Settings {
+    OWN,
+    /** The department's, but for those that a mapped table's values need on their way in. */
+    FOR_TRIGGERS,
+    /** The department's, but for those that an answer needs to arrive whole. */
+    FOR_READS,
+    DEPARTMENTS
+  }
+
+  private final Map<Settings, String> statements;
+
+  Handover(Function<Settings, String> statement) {
+    statements = Maps.toMap(List.of(Settings.values()), statement::apply);
+  }
+
+  String statementFor(Settings settings) {
+    return requireNonNull(statements.get(settings));
+  }
+
+  Optional<Step> between(Settings from, Settings to) {
+    return statementFor(from).equals(statementFor(to))
+        ? Optional.empty()
+        : Optional.of(Step.of(statementFor(to)));
+  }
+
+  /** Gives each step its settings, and ends with Fencepost's own. */
   List<Step> around(List<Step> steps) {
     List<Step> all = new ArrayList<>();
-    boolean isHandedOver = false;
+    Settings present = Settings.OWN;
     for (Step step : steps) {
-      if (step.isDepartments() != isHandedOver && !toDepartment.equals(back)) {
-        isHandedOver = step.isDepartments();
-        all.add(Step.of(isHandedOver ? toDepartment : back));
-      }
+      between(present, step.settings()).ifPresent(all::add);
       all.add(step);
+      present = step.settings();
     }
-    if (isHandedOver) {
-      all.add(Step.of(back));
-    }
+    between(present, Settings.OWN).ifPresent(all::add);
     return all;
   }
 }

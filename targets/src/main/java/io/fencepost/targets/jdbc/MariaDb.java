@@ -246,7 +246,11 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
       Sql.queue(
           connection,
           Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it)));
-      if (!Transactions.of(connection).session().handover().toDepartment().contains("STRICT_")) {
+      if (!Transactions.of(connection)
+          .session()
+          .handover()
+          .statementFor(Handover.Settings.DEPARTMENTS)
+          .contains("STRICT_")) {
         Sql.queue(connection, REQUIRE_WHOLE_VALUES);
       }
     }

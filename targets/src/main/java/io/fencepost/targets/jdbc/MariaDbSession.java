@@ -108,8 +108,10 @@ final class MariaDbSession implements Session {
     String departments = defaults.contains(DRIVERS_MODE) ? modes : modes.replace(DRIVERS_MODE, "");
     handover =
         new Handover(
-            "SET sql_mode = " + literal(departments),
-            "SET sql_mode = " + literal(modesFrom(modes)));
+            it ->
+                "SET sql_mode = "
+                    + literal(
+                        it == Handover.Settings.DEPARTMENTS ? departments : modesFrom(modes)));
     pipelines = new MariaDbPipelines(connection, handover);
     settings =
         "SET autocommit = 0, %s, %s"

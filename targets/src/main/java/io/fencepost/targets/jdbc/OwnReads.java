@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.OwnStatements;
+import io.fencepost.targets.jdbc.Handover.Settings;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -253,6 +254,12 @@ final class OwnReads {
       throws SQLException {
     query.requireUsable();
     Savepoint before = connection.setSavepoint();
+    // The rollback to the savepoint takes them back.
+    Transactions.of(connection)
+        .session()
+        .handover()
+        .between(Settings.OWN, Settings.FOR_READS)
+        .ifPresent(step -> Sql.queue(connection, step));
     dialect.forbidWritesUntilRollback(connection);
     T answer;
     try (PreparedStatement statement = connection.prepareStatement(query.sql())) {

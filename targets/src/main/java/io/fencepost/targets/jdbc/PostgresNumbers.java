@@ -24,8 +24,9 @@ import java.util.stream.IntStream;
 /**
  * One department's statement, on one connection. Its arguments go without a type, so that each gets
  * the one that its place needs. Where the place leaves that open, as in {@code ? > ?}, the server
- * chooses text, and 10.2 is then less than 5.1. So a number that would be text gets the type of a
- * literal, if the server accepts the statement with that, and no string becomes a number by it.
+ * chooses text, and 10.2 is then less than 5.1. So a number that would be text is cast to numeric,
+ * if the server accepts the statement with that, and no string becomes a number by it. An integer
+ * would also turn the key in {@code json ->> ?} into an index.
  */
 final class PostgresNumbers {
   private static final String TEXT = "text";
@@ -56,7 +57,7 @@ final class PostgresNumbers {
     Map<Integer, String> types = new TreeMap<>();
     for (int i : open) {
       if (i < arguments.size() && Fields.text(arguments.get(i)) != null) {
-        types.put(i, typeOf(arguments.get(i)));
+        types.put(i, arguments.get(i).isNumber() ? "numeric" : TEXT);
       }
     }
     String variant =
@@ -128,15 +129,6 @@ final class PostgresNumbers {
       }
       return texts;
     }
-  }
-
-  private static String typeOf(JsonNode value) {
-    if (!value.isNumber()) {
-      return TEXT;
-    } else if (!value.isIntegralNumber() || !value.canConvertToLong()) {
-      return "numeric";
-    }
-    return value.canConvertToInt() ? "integer" : "bigint";
   }
 
   private static boolean isCast(String outline, int at) {

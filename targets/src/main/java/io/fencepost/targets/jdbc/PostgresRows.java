@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import static io.fencepost.targets.jdbc.Handover.Settings.FOR_TRIGGERS;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -188,18 +189,22 @@ final class PostgresRows implements TableSql {
 
   @Override
   public void insert(List<Row> rows) throws SQLException {
-    Sql.queue(connection, Step.of(insertSql(rows.size()), List.of(json(rows, Set.of()))));
+    Sql.queue(
+        connection,
+        Step.of(insertSql(rows.size()), List.of(json(rows, Set.of()))).under(FOR_TRIGGERS));
   }
 
   @Override
   public void update(List<Row> rows, Set<Integer> unchanged, MetCheck check) throws SQLException {
-    Step update = Step.of(updateSql(rows.size(), unchanged), List.of(json(rows, unchanged)));
+    Step update =
+        Step.of(updateSql(rows.size(), unchanged), List.of(json(rows, unchanged)))
+            .under(FOR_TRIGGERS);
     Sql.queue(connection, update.counting(met -> check.check(met, rows.size())));
   }
 
   @Override
   public void delete(List<String> keys, MetCheck check) throws SQLException {
-    Step delete = Step.of("DELETE" + fromKeys(), array(keys));
+    Step delete = Step.of("DELETE" + fromKeys(), array(keys)).under(FOR_TRIGGERS);
     Sql.queue(connection, delete.counting(met -> check.check(met, keys.size())));
   }
 

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.fencepost.targets.jdbc.Session.Isolation;
 import java.sql.Connection;
@@ -13,6 +12,7 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -76,7 +76,7 @@ final class PostgresSettings {
    * The defaults that RESET may not give. The driver's greeting hides some, and a pooler's session
    * may be older than any of them.
    */
-  private final Map<String, String> hidden;
+  private final Map<String, String> hidden = new LinkedHashMap<>();
 
   /** An older server would tell the driver at once, which takes no style of dates but ISO. */
   private final boolean mayChangeDates;
@@ -95,10 +95,14 @@ final class PostgresSettings {
             .get(0);
     isPooled = facts.get(0);
     boolean isZoneHidden = facts.get(1);
-    hidden =
-        Maps.filterKeys(
-            defaults.declared(),
-            name -> isPooled || name.equals(DATES) || isZoneHidden && name.equals(ZONE));
+    for (Map.Entry<String, String> each : defaults.declared().entrySet()) {
+      String name = each.getKey();
+      if (name.equals(DATES)
+          || isZoneHidden && name.equals(ZONE)
+          || isPooled && maySet(name, each.getValue())) {
+        hidden.put(name, each.getValue());
+      }
+    }
     if (isZoneHidden && !hidden.containsKey(ZONE)) {
       throw new SQLException(
           "Under GSSAPI's encryption the driver hides the server's time zone. Name it with ALTER ROLE ... SET timezone.");
@@ -137,9 +141,36 @@ final class PostgresSettings {
     if (!mayChangeDates) {
       ours.remove(DATES);
     }
-    Map<String, @Nullable String> theirs = new LinkedHashMap<>();
-    ours.keySet().forEach(name -> theirs.put(name, hidden.get(name)));
-    return new Handover(setting(theirs), setting(ours));
+    return new Handover(
+        settings -> {
+          Map<String, @Nullable String> values = new LinkedHashMap<>(ours);
+          Sets.difference(ours.keySet(), neededBy(settings))
+              .forEach(name -> values.put(name, hidden.get(name)));
+          return setting(values);
+        });
+  }
+
+  /** The forms that stay Fencepost's. */
+  private static Set<String> neededBy(Handover.Settings settings) {
+    return switch (settings) {
+      case OWN -> WATCHED;
+      case FOR_TRIGGERS -> Set.of("xmloption", "array_nulls");
+      case FOR_READS -> Set.of("extra_float_digits", DATES);
+      case DEPARTMENTS -> Set.of();
+    };
+  }
+
+  /** The server hides the settings that are an administrator's, so only a try can tell. */
+  private boolean maySet(String name, String value) throws SQLException {
+    try {
+      Sql.run(connection, setting(Map.of(name, value)));
+      return true;
+    } catch (SQLException refusal) {
+      if (!Objects.toString(refusal.getSQLState()).matches("(22|42)...|55P02")) {
+        throw refusal;
+      }
+      return false;
+    }
   }
 
   private Map<String, String> forms() {

@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fencepost.targets.jdbc.Handover.Settings;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param rewording makes what is thrown of the server's complaint
  * @param streams whether its rows may be too large to be in memory together. Only MariaDB's driver
  *     can hand them over a few at a time without asking the server again
- * @param isDepartments whether it runs under the department's settings. See {@link Handover}
  */
 record Step(
     String sql,
@@ -23,7 +23,7 @@ record Step(
     Outcome outcome,
     UnaryOperator<SQLException> rewording,
     boolean streams,
-    boolean isDepartments) {
+    Settings settings) {
 
   /** If the SQL gives several answers, this gets the last. */
   interface Outcome {
@@ -39,7 +39,8 @@ record Step(
   }
 
   static Step of(String sql, List<?> parameters) {
-    return new Step(sql, parameters, (rows, rowsMet) -> {}, UnaryOperator.identity(), false, false);
+    return new Step(
+        sql, parameters, (rows, rowsMet) -> {}, UnaryOperator.identity(), false, Settings.OWN);
   }
 
   static Step of(String sql) {
@@ -65,18 +66,22 @@ record Step(
           outcome.take(rows, rowsMet);
           next.take(rows, rowsMet);
         };
-    return new Step(sql, parameters, both, rewording, streams, isDepartments);
+    return new Step(sql, parameters, both, rewording, streams, settings);
   }
 
   Step failingAs(UnaryOperator<SQLException> otherWords) {
-    return new Step(sql, parameters, outcome, otherWords, streams, isDepartments);
+    return new Step(sql, parameters, outcome, otherWords, streams, settings);
   }
 
   Step streaming() {
-    return new Step(sql, parameters, outcome, rewording, true, isDepartments);
+    return new Step(sql, parameters, outcome, rewording, true, settings);
   }
 
   Step asDepartments() {
-    return new Step(sql, parameters, outcome, rewording, streams, true);
+    return under(Settings.DEPARTMENTS);
+  }
+
+  Step under(Settings other) {
+    return new Step(sql, parameters, outcome, rewording, streams, other);
   }
 }

@@ -154,6 +154,25 @@ class DepartmentSettingsTest extends OnEachServer {
   }
 
   @Test
+  void aTriggerAndAReadHaveTheDepartmentsStyleToo() throws SQLException {
+    if (server == Server.POSTGRES) {
+      setDefault("IntervalStyle = iso_8601");
+      server.execute("CREATE TABLE t (id text PRIMARY KEY, v interval)");
+      addTrigger("t", "INSERT INTO seen VALUES (1, NEW.v)");
+      offer(
+          connect("{columns: {table: t, key_column: id, fields: {v: v}}}"),
+          write("a", 1, 0, json("{'v':'08:00:00'}")));
+      Target reader =
+          connect(
+              "{statements: {write: 'SELECT 1', read: 'SELECT to_json(v) FROM t WHERE id = :entity', keys: 'SELECT id FROM t WHERE id > :after ORDER BY id LIMIT :limit'}}");
+
+      assertThat(server.query("SELECT it FROM seen")).containsExactly("PT8H");
+      assertThat(reader.read(List.of("a"), true).join().get(0).getValue().toStringUtf8())
+          .contains("PT8H");
+    }
+  }
+
+  @Test
   void zeroDrawsTheNextNumber() {
     if (server == Server.MARIADB) {
       server.execute("CREATE TABLE charges (id SERIAL, token bigint)");

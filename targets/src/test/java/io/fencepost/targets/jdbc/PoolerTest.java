@@ -68,7 +68,9 @@ class PoolerTest extends OnEachServer {
         "ALTER DATABASE hospital SET timezone = 'Europe/Oslo'",
         "ALTER DATABASE hospital SET bytea_output = escape");
     try {
-      server.executeAsAdmin("ALTER DATABASE hospital SET ward.name = 'St Ann''s?'");
+      server.executeAsAdmin(
+          "ALTER DATABASE hospital SET ward.name = 'St Ann''s?'",
+          "ALTER DATABASE hospital SET session_preload_libraries = plpgsql");
       setAsAnother(
           "SET default_transaction_isolation = 'repeatable read'; SET timezone = 'Asia/Tokyo';"
               + " SET xmlbinary = hex; SET synchronous_commit = local; SET ward.name = other");
