@@ -192,6 +192,24 @@ class WaitingTest {
   }
 
   @Test
+  void aLockForASlowDatabaseIsGrantedAtItsNextTurnHoweverLongOthersHoldTheirs() {
+    write("records");
+    shard.pass(LONG);
+    shard.delayAnswers("records", Duration.ofMillis(600));
+    long waiting = shard.send(lockAfter("records"));
+    Request.Builder lock = lock(PATIENT);
+    lock.getLockBuilder().setLeaseMs(20_000);
+    long other = shard.send(lock);
+    shard.pass(Duration.ofSeconds(10));
+    shard.send(lock);
+
+    shard.ask(commit(shard.answerTo(other).getGranted().getToken(), part("pharmacy", "1")));
+    shard.pass(MOMENT);
+
+    assertThat(shard.answerTo(waiting).hasGranted()).isTrue();
+  }
+
+  @Test
   void aLongWaitDoesNotEndOnWhatADatabaseSaidAtItsStart() {
     write("records");
     long waiting = shard.send(await(write("pharmacy"), "records", "pharmacy"));

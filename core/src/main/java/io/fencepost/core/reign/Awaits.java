@@ -50,7 +50,7 @@ final class Awaits {
       DeliveryReport.Builder report = DeliveryReport.newBuilder();
       arrivals().forEach(arrival -> report.addDatabases(arrival.report()));
       Runnable send = () -> call.answer(Response.newBuilder().setDeliveries(report));
-      if (!sightings().isEmpty()) {
+      if (hasSeenRow()) {
         // The token that the database showed could be from a successor's repair.
         reign.confirmations().then(call, send);
       } else {

@@ -42,7 +42,7 @@ final class DeliveryGate implements Turns {
           Maps.toMap(queuesOf(waiter.call), queue -> Arrival.ALL));
       this.turn = turn;
       this.waiter = waiter;
-      recall(waiter.sightings);
+      takeOver(waiter.inquiries);
     }
 
     @Override
@@ -93,7 +93,7 @@ final class DeliveryGate implements Turns {
       Waiter again =
           new Waiter(call, reign.proposals().nextSequence(), millisLeft(deadline, waiter));
       // A database that answers slowly would otherwise cost it every turn.
-      again.sightings = sightings();
+      again.inquiries = handOver(again.waitMillis());
       watches.stop(this);
       reign.locks().join(again);
     }

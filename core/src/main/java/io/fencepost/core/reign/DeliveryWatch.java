@@ -79,16 +79,22 @@ abstract class DeliveryWatch {
     return asked.values().stream().anyMatch(it -> it.dueInMillis() > 0);
   }
 
-  /** The rows that the databases have shown it. */
-  final Map<ApplyQueue, Sighting> sightings() {
-    Map<ApplyQueue, Sighting> seen = new HashMap<>();
-    asked.forEach((queue, inquiry) -> seen.computeIfAbsent(queue, it -> inquiry.sighting()));
-    return seen;
+  final boolean hasSeenRow() {
+    return asked.values().stream().anyMatch(it -> it.sighting() != null);
   }
 
-  /** From an earlier watch of the same request. */
-  final void recall(Map<ApplyQueue, Sighting> sightings) {
-    seenEarlier.putAll(sightings);
+  /** Its inquiries go on for so long without it, for a later watch of the same request. */
+  final Map<ApplyQueue, Inquiry> handOver(long millis) {
+    Map<ApplyQueue, Inquiry> running = new HashMap<>(asked);
+    running.values().forEach(it -> it.endAfter(millis));
+    asked.clear();
+    return running;
+  }
+
+  final void takeOver(Map<ApplyQueue, Inquiry> running) {
+    running.forEach(
+        (queue, inquiry) -> seenEarlier.computeIfAbsent(queue, it -> inquiry.sighting()));
+    running.values().forEach(Inquiry::cancel);
   }
 
   /** A paused database may be in the middle of a restore, and is not asked. */

@@ -46,6 +46,7 @@ final class Inquiries {
     private @Nullable State state;
     private boolean cancelled;
     private long askedMillis;
+    private long endMillis = Long.MAX_VALUE;
     private Timers.@Nullable Timer renewal;
 
     private Inquiry(ApplyQueue queue, String entity, Span update, Runnable changed) {
@@ -68,6 +69,11 @@ final class Inquiries {
     long dueInMillis() {
       long silentMillis = reader == null ? 0 : reader.silentMillis();
       return state == null ? PROMPT_MILLIS - silentMillis : 0;
+    }
+
+    /** For one that nobody may be left to cancel. */
+    void endAfter(long millis) {
+      endMillis = nowMillis() + millis;
     }
 
     void cancel() {
@@ -133,7 +139,9 @@ final class Inquiries {
 
     private void ask() {
       askedMillis = nowMillis();
-      requireNonNull(reader).read(entity, this);
+      if (askedMillis < endMillis) {
+        requireNonNull(reader).read(entity, this);
+      }
     }
 
     private void judge(Sighting seen) {
@@ -148,7 +156,11 @@ final class Inquiries {
         return State.LOST;
       }
       boolean lacksRow = seen.lacksRow() && seen.token() <= confirmed;
-      return lacksRow || seen.token() < update.most() ? State.TIMED_OUT : State.APPLIED;
+      // Nothing tells an adopted row from an earlier one that a restore has brought back.
+      boolean mayBeOlder = seen.token() == 0 && queue.witnesses().alarm().isPresent();
+      return lacksRow || mayBeOlder || seen.token() < update.most()
+          ? State.TIMED_OUT
+          : State.APPLIED;
     }
 
     private void end(State found) {

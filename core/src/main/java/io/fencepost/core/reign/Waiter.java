@@ -16,8 +16,8 @@ final class Waiter {
   /** Set if it had to queue. */
   Timers.@Nullable Timer patience;
 
-  /** If it queues again after waiting for databases: the rows that they have shown it. */
-  Map<ApplyQueue, Inquiries.Sighting> sightings = Map.of();
+  /** If it queues again after waiting for databases: what goes on asking them meanwhile. */
+  Map<ApplyQueue, Inquiries.Inquiry> inquiries = Map.of();
 
   private final int waitMillis;
 
