@@ -6,7 +6,7 @@
 
 **Cause.** A part that was never written was taken for one that was deleted.
 
-**The fix.** The node leaves such an entity, also if its row is ahead, and the command exits 3.
+**The fix.** The node leaves such an entity, also if its row is ahead, and the command exits 3. So does `resync --replace-unadopted`.
 
 **Cost.** Deleting that row takes `--value null`.
 
