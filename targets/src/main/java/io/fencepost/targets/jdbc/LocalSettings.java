@@ -41,6 +41,13 @@ final class LocalSettings {
           WHERE text ~* ($$\\m$$ || regexp_replace(setting.name, $$\\W$$, '.', 'g') || $$"?\\s*\\($$))
       SELECT 1 FROM setting WHERE id = 0 OR id IN (SELECT tgfoid FROM pg_trigger)""";
 
+  private static final String CAN_READ_ROUTINES =
+      "SELECT has_table_privilege('pg_proc', 'SELECT') AND has_function_privilege('pg_get_functiondef(oid)', 'EXECUTE')";
+
+  /** A routine that cannot be read may set anything. */
+  private static final String MAY_RUN_A_ROUTINE =
+      "SELECT ?::text ~* '(call|select)[^a-z]' OR EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal)";
+
   private static final String VALUES =
       """
       SELECT json_object_agg(name, coalesce(current_setting(name, true), ''))
@@ -52,7 +59,8 @@ final class LocalSettings {
       FROM json_each_text(?::json) WHERE coalesce(current_setting(key, true), '') <> value""";
 
   /** Commas part the names. */
-  private record Found(String names, String settable, boolean hasUnnamed, long untilNanos) {}
+  private record Found(
+      String names, String settable, boolean hasUnnamed, boolean couldRead, long untilNanos) {}
 
   private volatile @Nullable Found found;
 
@@ -76,19 +84,35 @@ final class LocalSettings {
             List.of(last.settable(), values.isEmpty() ? "{}" : values)));
   }
 
+  /** As of the latest search. */
+  boolean canReadRoutines() {
+    Found last = found;
+    return last != null && last.couldRead();
+  }
+
   private static Found search(Connection connection, List<String> statements) throws SQLException {
     Sql.flush(connection);
     long startNanos = System.nanoTime();
+    String code = String.join("\n", statements);
+    if (!Sql.text(connection, CAN_READ_ROUTINES).equals("t")) {
+      boolean mayRunAny = Sql.text(connection, MAY_RUN_A_ROUTINE, code).equals("t");
+      return new Found("", "", mayRunAny, /* couldRead= */ false, validUntil(startNanos));
+    }
     List<Map.Entry<String, Boolean>> all =
         Sql.query(
             connection,
             NAMES,
-            List.of(String.join("\n", statements)),
+            List.of(code),
             row -> Map.entry(row.getString(1), row.getBoolean(2)));
     return new Found(
         all.stream().map(Map.Entry::getKey).collect(joining(",")),
         all.stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).collect(joining(",")),
-        !Sql.text(connection, SETS_THE_UNNAMED, String.join("\n", statements)).isEmpty(),
-        startNanos + SHARE_OF_TIME * (System.nanoTime() - startNanos));
+        !Sql.text(connection, SETS_THE_UNNAMED, code).isEmpty(),
+        /* couldRead= */ true,
+        validUntil(startNanos));
+  }
+
+  private static long validUntil(long startNanos) {
+    return startNanos + SHARE_OF_TIME * (System.nanoTime() - startNanos);
   }
 }

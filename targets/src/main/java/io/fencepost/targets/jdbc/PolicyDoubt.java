@@ -4,19 +4,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 
 /**
- * Keeps a PostgreSQL policy from making a department's statement pass over rows in silence. Only
- * the server knows as whom a function, a view or a key has used a table. So a transaction that has
- * met a doubtful table is run again with {@code row_security} off, under which a statement fails if
- * a policy applies to it. A database's threads share it, and may race.
+ * Keeps a PostgreSQL policy from dropping one transaction's statements in silence. A statement of
+ * the department's that meets no row does not count if a policy may have hidden that row.
  */
 final class PolicyDoubt {
-  private static final long LASTS_NANOS = 10_000_000_000L;
-
-  static final String MET_ANY_POLICY =
-      """
-      SELECT FROM pg_class WHERE relrowsecurity
-        AND oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()))""";
-
   /** A lock does not say which command took it, so each counts that the role has the right to. */
   private static final String MET_DOUBTFUL_TABLE =
       """
@@ -28,8 +19,7 @@ final class PolicyDoubt {
       SELECT 1 FROM met AS c, pg_roles AS u
       WHERE relrowsecurity AND NOT EXISTS (SELECT FROM read_back WHERE id = c.oid)
         AND current_setting('row_security')::bool
-        AND (rolname = current_user OR u.oid IN (SELECT relowner FROM met WHERE relkind = 'v'
-          UNION SELECT proowner FROM pg_proc WHERE prosecdef))
+        AND (rolname = current_user OR u.oid IN (SELECT relowner FROM met WHERE relkind = 'v'))
         AND NOT (rolsuper OR rolbypassrls)
         AND (relforcerowsecurity OR NOT pg_has_role(rolname, relowner, 'USAGE'))
         AND (mode <> 'RowExclusiveLock' AND has_any_column_privilege(rolname, c.oid, 'SELECT') AND %1$s
@@ -40,23 +30,23 @@ final class PolicyDoubt {
               PostgresPolicies.mayHideRows('w', "rolname"),
               PostgresPolicies.mayHideRows('d', "rolname"));
 
-  private volatile long untilNanos = System.nanoTime();
+  private boolean hasMetNoRow;
 
-  void beforeWriting(Connection connection) {
-    if (untilNanos - System.nanoTime() > 0) {
-      Sql.queue(connection, Step.of("SET LOCAL row_security = off"));
-    }
+  static PolicyDoubt of(Connection connection) throws SQLException {
+    return Transactions.of(connection).once(PolicyDoubt.class, PolicyDoubt.class, PolicyDoubt::new);
+  }
+
+  void noteRowsMet(long rows) {
+    hasMetNoRow |= rows == 0;
   }
 
   /**
-   * It fails as in a deadlock, so that the transaction is run again.
-   *
    * @param readBack the table whose rows are read back, and which needs no such check. May be empty
    */
-  void afterWriting(Connection connection, String readBack) throws SQLException {
-    if (!Sql.text(connection, MET_DOUBTFUL_TABLE, readBack).isEmpty()) {
-      untilNanos = System.nanoTime() + LASTS_NANOS;
-      throw new SQLException("A policy may have hidden rows from a statement.", "40001");
+  void requireNoneHidden(Connection connection, String readBack) throws SQLException {
+    if (hasMetNoRow && !Sql.text(connection, MET_DOUBTFUL_TABLE, readBack).isEmpty()) {
+      throw new RejectedValue(
+          "A statement met no row, and a policy may have hidden it. Give the account BYPASSRLS, or let its policies say USING (true).");
     }
   }
 }

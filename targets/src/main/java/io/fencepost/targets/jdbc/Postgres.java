@@ -176,7 +176,10 @@ record Postgres(String url) implements Dialect {
         parameters.add(new Untyped(requireStorable(Fields.text(argument))));
       }
       Sql.queue(
-          connection, Step.of(statement.sqlFor(connection, arguments), parameters).asDepartments());
+          connection,
+          Step.of(statement.sqlFor(connection, arguments), parameters)
+              .asDepartments()
+              .counting(PolicyDoubt.of(connection)::noteRowsMet));
     }
   }
 

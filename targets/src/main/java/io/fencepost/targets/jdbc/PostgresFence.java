@@ -46,7 +46,6 @@ final class PostgresFence implements FenceTable {
   private final String fence;
   private final boolean keepsValues;
   private final LocalSettings localSettings = new LocalSettings();
-  private final PolicyDoubt policyDoubt = new PolicyDoubt();
 
   /** The database's, as of the latest statement. */
   private volatile Charset encoding = UTF_8;
@@ -113,8 +112,7 @@ final class PostgresFence implements FenceTable {
 
   @Override
   public SideEffects sideEffects(Connection connection, List<String> statements) {
-    return new PostgresSideEffects(
-        connection, () -> localSettings.puttingBack(connection, statements), policyDoubt);
+    return new PostgresSideEffects(connection, localSettings, statements);
   }
 
   @Override

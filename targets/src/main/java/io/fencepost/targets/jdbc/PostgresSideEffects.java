@@ -59,28 +59,22 @@ final class PostgresSideEffects implements SideEffects {
               "\\s*([<>=!]+|is\\s+(not\\s+)?distinct\\s+from)\\s*");
 
   private final Connection connection;
-  private final Sql.Reply<Optional<Step>> presentSettings;
-  private final PolicyDoubt policyDoubt;
+  private final LocalSettings settings;
+  private final List<String> statements;
   private final List<Long> tables = new ArrayList<>();
   private boolean areRowByRow = true;
-  private boolean mayHaveMetPolicy;
   private long writtenByOthers;
   private Optional<Step> puttingBack = Optional.empty();
 
-  /**
-   * @param presentSettings gives {@link LocalSettings#puttingBack}
-   */
-  PostgresSideEffects(
-      Connection connection, Sql.Reply<Optional<Step>> presentSettings, PolicyDoubt policyDoubt) {
-    this.policyDoubt = policyDoubt;
-    this.presentSettings = presentSettings;
+  PostgresSideEffects(Connection connection, LocalSettings settings, List<String> statements) {
+    this.settings = settings;
+    this.statements = statements;
     this.connection = connection;
   }
 
   @Override
   public void begin() throws SQLException {
-    policyDoubt.beforeWriting(connection);
-    puttingBack = presentSettings.get();
+    puttingBack = settings.puttingBack(connection, statements);
   }
 
   @Override
@@ -100,6 +94,9 @@ final class PostgresSideEffects implements SideEffects {
 
   @Override
   public Sql.Reply<Boolean> allowSharing(String table) {
+    if (!settings.canReadRoutines()) {
+      return () -> false;
+    }
     Step.RowVisitor keep =
         row -> {
           tables.add(row.getLong(1));
@@ -131,27 +128,24 @@ final class PostgresSideEffects implements SideEffects {
         any -> {
           throw new Entangled(Entangled.By.VERSION);
         };
-    Sql.queue(connection, Step.of(MET_VERSIONING).eachRow(refuse));
+    if (settings.canReadRoutines()) {
+      Sql.queue(connection, Step.of(MET_VERSIONING).eachRow(refuse));
+    }
   }
 
   @Override
   public boolean awaitCommit() throws SQLException {
-    Sql.queue(
-        connection, Step.of(PolicyDoubt.MET_ANY_POLICY).eachRow(any -> mayHaveMetPolicy = true));
     return Sql.text(connection, AWAITS_COMMIT).equals("t");
   }
 
   @Override
   public void runDeferredTriggers() throws SQLException {
     Sql.await(connection, List.of(Step.of(PostgresAtomicity.RUN_DEFERRED).asDepartments()));
-    mayHaveMetPolicy = true;
   }
 
   @Override
   public void requireNoRowsHidden(String table) throws SQLException {
-    if (mayHaveMetPolicy) {
-      policyDoubt.afterWriting(connection, table);
-    }
+    PolicyDoubt.of(connection).requireNoneHidden(connection, table);
   }
 
   private void forEachChangedSetting(Step.RowVisitor visitor) {

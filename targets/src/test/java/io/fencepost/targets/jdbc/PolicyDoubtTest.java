@@ -3,7 +3,6 @@ package io.fencepost.targets.jdbc;
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencepost.targets.Target;
 import java.sql.SQLException;
@@ -29,7 +28,7 @@ class PolicyDoubtTest extends OnEachServer {
       throws SQLException {
     Target target = connectUnder(rights, policy, sql);
 
-    assertThatThrownBy(() -> offer(target, write("a", 1, 0))).hasMessageContaining("policy");
+    assertThat(offer(target, write("a", 1, 0)).get(0).getMessage()).contains("policy");
     assertThat(server.query("SELECT token FROM fencepost_fence")).isEmpty();
 
     server.executeAsAdmin("ALTER TABLE accounts DISABLE ROW LEVEL SECURITY");
@@ -41,10 +40,10 @@ class PolicyDoubtTest extends OnEachServer {
       delimiter = '|',
       textBlock =
           """
-          ALL            | USING (true)   | UPDATE accounts SET due = :value
-          INSERT, SELECT | USING (id > 1) | INSERT INTO accounts VALUES (2, :value)
-          ALL            | USING (id > 1) | INSERT INTO charges VALUES (:value)
-          ALL            | USING (id > 1) | CALL as_owner(:value)
+          ALL | USING (true)   | UPDATE accounts SET due = :value
+          ALL | USING (id > 1) | INSERT INTO accounts VALUES (2, :value)
+          ALL | USING (id > 1) | INSERT INTO charges VALUES (:value)
+          ALL | USING (id > 1) | CALL as_owner(:value)
           """)
   void aPolicyThatHidesNothingFromItStopsNothing(String rights, String policy, String sql)
       throws SQLException {

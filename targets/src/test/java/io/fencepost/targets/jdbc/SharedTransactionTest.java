@@ -77,6 +77,16 @@ class SharedTransactionTest extends OnEachServer {
   }
 
   @Test
+  void anAccountThatMayReadNoRoutineStillDelivers() throws SQLException {
+    server.executeAsAdmin("REVOKE SELECT ON pg_proc FROM PUBLIC");
+    try {
+      assertThat(verdicts(connect("{}"), write("a", 1, 0), write("a", 2, 1))).containsOnly(APPLIED);
+    } finally {
+      server.executeAsAdmin("GRANT SELECT ON pg_proc TO PUBLIC");
+    }
+  }
+
+  @Test
   void aProceduresSearchPathDoesNotMisleadFencepostsOwnStatements() {
     server.execute(
         "CREATE PROCEDURE stray() LANGUAGE plpgsql AS $$ BEGIN SET LOCAL search_path = elsewhere; END $$");
