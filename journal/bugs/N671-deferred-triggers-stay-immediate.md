@@ -8,4 +8,4 @@
 
 **Fix.** They run once, after the last write, and the rows that the batch leaves are then read back again. That is skipped in a database without any deferrable trigger. It costs a round trip, and two more in other databases.
 
-**Test.** `WholeEffectTest.aDeferredTriggerStaysDeferredThroughoutABatch`, the mutant `deferred-triggers-run-after-each-step`, and the case N671.
+**Test.** `WholeEffectTest.aDeferredTriggerRunsAtTheEndOfItsOwnUpdate`, the mutant `deferred-triggers-run-after-each-step`, and the case N671.
