@@ -42,7 +42,7 @@ final class LocalSettings {
       SELECT 1 FROM setting WHERE id = 0 OR id IN (SELECT tgfoid FROM pg_trigger)""";
 
   private static final String CAN_READ_ROUTINES =
-      "SELECT has_table_privilege('pg_proc', 'SELECT') AND has_function_privilege('pg_get_functiondef(oid)', 'EXECUTE')";
+      "SELECT has_table_privilege('pg_proc', 'SELECT') AND has_table_privilege('pg_settings', 'SELECT') AND has_function_privilege('pg_get_functiondef(oid)', 'EXECUTE')";
 
   /** A routine that cannot be read may set anything. */
   private static final String MAY_RUN_A_ROUTINE =
