@@ -76,8 +76,9 @@ final class MariaDbSession implements Session {
           SIGNAL SQLSTATE '25006' SET MYSQL_ERRNO = 1290, MESSAGE_TEXT = '%s';
         END IF;
         IF @@rpl_semi_sync_master_enabled THEN
-          EXECUTE IMMEDIATE 'CHECK TABLE information_schema.engines'; START TRANSACTION;
-        ELSE %s; END IF;
+          EXECUTE IMMEDIATE 'CHECK TABLE information_schema.engines';
+        END IF;
+        %s;
       END"""
           .formatted(MariaDb.IS_READ_ONLY, COMMIT);
 
