@@ -15,7 +15,13 @@ It also cannot tell that an update brings the very value that someone has put th
 A column takes 16 characters, of which 47 bits depend on its value.
 
 **As read back, in one spelling.** Hashing the part's fields would need no second write, but a column may spell a value otherwise, and a trigger on the ready-made table may alter it.
-Numbers are hashed without trailing zeros and moments in UTC, so wider types and other time zones change nothing. A column whose type became another kind is passed, since a false alarm would park every entity.
+Numbers are hashed without trailing zeros and moments in UTC, so wider types and other time zones change nothing.
+
+**A new type is checked by undoing its conversion.** At first a column whose type had changed was passed, for fear of parking every entity. That [erased corrections](bugs/FD2-widened-column-hides-a-change.md).
+Comparing with the replaced part does not help, since an `ALTER TABLE` changes no list, and so no update carries that part. Instead the value is spelled as each earlier type would have spelled it, and one of those hashes must be the noted one.
+A conversion that loses something, such as the order of many fields in a `jsonb`, cannot be undone. It parks the updates of that column, and loses nothing.
+
+**A renaming is taken from the mapping,** and no longer from [equal values](bugs/OP2-update-erases-a-column-that-looks-renamed.md).
 
 **The note names its own token.** An earlier node advances the token and leaves the note. The token of the data could not show that, because giving an update up also advances the token alone.
 
