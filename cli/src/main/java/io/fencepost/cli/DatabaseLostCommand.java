@@ -59,7 +59,7 @@ final class DatabaseLostCommand implements Callable<Integer> {
               page -> {
                 print(Losses.linesOf(page));
                 if (accept) {
-                  forget(page, parking);
+                  accept(page, parking);
                 }
               });
     }
@@ -80,8 +80,8 @@ final class DatabaseLostCommand implements Callable<Integer> {
   }
 
   /** One that a split takes away meanwhile stays listed. */
-  private static void forget(List<Loss> page, ParkingCalls parking) throws InterruptedException {
+  private static void accept(List<Loss> page, ParkingCalls parking) throws InterruptedException {
     parking.tellOwner(
-        page.get(0).getEntity(), QueueControl.newBuilder().addAllForgottenLosses(page));
+        page.get(0).getEntity(), QueueControl.newBuilder().addAllAcceptedLosses(page));
   }
 }

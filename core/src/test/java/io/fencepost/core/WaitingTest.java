@@ -6,6 +6,7 @@ import static io.fencepost.core.Requests.lock;
 import static io.fencepost.core.Requests.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Await;
@@ -280,6 +281,32 @@ class WaitingTest {
     assertThat(whyNoLock("records")).contains("verify");
     shard.showValue("1");
     assertThat(stateOf(version, "records")).isEqualTo(State.APPLIED);
+  }
+
+  @Test
+  void noRowIsAwaitedWhosePartWasGivenUp() {
+    shard.showValue("");
+    shard.relist(1, Database.newBuilder().setId(1).setName("records").setMovedToEmptyTable(true));
+    shard.reject(PATIENT);
+    long rejected = write("records");
+    shard.pass(LONG);
+    shard.acceptAll();
+    control(giveUp(rejected));
+
+    Request.Builder commit = commit(shard.ask(lock(PATIENT)).getGranted().getToken());
+    commit
+        .getCommitBuilder()
+        .clearUpdates()
+        .addUpdatesBuilder()
+        .addEventsBuilder()
+        .setDatabase("records")
+        .setType("order")
+        .setValue(ByteString.copyFromUtf8("1"));
+    long event = shard.ask(commit).getSaved().getVersion();
+    shard.pass(LONG);
+
+    assertThat(event).isGreaterThan(rejected);
+    assertThat(stateOf(event, "records")).isEqualTo(State.APPLIED);
   }
 
   @Test

@@ -2,13 +2,17 @@ package io.fencepost.core.reign;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.fencepost.core.courier.Courier;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Fates.Span;
 import io.fencepost.core.state.QueueEntry;
+import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.Records;
 import io.fencepost.protocol.DatabaseDelivery.State;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.StoredPart;
+import io.fencepost.protocol.StoredRecord;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -106,20 +110,21 @@ final class Inquiries {
       judge(new Sighting(row.getToken(), lacksRow, nowMillis() + lastsMillis));
     }
 
-    private void begin(PartTokens tokens, @Nullable Sighting earlier) {
+    private void begin(StoredPart part, @Nullable Sighting earlier) {
       if (cancelled) {
         return;
       }
-      int database = queue.database().getId();
       QueueEntry oldest = Arrival.oldestOf(queue, entity);
-      confirmed = Arrival.before(oldest, Span.exactly(tokens.of(database))).most();
+      confirmed = Arrival.before(oldest, Span.exactly(part.getToken())).most();
       update = update.endingAt(confirmed);
       // An adopted row has no token yet, and the tokens of a table that was left say nothing of
       // the new one.
       boolean needsRow =
-          (oldest == null ? tokens.hasValue(database) : !oldest.first())
+          (oldest == null ? !part.getValue().isEmpty() : !oldest.first())
               && (confirmed == 0 || queue.database().getMovedToEmptyTable())
-              && !queue.givenUp().contains(entity, confirmed);
+              && !queue
+                  .givenUp()
+                  .contains(entity, Math.min(confirmed, RecordDraft.valueTokenOf(part)));
       if (update.most() == 0 && !needsRow) {
         end(State.APPLIED);
         return;
@@ -182,11 +187,17 @@ final class Inquiries {
       ApplyQueue queue, String entity, Span update, @Nullable Sighting earlier, Runnable changed) {
     Inquiry inquiry = new Inquiry(queue, entity, update, changed);
     Records records = reign.state().records();
+    int database = queue.database().getId();
     reign
         .ports()
         .workers()
-        .run(() -> new PartTokens(records.read(entity)), tokens -> inquiry.begin(tokens, earlier));
+        .run(() -> partOf(records.read(entity), database), part -> inquiry.begin(part, earlier));
     return inquiry;
+  }
+
+  private static StoredPart partOf(StoredRecord record, int database) {
+    return Iterables.tryFind(record.getPartsList(), it -> it.getDatabase() == database)
+        .or(StoredPart.getDefaultInstance());
   }
 
   private long nowMillis() {
