@@ -298,6 +298,10 @@ class Rules:
         self.court.count(["P108"], len(parts))
         self.court.counts["events in the databases"] += len(rows)
         breach = lambda rule, promise, **more: self.court.breach(rule, [promise, *repaired], database=name, entity=e, losses=self.losses[name, e], **more)
+        last_lost = max((line["through"] for line in self.losses[name, e] if line["cause"] == "went_back"), default=0)
+        queued = [order for token, order in self.chains[e] if token > last_lost and (name in order["parts"] or order["events"].get(name))]
+        if left and (not any(name in order["parts"] for order in queued) or name in queued[0]["parts"]):
+            breach("a resync left an entity that had no event queued ahead of a part", "P51")
         if len(set(got)) < len(got):
             breach("an event ran twice", "P106", event=collections.Counter(got).most_common(1))
         elif set(got) - set(due):

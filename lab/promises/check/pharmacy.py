@@ -128,7 +128,9 @@ class Pharmacy(Repairs, Departments):
 
             def decide_for_those_left(name: str) -> None:
                 report = json.loads(rig.command("database", "resync", name, "--json", "--show", 1_000_000).stdout)
-                rig.note("left by a resync", database=name, entities=[each["entity"] for each in report["examples"] if each["standing"] == "left"], t=clock())
+                left, behind = ({each["entity"] for each in report["examples"] if each["standing"] == standing} for standing in ("left", "behind"))
+                rig.note("left by a resync", database=name, entities=sorted(left), t=clock())
+                self.verdict(behind == left, "a resync skipped an entity that it did not list as left", "P51", detail=[name, sorted(behind ^ left)[:5]])
                 decided = rig.command("database", "reconcile", name, "--all", "--reason", "behind", "--keep", "part", "--yes")
                 self.verdict(decided.returncode == 0, "what a resync had left could not be settled", "P88", detail=decided.stderr[-500:])
             together(*(lambda name=name: decide_for_those_left(name) for name in DATABASES))

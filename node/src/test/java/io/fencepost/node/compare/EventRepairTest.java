@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.HeldRow;
@@ -57,14 +58,15 @@ class EventRepairTest {
     run.pass(seed % 4 < 2 ? 100 : 4_000);
 
     Sweep rival = new Sweep(run, /* restore= */ true);
-    run.sweep(/* restore= */ true);
+    Sweep own = new Sweep(run, /* restore= */ true);
+    run.until(own::isDone);
     run.until(rival::isDone);
     run.busy = false;
     run.pass(3_000);
     run.shards.retryParked();
     run.pass(5_000);
     assertEachEventFoundItsOwnPart(run, backup);
-    ENTITIES.forEach(it -> reconcile(run, Step.KEEP_PART, it, Reason.DATABASE_BEHIND));
+    Sets.union(own.left, rival.left).forEach(it -> keepPartOfOneThatWasLeft(run, it));
     run.drain();
 
     List<Loss> losses = losses(run);
@@ -258,6 +260,18 @@ class EventRepairTest {
     run.commit(ENTITY, token, value, false);
     run.until(() -> run.saved.containsEntry(ENTITY, token));
     return true;
+  }
+
+  /** Unless the rival has restored it, the write shows that its oldest update had only events. */
+  private static void keepPartOfOneThatWasLeft(Run run, String entity) {
+    List<Write> history = run.shards.database.history;
+    if (history.stream().noneMatch(it -> it.getEntity().equals(entity) && it.hasSeen())) {
+      reconcile(run, Step.KEEP_PART, entity, Reason.DATABASE_BEHIND);
+      assertThat(history)
+          .filteredOn(it -> it.getEntity().equals(entity) && it.hasSeen())
+          .singleElement()
+          .matches(it -> it.getEventsCount() > 0 && it.getEvents(0).getToken() > 0);
+    }
   }
 
   private static void assertEachEventFoundItsOwnPart(Run run, Map<String, HeldRow> backup) {

@@ -9,10 +9,13 @@ import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.ComparedPage;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.RecordCursor;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Goes through all records in small pages, as the command does. */
 final class Sweep {
   final Multiset<Standing> found = HashMultiset.create();
+  final Set<String> left = new TreeSet<>();
   final Run run;
   final boolean restore;
   boolean isKilled;
@@ -56,5 +59,8 @@ final class Sweep {
     cursor = page.getNext();
     found.add(Standing.IN_STEP, page.getInStep());
     page.getOthersList().forEach(entity -> found.add(entity.getStanding()));
+    page.getOthersList().stream()
+        .filter(it -> it.getStanding() == Standing.LEFT)
+        .forEach(it -> left.add(it.getEntity()));
   }
 }
