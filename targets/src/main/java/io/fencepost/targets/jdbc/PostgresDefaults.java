@@ -15,18 +15,17 @@ import java.util.TreeMap;
  * @param declared what is set for the account or the database, and a transaction may set as well
  */
 record PostgresDefaults(Map<String, String> reset, Map<String, String> declared) {
-  /** Later rows overrule earlier ones. Any account may set a name that the server does not list. */
+  /** Later rows overrule earlier ones. It does without pg_settings, which may be closed. */
   private static final String QUERY =
       """
-      WITH listed AS (SELECT lower(name COLLATE "C") AS name, context, reset_val FROM pg_settings)
       SELECT name, substr(entry, length(name) + 2), true, setrole, setdatabase
-      FROM pg_db_role_setting CROSS JOIN unnest(setconfig) AS entry
-        CROSS JOIN lower(split_part(entry, '=', 1)) AS name LEFT JOIN listed USING (name)
+      FROM pg_db_role_setting, unnest(setconfig) AS entry, lower(split_part(entry, '=', 1)) AS name
       WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
         AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-        AND coalesce(context, 'user') = 'user' AND name !~ '%s'
-      UNION ALL SELECT name, reset_val, false, 0, 0 FROM listed
-      WHERE name = ANY (string_to_array(?, ',')) ORDER BY 4, 5"""
+        AND name !~ '%s'
+      UNION ALL SELECT name, CASE name WHEN 'datestyle' THEN current_setting(name)
+        ELSE set_config(name, NULL, true) END, false, 0, 0
+      FROM unnest(string_to_array(?, ',')) AS name ORDER BY 4, 5"""
           .formatted(PostgresSettings.LEFT_ALONE);
 
   /** Of the first kind, it reads only those that are named. */

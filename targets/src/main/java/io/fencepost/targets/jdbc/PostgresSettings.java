@@ -69,7 +69,7 @@ final class PostgresSettings {
           .formatted(LEFT_ALONE);
 
   private final Connection connection;
-  private final boolean isPooled;
+  private final boolean undoesOthers;
   private final PostgresDefaults defaults;
 
   /**
@@ -86,15 +86,15 @@ final class PostgresSettings {
     this.connection = connection;
     defaults = PostgresDefaults.read(connection, WATCHED);
     // A pooler greets with a number of its own.
-    List<Boolean> facts =
-        Sql.query(
-                connection,
-                "SELECT it <> ?, EXISTS (SELECT FROM pg_stat_gssapi WHERE pid = it AND encrypted) FROM pg_backend_pid() AS it",
-                List.of(connection.unwrap(PGConnection.class).getBackendPID()),
-                row -> List.of(row.getBoolean(1), row.getBoolean(2)))
-            .get(0);
-    isPooled = facts.get(0);
-    boolean isZoneHidden = facts.get(1);
+    int greeted = connection.unwrap(PGConnection.class).getBackendPID();
+    boolean isPooled = holds("pg_backend_pid() <> " + greeted);
+    undoesOthers =
+        isPooled
+            && holds(
+                "has_table_privilege('pg_settings', 'SELECT') AND has_function_privilege('pg_show_all_settings()', 'EXECUTE')");
+    boolean isZoneHidden =
+        connection.getMetaData().getURL().contains("gssEncMode")
+            && holds("encrypted FROM pg_stat_gssapi WHERE pid = pg_backend_pid()");
     for (Map.Entry<String, String> each : defaults.declared().entrySet()) {
       String name = each.getKey();
       if (name.equals(DATES)
@@ -125,12 +125,12 @@ final class PostgresSettings {
   /** A stricter synchronous_commit than "off" is the administrator's choice, and stays. */
   List<String> opening() {
     Map<String, @Nullable String> all = new LinkedHashMap<>();
-    List.of("role", "search_path", ZONE).forEach(name -> all.put(name, null));
+    List.of("role", "search_path", "synchronous_commit", ZONE).forEach(name -> all.put(name, null));
     all.putAll(hidden);
     all.putAll(LIMITS);
     all.putAll(forms());
     String own = setting(all);
-    return isPooled
+    return undoesOthers
         ? List.of(UNDO_OTHERS, own, PostgresAtomicity.KEEP_SYNC_ON)
         : List.of(own, PostgresAtomicity.KEEP_SYNC_ON);
   }
@@ -190,6 +190,10 @@ final class PostgresSettings {
     return style.matches(".*(dmy|euro|german).*")
         ? "ISO, DMY"
         : requireNonNull(defaults.reset().get(DATES));
+  }
+
+  private boolean holds(String condition) throws SQLException {
+    return Sql.ask(connection, "SELECT " + condition).equals("t");
   }
 
   private String defaultOf(String name) {

@@ -85,6 +85,17 @@ class PoolerTest extends OnEachServer {
   }
 
   @Test
+  void anAccountThatMayNotListTheSettingsStillDelivers() throws SQLException {
+    server.executeAsAdmin("REVOKE SELECT ON pg_settings FROM PUBLIC");
+    try {
+      assertThat(verdicts(connect("{}"), write("a", 1, 0))).containsExactly(APPLIED);
+      assertThat(verdicts(connect(pooler.url(), "{}"), write("a", 2, 1))).containsExactly(APPLIED);
+    } finally {
+      server.executeAsAdmin("GRANT SELECT ON pg_settings TO PUBLIC");
+    }
+  }
+
+  @Test
   void aLockedRowHoldsUpNoOtherInASessionThatWasReset() throws SQLException {
     Target target = connect(pooler.url(), "{connections: 1}");
     offer(target, write("a", 1, 0), write("b", 1, 0));
