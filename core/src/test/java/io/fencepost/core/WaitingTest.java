@@ -413,7 +413,6 @@ class WaitingTest {
 
     shard.skipTokens(Shard.FORGOTTEN_TOKENS);
     assertThat(stateOf(kept, "records")).isEqualTo(State.APPLIED);
-    assertThat(codeOf(commit(lost, part("records", "1")))).isEqualTo(Code.TOO_OLD);
     long later = write("records");
     assertThat(codeOf(await(lost, "records"))).isEqualTo(Code.TOO_OLD);
 

@@ -4,7 +4,6 @@ import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Fates.Span;
-import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
@@ -102,12 +101,15 @@ final class Awaits {
 
   /** Only a record that has had no update since the leap shows which updates the log has kept. */
   private boolean mayHaveBeenLost(long version, long latest) {
-    Receipts receipts = reign.state().receipts();
     return version > 0
-        && receipts.predatesLeap(version)
-        && (version > latest
-            || !receipts.predatesLeap(latest)
-            || Restored.leapLiesBetween(version, latest));
+        && predatesLeap(version)
+        && (version > latest || !predatesLeap(latest) || Restored.leapLiesBetween(version, latest));
+  }
+
+  /** Tokens leap only over a past that this log may lack. */
+  private boolean predatesLeap(long token) {
+    return reign.state().receipts().predatesRestore(token)
+        || Restored.leapLiesBetween(token, reign.state().firstTokenOfReign());
   }
 
   private static Failure invalid(String detail) {

@@ -86,8 +86,8 @@ public final class Receipts {
         || identity.hasWriteId() && identity.getWriteId().getBornMs() < horizon.getBornMs();
   }
 
-  /** Whether the token is from before a restore, an override or a take-over. */
-  public boolean predatesLeap(long token) {
+  /** Whether the token may be that of a cluster from whose backup this one was restored. */
+  public boolean predatesRestore(long token) {
     return token < doubtedBelow;
   }
 

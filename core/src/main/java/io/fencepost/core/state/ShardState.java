@@ -301,14 +301,12 @@ public final class ShardState {
     reign++;
     term = begin.getTerm();
     nextSequence = 0;
-    long ownCeiling = tokenCeiling;
     begin
         .getDatabasesList()
         .forEach(it -> reserve(Math.max(0, it.getTokensAbove() - tokenCeiling)));
     reserve(begin.getSkipTokens());
     firstTokenOfReign = tokenCeiling + 1;
-    // Tokens leap only over a past that this log may lack.
-    if (wasWaiting || tokenCeiling > ownCeiling) {
+    if (wasWaiting) {
       receipts.doubtBelow(firstTokenOfReign);
     }
     lineage.beganReign(queues.all(), firstTokenOfReign);

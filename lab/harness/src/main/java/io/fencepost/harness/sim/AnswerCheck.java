@@ -283,8 +283,7 @@ final class AnswerCheck {
             ? request.getPatch().getWriteId().getBornMs()
             : leases.askedLogMillis(request.getCommit().getToken());
     Rule.OUTCOMES.require(
-        truth.logMillis() - bornMillis >= settings.receiptMillis()
-            || (request.hasCommit() && truth.predatesLeap(request.getCommit().getToken())),
+        truth.logMillis() - bornMillis >= settings.receiptMillis(),
         "a write was called too old after %d ms",
         truth.logMillis() - bornMillis);
   }
