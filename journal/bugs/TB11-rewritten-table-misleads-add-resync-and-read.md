@@ -8,6 +8,6 @@
 
 **Fix.** That of FD10, which sits where every call to a database ends.
 
-**Cost.** That of FD10.
+**Cost.** That of FD10. While rewrites follow one another without a gap, a read begins again each time, and so waits for the last of them or fails.
 
-**Test.** `ReplacedTableTest`, and the case TB11.
+**Test.** `ReplacedTableTest`. The case TB11 says `unclear`, since those repeats use up its 30 rewrites.
