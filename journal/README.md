@@ -115,6 +115,11 @@ that it is arithmetic or somebody else's.
 | [The console](console.md) | 400 samples a second give rates, waits and the busiest entities at any load. Keys stay out of the advice, and other sites out of the API |
 | [Bugs](bugs.md) | Each one that a fault test found: how, its fix, and what keeps it found |
 | [Silent voters, and five replicas](voters.md) | Leaders suspend one voter at most, placement replaces it, and four of five go on after a power cut |
+| [A batch has the effects of its updates one after another](batches-in-succession.md) | A batch has the effects that its updates would have one after another |
+| [Repairs that hold only for the row that was read](conditional-repairs.md) | A repair replaces only what it has read, shown and may replace |
+| [A department's SQL runs under its own settings](department-settings.md) | A department's SQL runs under its own settings |
+| [What became of an update](fates.md) | What became of each update is recorded, and every wait asks the database |
+| [Keep the order unless it is shown not to matter](order-unless-shown.md) | A database is ordered unless that is shown not to matter |
 | [The bugs, one by one](bugs/README.md) | A file for each bug that the reviews and the independent checks found |
 
 The experiments behind the first decisions are kept in the history, with their raw output:

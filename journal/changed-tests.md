@@ -32,3 +32,16 @@ Many tests of real processes now give a leader 10 s more before an election ([F6
 The same check had commit cffc0f2 found three nodes, with two stand-in databases and PostgreSQL, and save 601 updates to 200 entities. One database was killed after the first 200, and each shard was then split, so that snapshots held a backlog.
 The nodes were killed, and `6745b2c` started on their folders. Every record read the same, every repeated idempotency key got its first version, and new tokens were higher.
 The backlog of 400 arrived once and in order, `database verify` passed for all three, and there was no alarm or warning. A run without the splits ended the same.
+
+## Since commit 2fc462dc
+
+Three independent checks of the fixes also read the changes to older tests. They did not run them.
+
+| tests | verdict |
+| --- | --- |
+| `ChangedRowTest`, `PipelineTest`, `OnceTest`, `FirstWriteTest` | As strict about the new rules: a value that a trigger alters is rejected (JB4), and so is a deletion that leaves its row (FD1). `PipelineTest`'s rewritten test no longer looks for `ROW_CHANGED`, nor `FirstWriteTest` at its table of beds |
+| `IntactRowTest`, now `ResyncPlanTest`; `ComparerTest`, `UnadoptedRowTest`, `RepairsTest`, `EventRepairTest` | As strict about the new rules. The old ones demanded what OP4, OP5, OP6, OP8, DC8 and TB3 showed to be wrong |
+| `EventRepairTest`'s rival resyncs, and `pharmacy.py` | Weaker at first, since they decided for every entity that was still behind. They now decide only for those that the resync has listed |
+| `WaitingTest`, `LoneShard`, `StatusSummaryTest`, `ConnectionPolicyTest`, `OwnReadsTest`, `doors.py` | As strict. Only their set-up changed |
+| `WholeEffectTest`, `SynchronousStandbyTest`, the simulator's `AnswerCheck`, `orders.py` | Stricter |
+| `GivingUpTest` | Stricter, but it would pass if every give-up were marked as unsure |

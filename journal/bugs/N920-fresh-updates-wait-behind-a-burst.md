@@ -23,3 +23,5 @@ In 15 runs of the case on a very busy machine, the longest wait was 8 to 21 s. *
 Probably they sat out several batches in turn, since no place for a batch is kept free for fresh updates. That was not traced or changed, and the limit of the case stays.
 
 **Test.** `SlowCatchUpTest`, the mutants `missed-updates-wait-for-a-burst`, `shelved-updates-go-last` and `unreached-updates-go-last`, and the case N920.
+
+**Open again.** It was closed after one passing run. An independent check then saw its case fail in three runs of three, and also at the commit that closed it.

@@ -18,3 +18,5 @@ That margin is too thin to call it fixed. Our guess is that the rest is the wait
 In one run each on a crowded machine, this case then passed with 14 s at most, and N920 with 15.
 
 **Test.** `SlowCatchUpTest`, and the case N934.
+
+**Open again.** It was closed after one passing run. An independent check then saw its case fail in three runs of three, and also at the commit that closed it.

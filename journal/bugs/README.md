@@ -245,7 +245,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N884. After an upgrade, what cffc0f2 had written to MariaDB was parked or respelled](N884-upgrade-parks-what-was-written-to-mariadb.md)
 - [N885. An import passed over rows when its keys got another order](N885-import-goes-on-in-another-order.md)
 - [N886. Resync runs `delete` for an entity that the backup has deleted already (open)](N886-resync-deletes-what-the-backup-lacks.md)
-- [N887. `database check` misses a sequence behind a function or a domain (open)](N887-check-misses-a-sequence-behind-a-function.md)
+- [N887. `database check` missed a sequence behind a function or a domain](N887-check-misses-a-sequence-behind-a-function.md)
 - [N888. An import passes over a row whose key is `NULL`](N888-import-passes-a-null-key.md)
 - [N889. Without a network card, a refused start said more than one line](N889-warning-without-a-network-card.md)
 - [N890. A backlog did not drain through MariaDB's second host](N890-backlog-behind-a-silent-host.md)
@@ -334,6 +334,133 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [E13. Giving a call up killed a stranger's session](E13-abort-kills-a-stranger.md)
 - [K4. A standby's outage filled PostgreSQL with connections](K4-standby-outage-fills-postgres.md)
 - [Races in tests that were found by reading](races-in-tests.md)
+- [BK1. A restore drops a part's unmapped fields](BK1-restore-drops-unmapped-fields.md)
+- [CL5. `edit` dropped events](CL5-edit-drops-events.md)
+- [CL6. A repeat over HTTP was told to use a new key](CL6-repeat-over-http-is-told-to-use-a-new-key.md)
+- [CL7. A command exited 0 without writing](CL7-write-command-exits-0-without-writing.md)
+- [CO1. A wait called a lost order `applied`, and a kept one `lost`](CO1-wait-calls-a-lost-order-applied.md)
+- [CO2. Locks that waited for a database that was down held others up](CO2-waiting-locks-hold-others-for-a-down-database.md)
+- [CO3. A split forgot the pause of a restore](CO3-split-forgets-the-pause-of-a-restore.md)
+- [CO5. A cut-off leader called its status complete](CO5-cut-off-leader-calls-its-status-complete.md)
+- [CO7. Ten quiet days stalled a shard](CO7-quiet-days-stall-a-shard.md)
+- [CO8. An outage filled the disks within its budget](CO8-outage-fills-the-disks-within-its-budget.md)
+- [CO9. A delivered backlog kept its room](CO9-delivered-backlog-keeps-its-room.md)
+- [CO10. A discarded backlog kept its room](CO10-discarded-backlog-keeps-its-room.md)
+- [DB1. Keys behind the ready-made table were missed](DB1-keys-behind-the-ready-made-table-are-missed.md)
+- [DB4. A deferrable key stopped every delivery](DB4-deferrable-key-stops-every-delivery.md)
+- [DB5. A trigger's change was overwritten within a batch](DB5-triggers-change-is-overwritten-within-a-batch.md)
+- [DB6. Two entities' events were interleaved](DB6-events-of-two-entities-are-interleaved.md)
+- [DB7. A hyphen in a table's name hid its keys](DB7-hyphen-in-a-tables-name-hides-its-keys.md)
+- [DC5. A wait said `applied` after a fail-over had lost the update](DC5-wait-says-applied-after-a-failover-lost-it.md)
+- [DC6. A quick fail-over lost an update with no alarm](DC6-quick-failover-loses-an-update-with-no-alarm.md)
+- [DC7. An accepted loss was called `applied`](DC7-accepted-loss-is-called-applied.md)
+- [DC8. A resync books a charge to another insurer](DC8-resync-books-a-charge-to-another-insurer.md)
+- [DC9. Keeping the row erases the part's unmapped fields](DC9-keep-row-erases-unmapped-fields.md)
+- [DC10. Keeping the part deletes a row that no update deleted](DC10-keep-part-deletes-a-row-that-no-update-deleted.md)
+- [DC11. A change of type let an update erase a correction](DC11-changed-type-lets-an-update-erase-a-correction.md)
+- [DC12. Keys behind unreadable code were missed](DC12-keys-behind-unreadable-code-are-missed.md)
+- [DC13. Times were read in the zone of the server's log](DC13-times-are-read-in-the-zone-of-the-log.md)
+- [DC15. A table that became MyISAM got a charge twice](DC15-table-that-became-myisam-gets-a-charge-twice.md)
+- [DC30. A killed resync called a booked charge `lost`](DC30-killed-resync-calls-a-booked-charge-lost.md)
+- [DC31. A charge that was given up was booked](DC31-given-up-charge-is-booked.md)
+- [DC32. A restore took imported rows with no alarm](DC32-restore-takes-imported-rows-with-no-alarm.md)
+- [DR1. A repair that failed left false losses](DR1-failed-repair-leaves-false-losses.md)
+- [DR3. A restart forgot the pause of a restore](DR3-restart-forgets-the-pause-of-a-restore.md)
+- [DR4. The repair of one entity hid a whole restore](DR4-repair-of-one-entity-hides-a-restore.md)
+- [DR5. A wait said `applied` for a row that was known to be behind](DR5-wait-says-applied-for-a-row-known-to-be-behind.md)
+- [DR7. A resync breaks the order of a tied database](DR7-resync-breaks-the-order-of-a-tied-database.md)
+- [DR9. A resync overwrites a row that is inserted meanwhile](DR9-resync-overwrites-a-row-inserted-meanwhile.md)
+- [DR10. Keeping the row overwrites the row](DR10-keep-row-overwrites-the-row.md)
+- [DR11. An event found another patient's part](DR11-event-finds-another-patients-part.md)
+- [DR12. An ordered batch was not in order](DR12-ordered-batch-is-not-in-order.md)
+- [DR13. The ready-made table took an event's change for its own](DR13-ready-made-table-takes-an-events-change-for-its-own.md)
+- [DR14. A cascade freed a key unseen](DR14-cascade-frees-a-key-unseen.md)
+- [DR15. A default hid a unique key](DR15-default-hides-a-unique-key.md)
+- [DR20. A row had no guard after a lost fence](DR20-row-has-no-guard-after-a-lost-fence.md)
+- [DR22. A policy for updates made a row look deleted](DR22-update-policy-makes-a-row-look-deleted.md)
+- [E12. An ETag from a compressing proxy was refused](E12-etag-from-a-compressing-proxy.md)
+- [E19. `database check` refused a table that keeps its history](E19-check-refuses-a-versioned-table.md)
+- [E20. `database check` hid a missing replica identity](E20-check-hides-a-missing-replica-identity.md)
+- [FD1. A policy for updates dropped a deletion](FD1-update-policy-drops-a-deletion.md)
+- [FD2. A wider column hid a correction](FD2-widened-column-hides-a-change.md)
+- [FD7. A frozen node kept its rows locked](FD7-frozen-node-keeps-its-rows-locked.md)
+- [FD8. An import skipped keys of type `citext`](FD8-import-skips-keys-of-citext.md)
+- [FD9. A procedure in another schema hid a key](FD9-procedure-in-another-schema-hides-a-key.md)
+- [FD10. A rewritten table passed for empty](FD10-rewritten-table-passes-for-empty.md)
+- [FD11. A cancelled commit counted without the replica](FD11-cancelled-commit-counts-without-the-replica.md)
+- [FD12. A serializable database lost a dose](FD12-serializable-database-loses-a-dose.md)
+- [FD13. Zero drew no number in a department's statement](FD13-zero-draws-no-id-in-a-statement.md)
+- [FD15. Keeping a rewritten row deleted it](FD15-keeping-a-rewritten-row-deletes-it.md)
+- [HU1. The advice after an unknown outcome doubled a charge](HU1-advice-after-unknown-doubles-a-charge.md)
+- [HU2. `database check` missed the sequence of an event's table](HU2-check-misses-the-sequence-of-an-events-table.md)
+- [HU6. `sslMode`, as the manual spelled it, was ignored](HU6-sslmode-as-the-manual-spells-it-is-ignored.md)
+- [HU7. A miscased schema sent charges to another table](HU7-miscased-schema-sends-charges-to-another-table.md)
+- [JB4. A trigger changed the ready-made table's value unnoticed](JB4-trigger-changes-the-value-of-the-ready-made-table.md)
+- [JO1. Commands give up on a slow cluster](JO1-commands-give-up-on-slow-disks.md)
+- [ff --git a/targets/src/main/java/io/fencepost/targets/jdbc/Attempt.java b/targets/src/main/java/io/fencepost/targets/jdbc/Attempt.java](N442-digests.patch)
+- [OP2. A new column passed for a renamed one](OP2-update-erases-a-column-that-looks-renamed.md)
+- [OP3. A resync leaves a new table unfilled](OP3-resync-leaves-a-new-table-unfilled.md)
+- [OP4. A resync skips `restore` behind an event](OP4-resync-skips-restore-behind-an-event.md)
+- [OP5. A resync overwrites a corrected row that is behind](OP5-resync-overwrites-a-changed-row-that-is-behind.md)
+- [OP6. Reconcile replaces a part that it never printed](OP6-reconcile-replaces-a-part-that-it-never-printed.md)
+- [OP8. Reconcile delivers the parts that it passes over](OP8-reconcile-delivers-the-parts-that-it-passes-over.md)
+- [OP9. A wait called a delivered event `lost`](OP9-wait-calls-a-delivered-event-lost.md)
+- [OP14. A resync overwrites a corrected row behind own statements](OP14-resync-overwrites-a-corrected-row-behind-own-statements.md)
+- [RC1. A later update turned `given_up` into `applied`](RC1-later-update-turns-given-up-into-applied.md)
+- [ST3. A full backlog refused a healthy database](ST3-full-backlog-refuses-a-healthy-database.md)
+- [ST4. The lag left out an outage of the nodes](ST4-lag-loses-an-outage-of-the-nodes.md)
+- [TA4. A flipped bit let old disks serve](TA4-flipped-bit-in-the-lineage-ends-the-wait.md)
+- [TA9. A patch tripled characters that it never touched](TA9-patch-triples-characters-that-it-never-touched.md)
+- [TB1. PostgreSQL compared numbers as text](TB1-postgres-compares-numbers-as-text.md)
+- [TB2. A switch-over lost a transaction that had begun](TB2-switch-over-loses-a-begun-transaction.md)
+- [TB3. A resync overwrites a row that `read` shows as changed](TB3-resync-overwrites-a-row-that-read-shows-as-changed.md)
+- [TB4. A policy hid rows from a department's `read` and `keys`](TB4-policy-hides-rows-from-read-and-keys.md)
+- [TB5. The manual's `keys` skipped the keys below 1](TB5-manuals-keys-statement-skips-key-zero.md)
+- [TB6. A repeat took its own commit for a stranger's](TB6-repeat-takes-its-own-commit-for-a-strangers.md)
+- [TB7. A deletion passed over a row that was replaced](TB7-deletion-passes-over-a-row-that-is-replaced.md)
+- [TB9. The updates of a batch shared a transaction's state](TB9-updates-of-a-batch-share-a-transactions-state.md)
+- [TB10. A wait said `applied` for a table that was still empty](TB10-wait-says-applied-in-a-table-that-is-still-empty.md)
+- [TB11. A rewritten table misled `add`, `resync` and `read`](TB11-rewritten-table-misleads-add-resync-and-read.md)
+- [TB13. An event let an adoption replace a saved field](TB13-event-lets-adoption-replace-a-saved-field.md)
+- [TB15. A URL's zone and a database's style of intervals were overridden](TB15-zone-and-interval-style-are-overridden.md)
+- [TB16. `ROW_COUNT()` differed in a procedure](TB16-row-count-differs-in-a-procedure.md)
+- [TB17. `edit` ignored a stale version](TB17-edit-ignores-the-version-that-it-is-given.md)
+- [TB19. Miscased demands on a login were ignored](TB19-miscased-demands-on-a-login-are-ignored.md)
+- [TB20. A quiet procedure hid a cancelled wait](TB20-quiet-procedure-hides-a-cancelled-wait.md)
+- [TB22. A policy dropped a statement](TB22-policy-drops-an-events-statement.md)
+- [TB23. A department's `read` mangled text that was not UTF-8](TB23-own-read-mangles-text-that-is-not-utf8.md)
+- [TC1. A wait called an order `applied` that went with the disks](TC1-wait-calls-an-order-applied-that-went-with-the-disks.md)
+- [TC2. A resync overwrites a change behind own statements](TC2-resync-overwrites-a-change-behind-own-statements.md)
+- [TC3. A give-up blinds verify to own statements](TC3-give-up-blinds-verify-to-own-statements.md)
+- [TC4. Verify passes the wrong row of a busy entity](TC4-verify-passes-a-busy-entitys-wrong-row.md)
+- [TC5. A removal drops losses that nobody has accepted](TC5-remove-drops-unaccepted-losses.md)
+- [TC8. An event made an unadopted row pass for absent](TC8-event-makes-an-unadopted-row-pass-for-absent.md)
+- [TC10. A resync decoded an old escape](TC10-keeping-the-part-decodes-an-old-escape.md)
+- [TC12. A removal drops a part that was given up](TC12-remove-drops-a-given-up-part-of-own-statements.md)
+- [TC13. A row that was marked as deleted kept an import from ending](TC13-soft-deleted-row-keeps-an-import-from-ending.md)
+- [TC15. `database check` passed a database that the upgrade stopped](TC15-check-passes-a-database-that-the-upgrade-stops.md)
+- [TC17. Keeping changed rows erases fields that were never written](TC17-keeping-changed-rows-erases-unwritten-ones.md)
+- [TC18. An adoption undid a saved null](TC18-adoption-undoes-a-saved-null.md)
+- [TC19. A move in mid-import hid the other rows](TC19-move-in-mid-import-hides-the-other-rows.md)
+- [UA1. A temporal table lost versions](UA1-history-trigger-misses-a-batchs-versions.md)
+- [UA2. A setting with a computed name leaked to later updates](UA2-setting-with-a-computed-name-reaches-later-updates.md)
+- [UA4. A row that moved behind its view or parent passed for absent](UA4-rows-that-move-behind-a-read-pass-for-absent.md)
+- [UA6. The order was dropped wherever a statement named the entity](UA6-order-is-dropped-where-a-statement-names-the-entity.md)
+- [UA8. A closed catalogue stopped all deliveries](UA8-upgrade-stops-a-database-that-hides-its-code.md)
+- [UA9. A harmless policy stopped a database](UA9-upgrade-stops-statements-that-no-policy-affects.md)
+- [UB1. Keeping a row brings back a removed field](UB1-restore-brings-back-a-removed-field.md)
+- [UB2. A number turned the text beside it into a number](UB2-number-turns-the-text-beside-it-into-a-number.md)
+- [UB3. Numbers from a subquery compared as text](UB3-numbers-from-a-subquery-compare-as-text.md)
+- [UB4. A lax MariaDB cut a statement's values](UB4-lax-mariadb-cuts-a-statements-values.md)
+- [UB5. A lost fence lets a resync overwrite an imported row](UB5-lost-fence-lets-resync-overwrite-an-imported-row.md)
+- [UB6. Reads and triggers ran under Fencepost's settings](UB6-read-and-triggers-run-under-our-settings.md)
+- [UB8. Behind a pooler, a default was repeated that the account may not set](UB8-pooler-repeats-a-default-that-the-account-may-not-set.md)
+- [UC1. A lock never came from distant databases](UC1-lock-never-comes-from-distant-databases.md)
+- [UC3. A lock passed an imported row that had gone back](UC3-lock-passes-an-imported-row-that-went-back.md)
+- [UC5. A long wait said `delivered` under the alarm](UC5-long-wait-says-delivered-under-the-alarm.md)
+- [UC6. A given-up part held an entity's waits back for good](UC6-accepted-give-up-holds-locks-after-a-move.md)
+- [UP3. Two upgraded databases shared their digests](UP3-upgraded-databases-share-their-digests.md)
+- [UP5. A trigger saw the previous token](UP5-trigger-sees-the-previous-token.md)
 
 ## What they cost together in speed
 
