@@ -128,8 +128,9 @@ class RealCluster(unittest.TestCase):
                 exec(example, {})
             version = self.client.patch("patient/rosa", VISIT).version
         self.assertTrue(self.client.await_delivery("patient/rosa", version, ["billing"]).delivered)
-        store = ["--address", self.cluster.listed("databases")[0]["address"], "--tls", f"{self.cluster.folder}/tls/operator"]
-        rows = [json.loads(line) for line in cli("store", "history", *store).splitlines()]
+        with patch.dict(os.environ, FENCEPOST_TLS=f"{self.cluster.folder}/tls/operator"):
+            history = cli("store", "history", "--address", self.cluster.listed("databases")[0]["address"])
+        rows = map(json.loads, history.splitlines())
         events = [event for row in rows if row["entity"] == "patient/rosa" for event in row.get("events", [])]
         self.assertEqual(events, [{"type": "charge", "value": {"cents": 1250}}])
 
