@@ -505,7 +505,7 @@ components:
         waiting_for: { type: string }
     Database:
       type: object
-      required: [name, state, complete, pending, pending_bytes, oldest_ms, parked, parked_chains, restore_alarms, drain_rate, arrival_rate, seconds_to_go, progress, budget_bytes, budget_used, catch_up_cap, last_error]
+      required: [name, state, complete, pending, pending_bytes, oldest_ms, parked, parked_chains, restore_alarms, drain_rate, arrival_rate, seconds_to_go, progress, budget_bytes, budget_used, catch_up_cap, last_error, ordered_because]
       properties:
         name: { type: string }
         state: { enum: [up, catching_up, down, paused, unknown] }
@@ -524,6 +524,7 @@ components:
         budget_used: { type: number }
         catch_up_cap: { $ref: "#/components/schemas/Count" }
         last_error: { type: [string, "null"] }
+        ordered_because: { type: [string, "null"], description: "Why it gets all updates in the order of their commits, if it does." }
     ParkedChain:
       type: object
       required: [entity, token, reason, database_token]
