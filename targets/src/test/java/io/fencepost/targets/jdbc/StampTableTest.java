@@ -314,7 +314,7 @@ class StampTableTest extends OnEachServer implements Ownership {
     assertApplies(target, write("b", 2, 0));
   }
 
-  /** The server runs the transaction's statement until a row appears in another table. */
+  /** The server runs the transaction's statement until another session opens a gate. */
   private void assertWaitsForATransaction(Runnable change) throws Exception {
     assertApplies(connectAs(owner), write("a", 1, 0));
     server.execute("CREATE TABLE gate (open int)");
@@ -322,7 +322,7 @@ class StampTableTest extends OnEachServer implements Ownership {
         "fencepost_parts",
         server.either(
             "WHILE NOT EXISTS (SELECT FROM gate) LOOP PERFORM pg_sleep(0.05); END LOOP",
-            "BEGIN DECLARE n INT DEFAULT 0; WHILE n = 0 DO DO SLEEP(0.05); SELECT COUNT(*) INTO n FROM gate LOCK IN SHARE MODE; END WHILE; END"));
+            "WHILE IS_FREE_LOCK('gate') DO DO SLEEP(0.05); END WHILE"));
     var delivery = connectAs(owner).apply(List.of(write("b", 2, 0)));
     awaitSession(server.either("wait_event = 'PgSleep'", "state = 'User sleep'"), delivery);
 
@@ -330,8 +330,10 @@ class StampTableTest extends OnEachServer implements Ownership {
     awaitSession(
         server.either("wait_event_type = 'Lock'", "info LIKE '%slot = -1 FOR UPDATE'"), changed);
     boolean returnedEarly = changed.isDone();
-    server.execute("INSERT INTO gate VALUES (1)");
-    changed.join();
+    try (Connection opener = server.process().connect()) {
+      Sql.run(opener, server.either("INSERT INTO gate VALUES (1)", "DO GET_LOCK('gate', 60)"));
+      changed.join();
+    }
 
     assertThat(returnedEarly).as("Returned before the transaction ended").isFalse();
     assertThat(server.query("SELECT entity FROM fencepost_parts")).contains("b");
