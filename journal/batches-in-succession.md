@@ -33,6 +33,8 @@ The host took over half a core from the first run of both, and from the second o
 | --- | --- | --- |
 | `2fc462dc` | 415, 1,175, 331 | 287, 257, 272 |
 | in succession | 280, 300, 250 | 292, 292, 288 |
+| `2fc462dc` again, with the host taking 0.8, 1.0 and 2.9 cores. Its first two runs fell short of the rate | 2,288, 2,109, 645 | 263, 259, 287 |
+| with the later checks, in turn with those, and the host taking 0.3, 1.0 and 0.0 cores | 237, 461, 221 | 297, 295, 296 |
 
 That workload's audit trigger is one for each statement, so its updates share statements. For the other paths, a program drove one connection with batches of 1,000.
 Each figure is one run of 2 s on an overloaded machine, where the same code was twice as fast an hour earlier. So only the large ratios mean anything.

@@ -11,3 +11,5 @@
 **Cost.** One thread for each node. While a large backlog drains, what is left of it is rewritten each time that it has halved. A node that already stands aside for want of room hears of no delivery, so an operator must still free room there. That is the open case CO11.
 
 **Test.** `ReclaimerTest`, `BacklogRoomTest`, and the case CO9.
+
+**A race in its test.** `BacklogRoomTest` once failed in its set-up, since a fast machine had written all updates before a snapshot took them to the backlog's files. It now writes until the files hold 30 MiB, and demands the same end.

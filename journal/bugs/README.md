@@ -461,6 +461,8 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [UC6. A given-up part held an entity's waits back for good](UC6-accepted-give-up-holds-locks-after-a-move.md)
 - [UP3. Two upgraded databases shared their digests](UP3-upgraded-databases-share-their-digests.md)
 - [UP5. A trigger saw the previous token](UP5-trigger-sees-the-previous-token.md)
+- [VA1. A lax MariaDB converted a value to another](VA1-lax-mariadb-stores-a-failed-conversion.md)
+- [VA2. A space after a function's name stopped a database](VA2-upgrade-stops-a-statement-with-a-space-after-a-function.md)
 
 ## What they cost together in speed
 

@@ -13,3 +13,5 @@
 **Cost.** That includes waits whose updates were not lost. It also happens when a database is added for an import, and holds tokens or does not answer.
 
 **Test.** `WaitingTest.whatIsFromBeforeALeapOfTheTokensMayHaveGoneWithTheDisks`, and the case TC1.
+
+**Mended afterwards.** The fix also answered `TOO_OLD` for a give-up or loss that the log had kept. `StoredClusterTest` showed that on the folders of commit 2fc462dc, and such a wait now gets its noted fate.

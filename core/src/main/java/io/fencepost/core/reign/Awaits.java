@@ -3,6 +3,7 @@ package io.fencepost.core.reign;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Fates.Fate;
 import io.fencepost.core.state.Fates.Span;
 import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Await;
@@ -77,7 +78,7 @@ final class Awaits {
       call.fail(refusal);
       return;
     }
-    if (mayHaveBeenLost(version, record.record().getVersion())) {
+    if (mayHaveBeenLost(version, record.record().getVersion()) && !isNotedAsMissing(call)) {
       call.fail(PREDATES_LEAP);
       return;
     }
@@ -104,6 +105,15 @@ final class Awaits {
     return version > 0
         && predatesLeap(version)
         && (version > latest || !predatesLeap(latest) || Restored.leapLiesBetween(version, latest));
+  }
+
+  /** A loss that the log has kept is as certain after a leap as it was before. */
+  private boolean isNotedAsMissing(Call call) {
+    Await await = call.request().getAwait();
+    Span update = Span.exactly(await.getVersion());
+    return await.getWaitForList().stream()
+        .map(database -> watches.queueOf(database).fates().of(call.entity(), update))
+        .allMatch(fate -> fate == Fate.GIVEN_UP || fate == Fate.LOST);
   }
 
   /** Tokens leap only over a past that this log may lack. */

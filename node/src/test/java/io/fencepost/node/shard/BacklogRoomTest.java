@@ -1,6 +1,5 @@
 package io.fencepost.node.shard;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Streams;
@@ -31,7 +30,7 @@ class BacklogRoomTest {
   @Test
   void theRoomOfRecordsAndLogIsNotOfferedToBacklogs() throws IOException {
     try (LocalShards cluster = new LocalShards(root, Long.MAX_VALUE).sharingHealth()) {
-      fill(cluster);
+      fill(cluster, 0);
 
       leaveFree(cluster, RESERVE + 250 * MIB);
 
@@ -54,8 +53,10 @@ class BacklogRoomTest {
   void aBacklogThatIsDeliveredWhileWritesAreRefusedLeavesEveryDisk() throws IOException {
     try (LocalShards cluster = new LocalShards(root, /* snapshotBytes= */ MIB).sharingHealth()) {
       setPaused(cluster, true);
-      fill(cluster);
-      assertThat(tableBytes()).isGreaterThan(UPDATES * UPDATE_BYTES);
+      // Only a later snapshot takes a backlog to its files.
+      for (int first = 0; tableBytes() < 30 * MIB; first += UPDATES) {
+        fill(cluster, first);
+      }
       leaveFree(cluster, RESERVE + MIB);
       awaitQueue(cluster, queue -> queue.getBudgetBytes() == 64 * MIB);
       leaveFree(cluster, RESERVE - MIB);
@@ -80,9 +81,9 @@ class BacklogRoomTest {
     LocalShards.FOUNDERS.forEach(node -> cluster.freeBytes.put(node, bytes));
   }
 
-  private static void fill(LocalShards cluster) {
+  private static void fill(LocalShards cluster, int first) {
     String patch = "[{\"op\":\"add\",\"path\":\"\",\"value\":\"%s\"}]";
-    for (int patient = 0; patient < UPDATES; patient++) {
+    for (int patient = first; patient < first + UPDATES; patient++) {
       Request.Builder write = Counters.write("patient/" + patient, 1).toBuilder();
       write
           .getPatchBuilder()

@@ -91,8 +91,9 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
           1643, 1644, // A SIGNAL.
           3819); // A check, in MySQL.
 
-  /** The warnings that a value was out of range, cut, or stored as another. */
-  private static final Set<Integer> ALTERING_CODES = Set.of(1048, 1263, 1264, 1265, 1366, 1406);
+  /** The warnings that a value was out of range, cut, or converted to another. */
+  private static final Set<Integer> ALTERING_CODES =
+      Set.of(1048, 1263, 1264, 1265, 1292, 1366, 1406, 1411, 1916, 1918);
 
   /** Follows a statement whose mode is not strict. */
   private static final Step REQUIRE_WHOLE_VALUES =

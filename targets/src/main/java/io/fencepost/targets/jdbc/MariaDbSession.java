@@ -54,9 +54,6 @@ final class MariaDbSession implements Session {
   private static final Set<String> UNWANTED_MODES =
       Set.of("EMPTY_STRING_IS_NULL", "PAD_CHAR_TO_FULL_LENGTH");
 
-  /** The driver adds it to the session's. */
-  private static final String DRIVERS_MODE = "IGNORE_SPACE";
-
   /** Those of the server that matter most. Each kind of server reads one of the comments. */
   private static final String DEFAULTS =
       """
@@ -106,13 +103,11 @@ final class MariaDbSession implements Session {
     changed.keySet().removeAll(isMariaDb ? List.of("wait_timeout") : ONLY_ON_MARIADB);
     String modes = found.getOrDefault("sql_mode", "");
     changed.put("sql_mode", modesFrom(modes));
-    String departments = defaults.contains(DRIVERS_MODE) ? modes : modes.replace(DRIVERS_MODE, "");
     handover =
         new Handover(
             it ->
                 "SET sql_mode = "
-                    + literal(
-                        it == Handover.Settings.DEPARTMENTS ? departments : modesFrom(modes)));
+                    + literal(it == Handover.Settings.DEPARTMENTS ? modes : modesFrom(modes)));
     pipelines = new MariaDbPipelines(connection, handover);
     settings =
         "SET autocommit = 0, %s, %s"

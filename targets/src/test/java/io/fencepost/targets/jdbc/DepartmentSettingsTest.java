@@ -58,7 +58,7 @@ class DepartmentSettingsTest extends OnEachServer {
     String changed =
         server.either(
             "(SELECT string_agg(name, ',') FROM pg_settings WHERE source = 'session' AND setting <> reset_val OR source = 'client')",
-            "(SELECT GROUP_CONCAT(LOWER(variable_name)) FROM information_schema.system_variables WHERE session_value <> global_value)");
+            "(SELECT GROUP_CONCAT(LOWER(variable_name)) FROM information_schema.system_variables WHERE REPLACE(session_value, 'IGNORE_SPACE,', '') <> global_value)");
     String expected =
         server.either(
             "jit|random_page_cost|client_min_messages|client_encoding|application_name",
@@ -81,11 +81,12 @@ class DepartmentSettingsTest extends OnEachServer {
                 List.of("xmloption = document", "xml_is_well_formed('a')", "false"),
                 List.of("DateStyle = German", "date '1/4/1990'", "01.04.1990")),
             List.of(
-                List.of("sql_mode = ''", "@@sql_mode", ""),
+                List.of("sql_mode = ''", "@@sql_mode", "IGNORE_SPACE"),
+                List.of("sql_mode = DEFAULT", "CAST (1 AS CHAR)", "1"),
                 List.of(
                     "sql_mode = 'PAD_CHAR_TO_FULL_LENGTH'",
                     "@@sql_mode",
-                    "PAD_CHAR_TO_FULL_LENGTH")));
+                    "IGNORE_SPACE,PAD_CHAR_TO_FULL_LENGTH")));
     for (List<String> sample : samples) {
       setDefault(sample.get(0));
       assertThat(valueOf(noting("", sample.get(1)))).as(sample.get(0)).isEqualTo(sample.get(2));
@@ -150,6 +151,21 @@ class DepartmentSettingsTest extends OnEachServer {
       assertThat(verdicts(target, write("a", 5, 0), write("b", 500, 0), write("c", 6, 0)))
           .containsExactly(APPLIED, Answer.Verdict.REJECTED, APPLIED);
       assertThat(server.query("SELECT mg FROM doses")).containsExactly("5", "6");
+    }
+  }
+
+  @Test
+  void norDoesItConvertAValueToAnother() throws SQLException {
+    if (server == Server.MARIADB) {
+      setDefault("sql_mode = ''");
+      server.execute("CREATE TABLE doses (mg decimal(6, 2))");
+      Target target =
+          connect(
+              "{statements: {write: 'INSERT INTO doses VALUES (CAST(:entity AS DECIMAL(6, 2)))'}}");
+
+      assertThat(verdicts(target, write("2.5", 1, 0), write("2,5", 2, 0)))
+          .containsExactly(APPLIED, Answer.Verdict.REJECTED);
+      assertThat(server.query("SELECT mg FROM doses")).containsExactly("2.50");
     }
   }
 
