@@ -11,3 +11,5 @@
 **Cost.** A status is incomplete if most of a shard's voters do not answer it, even though its leader does.
 
 **Test.** `StatusSummaryTest.aLeaderThatNoMajorityBacksVouchesForNothing`, and the case CO5. The other tests of that class now give their leaders followers, and claim what they did.
+
+**The case cannot reach its end.** It sees no wrong status in the six cuts that it gets to, and then says `unclear`. It waits 60 s for the first replica to lead again, and that wait doubles with each cut, from 3 s to over a minute. It does so at commit 2fc462dc too. The case should cut whichever node leads.
