@@ -68,6 +68,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private final Map<Long, Response> responses = new HashMap<>();
   private final Set<ByteString> backlogRowsRead = new HashSet<>();
   private int recordsRead;
+  private int backlogScans;
   private final MemoryTables tables =
       new MemoryTables() {
         @Override
@@ -78,6 +79,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
 
         @Override
         public boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
+          backlogScans += table == Table.BACKLOG ? 1 : 0;
           return super.scan(
               table,
               from,
@@ -432,6 +434,10 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   /** Of each entry so far. */
   List<Integer> entryBytes() {
     return entryBytes;
+  }
+
+  int backlogScans() {
+    return backlogScans;
   }
 
   int backlogRows() {

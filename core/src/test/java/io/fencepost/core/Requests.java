@@ -1,6 +1,7 @@
 package io.fencepost.core;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.Lock;
 import io.fencepost.protocol.Part;
@@ -30,6 +31,18 @@ final class Requests {
     return Request.newBuilder()
         .setEntity(PATIENT)
         .setPatch(Patch.newBuilder().setIdempotencyKey(key).addAllParts(List.of(parts)));
+  }
+
+  static Request.Builder lockAfter(String... databases) {
+    Request.Builder lock = lock(PATIENT);
+    lock.getLockBuilder().addAllWaitFor(List.of(databases));
+    return lock;
+  }
+
+  static Request.Builder await(long version, String... databases) {
+    return Request.newBuilder()
+        .setEntity(PATIENT)
+        .setAwait(Await.newBuilder().setVersion(version).addAllWaitFor(List.of(databases)));
   }
 
   static Part part(String database, String json) {

@@ -1,15 +1,16 @@
 package io.fencepost.core;
 
 import static io.fencepost.core.Requests.PATIENT;
+import static io.fencepost.core.Requests.await;
 import static io.fencepost.core.Requests.commit;
 import static io.fencepost.core.Requests.lock;
+import static io.fencepost.core.Requests.lockAfter;
 import static io.fencepost.core.Requests.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Answer;
-import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseDelivery;
@@ -437,6 +438,26 @@ class WaitingTest {
     assertThat(codeOf(lockAfter("records"))).isEqualTo(Code.INVALID);
   }
 
+  @Test
+  void theNamesThatAWriteWillWaitForAreJudgedOnlyIfItHasNoReceipt() {
+    Request.Builder patch =
+        Requests.patch("key", Requests.increment("records")).addThenWaitsFor("pharmacy");
+    long patched = shard.ask(patch).getSaved().getVersion();
+    long token = shard.ask(lock(PATIENT)).getGranted().getToken();
+    Request.Builder commit = commit(token, part("records", "{}")).addThenWaitsFor("pharmacy");
+    assertThat(codeOf(commit.clone().addThenWaitsFor("morgue"))).isEqualTo(Code.UNKNOWN_DATABASE);
+    shard.ask(commit);
+
+    shard.relist(1, Database.newBuilder().setId(1).setName("records"));
+
+    assertThat(shard.ask(patch).getSaved().getVersion()).isPositive().isEqualTo(patched);
+    assertThat(shard.ask(commit).getSaved().getVersion()).isEqualTo(token);
+    patch.getPatchBuilder().setIdempotencyKey("another");
+    assertThat(codeOf(patch)).isEqualTo(Code.UNKNOWN_DATABASE);
+    shard.cutOff();
+    assertThat(shard.ask(patch).hasFailure()).as("A leader that may be deposed refuses").isFalse();
+  }
+
   private long write(String database) {
     long token = shard.ask(lock(PATIENT)).getGranted().getToken();
     return shard.ask(commit(token, part(database, "1"))).getSaved().getVersion();
@@ -485,17 +506,5 @@ class WaitingTest {
     return response.getDeliveries().getDatabasesList().stream()
         .map(DatabaseDelivery::getState)
         .toList();
-  }
-
-  private static Request.Builder lockAfter(String... databases) {
-    Request.Builder lock = lock(PATIENT);
-    lock.getLockBuilder().addAllWaitFor(List.of(databases));
-    return lock;
-  }
-
-  private static Request.Builder await(long version, String... databases) {
-    return Request.newBuilder()
-        .setEntity(PATIENT)
-        .setAwait(Await.newBuilder().setVersion(version).addAllWaitFor(List.of(databases)));
   }
 }

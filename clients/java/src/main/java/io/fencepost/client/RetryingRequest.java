@@ -40,7 +40,7 @@ final class RetryingRequest {
   private final Consumer<Response> onSuccess;
   private final Consumer<FencepostException> onFailure;
   private Request.OperationCase kind = Request.OperationCase.OPERATION_NOT_SET;
-  private List<String> lockWaitsFor = List.of();
+  private List<String> waitsFor = List.of();
   private @Nullable Route route;
   private @Nullable Route copyRoute;
   private @Nullable Link copyLink;
@@ -51,6 +51,7 @@ final class RetryingRequest {
   private @Nullable LongSupplier remainingNanos;
   private long heldSinceNanos;
   private @Nullable Pause pause;
+  private @Nullable Throttle refusedWaits;
   private @Nullable Failure lastFailure;
 
   private record Pause(Backoff backoff, Timers.Timer timer) {}
@@ -156,10 +157,10 @@ final class RetryingRequest {
     }
     if (unanswered && kind == Request.OperationCase.LOCK) {
       String also =
-          lockWaitsFor.isEmpty()
+          waitsFor.isEmpty()
               ? ""
               : " It also waited for %s to apply the entity's updates. See `fencepost status` and `fencepost database lost`."
-                  .formatted(String.join(" and ", lockWaitsFor));
+                  .formatted(String.join(" and ", waitsFor));
       return new RefusedException(
           Code.LOCK_TIMEOUT, "The lock was not granted in time. Try again, or wait longer." + also);
     }
@@ -175,7 +176,7 @@ final class RetryingRequest {
     Route route = route();
     Request.Builder request = nextCopy.apply(route).setEntity(entity);
     kind = request.getOperationCase();
-    lockWaitsFor = request.getLock().getWaitForList();
+    waitsFor = RequestForms.waitedForBy(request);
     if (isWrite() && request.build().getSerializedSize() > MAX_REQUEST_BYTES) {
       // Sending it would break the stream under every other call.
       fail(new RefusedException(Code.TOO_LARGE, "A record holds at most 8 MiB. Write less."));
@@ -222,6 +223,9 @@ final class RetryingRequest {
       failed(link, response.getFailure());
     } else {
       ended = true;
+      if (refusedWaits != null) {
+        refusedWaits.served();
+      }
       onSuccess.accept(response);
     }
   }
@@ -242,6 +246,8 @@ final class RetryingRequest {
       case BUSY -> {
         if (failure.getOverloaded() && isNewWork()) {
           dispatch();
+        } else if (!waitsFor.isEmpty()) {
+          joinRefusedWaits(failure);
         } else {
           retryLater();
         }
@@ -269,6 +275,14 @@ final class RetryingRequest {
     dispatch();
   }
 
+  private void joinRefusedWaits(Failure why) {
+    refusedWaits = route().refusedWaitsFor(waitsFor);
+    refusedWaits.refused();
+    refusedWaits.pass(this);
+    // Being held back, it would otherwise blame an overload.
+    lastFailure = why;
+  }
+
   /** The trouble may be this entity's alone, so the rest of the shard does not wait with it. */
   private void retryLater() {
     if (pause == null) {
@@ -290,6 +304,9 @@ final class RetryingRequest {
     ended = true;
     if (pause != null) {
       pause.timer().cancel();
+    }
+    if (refusedWaits != null) {
+      refusedWaits.remove(this);
     }
     if (route == null) {
       router.stopAwaitingMap(this);

@@ -4,9 +4,11 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +33,7 @@ final class Route {
   private final Backoff backoff = new Backoff();
   private final Timers.Timer nextProbe;
   private final Throttle throttle;
+  private final Map<List<String>, Throttle> refusedWaits = new HashMap<>();
   private final Pacer pacer;
   private final TransitWatch transit;
   private @Nullable Link leader;
@@ -48,7 +51,7 @@ final class Route {
     nextProbe = router.timers().create(this::probe);
     pacer = new Pacer(router.timers(), this::sendToLeader);
     transit = new TransitWatch(router.timers(), pacer);
-    throttle = new Throttle(router.timers(), pacer::pass);
+    throttle = new Throttle(router.timers(), RetryingRequest::refuseIfTooLate, pacer::pass);
   }
 
   /** The route to a shard that was split off this one. It starts on the same nodes and clock. */
@@ -85,6 +88,13 @@ final class Route {
     } else {
       sendToLeader(call);
     }
+  }
+
+  /** An outage turns thousands of waits away. A few of them then ask again on behalf of all. */
+  Throttle refusedWaitsFor(List<String> databases) {
+    return refusedWaits.computeIfAbsent(
+        List.copyOf(databases),
+        it -> new Throttle(router.timers(), call -> false, RetryingRequest::dispatch));
   }
 
   private boolean hasLeader() {

@@ -6,9 +6,11 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
- * Holds back one route's new work while its shard is overloaded. Otherwise it does nothing.
+ * Holds back one route's new work while its shard is overloaded, or its waits for some databases
+ * while there is no room for those. Otherwise it does nothing.
  *
  * <p>Each call that the shard serves earns the right to send a little more than one, and each that
  * it refuses earns nothing. So the route sends what the shard takes, and an eighth more to find out
@@ -26,11 +28,16 @@ final class Throttle {
 
   private final Set<RetryingRequest> held = new LinkedHashSet<>();
   private final Timers.Timer nextTick;
+  private final Predicate<RetryingRequest> drop;
   private final Consumer<RetryingRequest> send;
   private double allowance;
   private int quietTicks;
 
-  Throttle(Timers timers, Consumer<RetryingRequest> send) {
+  /**
+   * @param drop may end a call whose turn has come, and says whether it did
+   */
+  Throttle(Timers timers, Predicate<RetryingRequest> drop, Consumer<RetryingRequest> send) {
+    this.drop = drop;
     this.send = send;
     nextTick = timers.create(this::tick);
   }
@@ -94,7 +101,7 @@ final class Throttle {
     while (allowance >= 1 && !held.isEmpty()) {
       RetryingRequest first = held.iterator().next();
       held.remove(first);
-      if (!first.refuseIfTooLate()) {
+      if (!drop.test(first)) {
         allowance--;
         send.accept(first);
       }

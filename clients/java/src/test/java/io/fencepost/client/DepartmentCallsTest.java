@@ -73,6 +73,26 @@ class DepartmentCallsTest extends ScriptedCluster {
   }
 
   @Test
+  void ofManyWaitsThatAreTurnedAwayOnlyAFewAskAgainUntilThereIsRoom() {
+    int waits = 1_000;
+    for (int version = 1; version <= waits; version++) {
+      client.awaitDeliveryAsync(PATIENT, within(60_000), version, "lab");
+    }
+
+    int copies = 0;
+    for (int step = 0; step < 400; step++) {
+      List<Request> asked = first.takeAll();
+      asked.forEach(copy -> first.failCopy(copy, Code.BUSY));
+      copies += asked.size();
+      loop.advance(Duration.ofMillis(100));
+    }
+    assertThat(copies).isBetween(waits, 2 * waits);
+
+    loop.advance(Duration.ofSeconds(5));
+    assertThat(first.takeAll()).hasSize(waits);
+  }
+
+  @Test
   void aWaitThatNoLeaderAnswersIsNoRefusal() {
     var waiting = client.awaitDeliveryAsync(PATIENT, within(500), 10, "lab");
 

@@ -1,5 +1,6 @@
 package io.fencepost.core.base;
 
+import com.google.common.base.Ascii;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 
@@ -23,6 +24,8 @@ public final class Failures {
           Code.INVALID,
           "wait_for is refused until every node runs a version that has it. Finish the upgrade. `fencepost status` names the nodes that are left.");
 
+  private static final int MAX_QUOTED_NAME = 128;
+
   private Failures() {}
 
   /** Says that this copy of a request did nothing, and nothing about any other copy. */
@@ -45,6 +48,8 @@ public final class Failures {
   public static Failure unknownDatabase(String name) {
     return ofThisCopy(
         Code.UNKNOWN_DATABASE,
-        "No database named '" + name + "' takes updates. See `fencepost database list`.");
+        "No database named '"
+            + Ascii.truncate(name, MAX_QUOTED_NAME, "...")
+            + "' takes updates. See `fencepost database list`.");
   }
 }

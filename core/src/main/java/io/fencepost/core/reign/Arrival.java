@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * so it is the same under every leader. What it calls applied, the database may have lost since.
  *
  * @param state {@code TIMED_OUT} for as long as there is something to wait for
- * @param oldest the first of those updates that is still queued
+ * @param oldest the first of those updates that is still queued, without its content
  */
 record Arrival(
     ApplyQueue queue, State state, @Nullable QueueEntry oldest, Optional<ParkedChain> parked) {
@@ -22,14 +22,13 @@ record Arrival(
   static final Span ALL = new Span(0, Long.MAX_VALUE);
 
   /** Of that update, which the database gets only after the earlier ones. */
-  static Arrival of(ApplyQueue queue, String entity, Span update) {
+  static Arrival of(AwaitedChains.Chain chain, Span update) {
+    ApplyQueue queue = chain.queue;
+    String entity = chain.entity;
     long token = update.most();
-    QueueEntry oldest = oldestOf(queue, entity);
+    QueueEntry oldest = chain.oldest();
     if (oldest != null && oldest.token() <= token) {
-      Optional<ParkedChain> parked =
-          queue.parked() == 0
-              ? Optional.empty()
-              : queue.backlog().parkedChain(entity).filter(it -> it.getToken() <= token);
+      Optional<ParkedChain> parked = chain.parked().filter(it -> it.getToken() <= token);
       return new Arrival(
           queue, parked.isPresent() ? State.PARKED : State.TIMED_OUT, oldest, parked);
     }
@@ -50,11 +49,6 @@ record Arrival(
   /** That update or, if it is still queued, the last that is not. */
   static Span before(@Nullable QueueEntry oldest, Span update) {
     return oldest == null ? update : update.endingAt(oldest.previous());
-  }
-
-  static @Nullable QueueEntry oldestOf(ApplyQueue queue, String entity) {
-    QueueEntry shelved = queue.backlogCount() == 0 ? null : queue.backlog().oldestOf(entity);
-    return shelved == null ? queue.line().oldestOf(entity) : shelved;
   }
 
   static Arrival unqueued(ApplyQueue queue, State state) {

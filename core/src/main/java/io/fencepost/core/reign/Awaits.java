@@ -1,10 +1,13 @@
 package io.fencepost.core.reign;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Fates.Fate;
 import io.fencepost.core.state.Fates.Span;
+import io.fencepost.core.state.QueueEntry;
 import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
@@ -30,7 +33,7 @@ final class Awaits {
 
   private final class Watch extends DeliveryWatch {
     Watch(Call call, Map<ApplyQueue, Span> updates) {
-      super(watches.inquiries(), call, updates);
+      super(watches, call, updates);
     }
 
     @Override
@@ -44,6 +47,11 @@ final class Awaits {
     @Override
     void timedOut() {
       answer();
+    }
+
+    @Override
+    boolean heeds(ApplyQueue queue, QueueEntry oldest) {
+      return requireNonNull(updates.get(queue)).most() < oldest.token();
     }
 
     private void answer() {

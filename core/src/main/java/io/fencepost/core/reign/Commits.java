@@ -78,6 +78,11 @@ final class Commits {
       call.fail(flaw);
       return;
     }
+    Failure cannotWait = DeliveryWatches.flawOf(call.request().getThenWaitsForList(), reign);
+    if (cannotWait != null) {
+      call.fail(cannotWait);
+      return;
+    }
     Commit commit = call.request().getCommit();
     if (commit.getUpdatesCount() > grant.tokens) {
       call.fail(Failures.ofThisCopy(Code.INVALID, "The grant has too few tokens for the updates."));

@@ -36,10 +36,7 @@ final class DeliveryGate implements Turns {
     private Timers.@Nullable Timer patience;
 
     Watch(EntityLock turn, Waiter waiter) {
-      super(
-          watches.inquiries(),
-          waiter.call,
-          Maps.toMap(queuesOf(waiter.call), queue -> Arrival.ALL));
+      super(watches, waiter.call, Maps.toMap(queuesOf(waiter.call), queue -> Arrival.ALL));
       this.turn = turn;
       this.waiter = waiter;
       takeOver(waiter.inquiries);
@@ -69,6 +66,11 @@ final class DeliveryGate implements Turns {
       stepAside();
     }
 
+    @Override
+    boolean heeds(ApplyQueue queue, QueueEntry oldest) {
+      return patienceWith(oldest) > 0;
+    }
+
     /** For how much longer others may be kept waiting for it. */
     private long patienceWith(Arrival arrival) {
       if (arrival.isApplied()) {
@@ -81,6 +83,10 @@ final class DeliveryGate implements Turns {
       if (!arrival.isOnItsWay() || !isDelivering.test(arrival.queue())) {
         return 0;
       }
+      return patienceWith(oldest);
+    }
+
+    private long patienceWith(QueueEntry oldest) {
       long ageMillis = reign.proposals().queueTimeMillis() - oldest.timeMillis();
       return reign.settings().deliveryMillis() + PATIENCE_MILLIS - ageMillis;
     }

@@ -5,6 +5,7 @@ import io.fencepost.core.reign.Inquiries.Sighting;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Fates.Span;
+import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.DatabaseDelivery.State;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,12 +27,14 @@ abstract class DeliveryWatch {
   boolean overdue;
 
   private final Inquiries inquiries;
+  private final AwaitedChains chains;
   private final Map<ApplyQueue, Inquiry> asked = new HashMap<>();
   private final Map<ApplyQueue, Sighting> seenEarlier = new HashMap<>();
   private List<Arrival> arrivals = List.of();
 
-  DeliveryWatch(Inquiries inquiries, Call call, Map<ApplyQueue, Span> updates) {
-    this.inquiries = inquiries;
+  DeliveryWatch(DeliveryWatches watches, Call call, Map<ApplyQueue, Span> updates) {
+    inquiries = watches.inquiries();
+    chains = watches.chains();
     this.call = call;
     this.updates = updates;
   }
@@ -41,6 +44,9 @@ abstract class DeliveryWatch {
 
   /** It has been ended, and must be answered. */
   abstract void timedOut();
+
+  /** Whether it must look again, now that this is the entity's oldest update in that queue. */
+  abstract boolean heeds(ApplyQueue queue, QueueEntry oldest);
 
   /** As of the last look. */
   final List<Arrival> arrivals() {
@@ -99,7 +105,13 @@ abstract class DeliveryWatch {
 
   /** A paused database may be in the middle of a restore, and is not asked. */
   private Arrival lookAt(ApplyQueue queue, Span update, Runnable again) {
-    Arrival arrival = Arrival.of(queue, call.entity(), update);
+    AwaitedChains.Chain chain = chains.of(queue, call.entity());
+    Arrival arrival = Arrival.of(chain, update);
+    if (arrival.oldest() == null) {
+      chain.heldBack.remove(this);
+    } else {
+      chain.heldBack.add(this);
+    }
     if (!arrival.isApplied() || queue.isPaused()) {
       forgetAnswerOf(queue);
       return arrival.isApplied() ? Arrival.unqueued(queue, State.TIMED_OUT) : arrival;

@@ -11,7 +11,6 @@ import io.fencepost.core.base.Failures;
 import io.fencepost.core.courier.Courier;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
-import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Progress;
@@ -19,7 +18,7 @@ import io.fencepost.protocol.QueueControl;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,37 +30,53 @@ final class DeliveryWatches {
   /** For each database, so that one which is down leaves room to wait for the others. */
   private static final double SHARE_OF_WAITERS = 0.1;
 
-  /** Of an entry in a queue's line, which progress names by this alone. */
-  private record Place(int database, long position) {}
-
   private final Context reign;
   private final Function<ApplyQueue, Courier> couriers;
   private final Inquiries inquiries;
   private final SetMultimap<String, DeliveryWatch> byEntity = LinkedHashMultimap.create();
-  private final SetMultimap<Place, DeliveryWatch> byOldest = LinkedHashMultimap.create();
+  private final AwaitedChains chains = new AwaitedChains();
   private final Multiset<ApplyQueue> awaited = HashMultiset.create();
+
+  /** A wait for several databases counts only against those that it still waits for. */
+  private final Multiset<ApplyQueue> outstanding = HashMultiset.create();
 
   DeliveryWatches(Context reign, Function<ApplyQueue, Courier> couriers) {
     this.reign = reign;
     this.couriers = couriers;
-    inquiries = new Inquiries(reign, couriers);
+    inquiries = new Inquiries(reign, couriers, chains);
   }
 
   Inquiries inquiries() {
     return inquiries;
   }
 
+  AwaitedChains chains() {
+    return chains;
+  }
+
   /** Null if a request may wait for those databases. */
   @Nullable Failure refusalOf(List<String> databases) {
-    if (!reign.proposals().mayLog(Formats.WAITING)) {
-      return Failures.CANNOT_WAIT_YET;
-    }
+    Failure flaw = flawOf(databases, reign);
+    return flaw == null ? lackOfRoomFor(databases) : flaw;
+  }
+
+  /** Why no request could wait for those databases, if none could. */
+  static @Nullable Failure flawOf(List<String> databases, Context reign) {
     for (String database : databases) {
-      ApplyQueue queue = reign.state().queues().named(database);
-      if (queue == null) {
+      if (!reign.proposals().mayLog(Formats.WAITING)) {
+        return Failures.CANNOT_WAIT_YET;
+      } else if (reign.state().queues().named(database) == null) {
         return Failures.unknownDatabase(database);
       }
-      if (awaited.count(queue) > SHARE_OF_WAITERS * reign.settings().maxWaiters()) {
+    }
+    return null;
+  }
+
+  /** It needs no round and no read, so that callers who ask again and again cost little. */
+  @Nullable Failure lackOfRoomFor(List<String> databases) {
+    for (String database : databases) {
+      ApplyQueue queue = reign.state().queues().named(database);
+      if (outstanding.count(queue) > SHARE_OF_WAITERS * reign.settings().maxWaiters()) {
         return Failures.busy("Too many requests wait for '" + database + "'.");
       }
     }
@@ -76,6 +91,7 @@ final class DeliveryWatches {
   void begin(DeliveryWatch watch, long waitMillis) {
     byEntity.put(watch.call.entity(), watch);
     for (ApplyQueue queue : watch.updates.keySet()) {
+      chains.join(queue, watch);
       if (awaited.add(queue, 1) == 0) {
         couriers.apply(queue).setAwaited(true);
       }
@@ -105,8 +121,9 @@ final class DeliveryWatches {
     watch.deadline = null;
     watch.stopAsking();
     byEntity.remove(watch.call.entity(), watch);
-    forEachPlace(watch, byOldest::remove);
+    forEachOutstanding(watch, outstanding::remove);
     for (ApplyQueue queue : watch.updates.keySet()) {
+      chains.leave(queue, watch);
       if (awaited.remove(queue, 1) == 1) {
         couriers.apply(queue).setAwaited(false);
       }
@@ -140,21 +157,10 @@ final class DeliveryWatches {
   }
 
   private void collect(Progress progress, Set<DeliveryWatch> touched) {
-    if (!awaited.contains(reign.state().queues().withId(progress.getDatabase()))) {
-      return;
+    ApplyQueue queue = reign.state().queues().withId(progress.getDatabase());
+    if (queue != null && awaited.contains(queue)) {
+      touched.addAll(chains.movedBy(queue, progress));
     }
-    for (int i = 0; i < progress.getConfirmedRangesCount(); i += 2) {
-      for (long at = progress.getConfirmedRanges(i);
-          at <= progress.getConfirmedRanges(i + 1);
-          at++) {
-        Place place = new Place(progress.getDatabase(), at);
-        if (byOldest.containsKey(place)) {
-          touched.addAll(byOldest.get(place));
-        }
-      }
-    }
-    progress.getConfirmedBacklogList().forEach(it -> collect(it.getEntity(), touched));
-    progress.getParkedList().forEach(it -> collect(it.getEntity(), touched));
   }
 
   private void collect(QueueControl control, Set<DeliveryWatch> touched) {
@@ -173,7 +179,10 @@ final class DeliveryWatches {
             control.getAcceptedLossesList(),
             control.getWithdrawnLossesList())
         .forEach(it -> collect(it.getEntity(), concerned));
-    concerned.forEach(watch -> watch.forgetAnswerOf(queue));
+    for (DeliveryWatch watch : concerned) {
+      chains.of(queue, watch.call.entity()).forgetIfParked();
+      watch.forgetAnswerOf(queue);
+    }
     touched.addAll(concerned);
   }
 
@@ -185,9 +194,9 @@ final class DeliveryWatches {
 
   private void look(DeliveryWatch watch) {
     if (watch.deadline != null) {
-      forEachPlace(watch, byOldest::remove);
+      forEachOutstanding(watch, outstanding::remove);
       watch.look(() -> look(watch));
-      forEachPlace(watch, byOldest::put);
+      forEachOutstanding(watch, outstanding::add);
       watch.looked();
     }
     if (watch.deadline != null && watch.overdue && !watch.expectsAnswer()) {
@@ -195,12 +204,7 @@ final class DeliveryWatches {
     }
   }
 
-  private static void forEachPlace(DeliveryWatch watch, BiConsumer<Place, DeliveryWatch> action) {
-    for (Arrival arrival : watch.arrivals()) {
-      QueueEntry oldest = arrival.oldest();
-      if (oldest != null && oldest.position() != QueueEntry.SHELVED) {
-        action.accept(new Place(arrival.queue().database().getId(), oldest.position()), watch);
-      }
-    }
+  private static void forEachOutstanding(DeliveryWatch watch, Consumer<ApplyQueue> action) {
+    watch.arrivals().stream().filter(Arrival::isOnItsWay).map(Arrival::queue).forEach(action);
   }
 }

@@ -36,6 +36,7 @@ final class Inquiries {
 
   private final Context reign;
   private final Function<ApplyQueue, Courier> couriers;
+  private final AwaitedChains chains;
   private final Map<Source, RowReader> readers = new HashMap<>();
 
   /** One request's question to one database. */
@@ -114,7 +115,7 @@ final class Inquiries {
       if (cancelled) {
         return;
       }
-      QueueEntry oldest = Arrival.oldestOf(queue, entity);
+      QueueEntry oldest = chains.of(queue, entity).oldest();
       confirmed = Arrival.before(oldest, Span.exactly(part.getToken())).most();
       update = update.endingAt(confirmed);
       // An adopted row has no token yet, and the tokens of a table that was left say nothing of
@@ -169,19 +170,22 @@ final class Inquiries {
     }
 
     private void end(State found) {
-      state = found;
-      changed.run();
+      if (state != found) {
+        state = found;
+        changed.run();
+      }
     }
   }
 
-  Inquiries(Context reign, Function<ApplyQueue, Courier> couriers) {
+  Inquiries(Context reign, Function<ApplyQueue, Courier> couriers, AwaitedChains chains) {
+    this.chains = chains;
     this.reign = reign;
     this.couriers = couriers;
   }
 
   /**
    * @param earlier what the same request has seen before, which may spare it the read
-   * @param changed runs when there is an answer or a delay, but not before this has returned
+   * @param changed runs when there is a new answer or a delay, but not before this has returned
    */
   Inquiry begin(
       ApplyQueue queue, String entity, Span update, @Nullable Sighting earlier, Runnable changed) {

@@ -13,6 +13,7 @@ import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.ReceiptsReport;
+import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Saved;
 import io.fencepost.protocol.WriteId;
@@ -231,15 +232,11 @@ final class Patches implements Turns {
   }
 
   private void admit(Call call) {
-    for (Part part : call.request().getPatch().getPartsList()) {
-      if (reign.state().queues().open(part.getDatabase()) == null) {
-        call.fail(Failures.unknownDatabase(part.getDatabase()));
-        return;
-      }
-    }
-    Failure unknown = EventTypes.refusalOf(call.request().getPatch().getEventsList(), reign);
+    Failure unknown = unknownNameIn(call.request());
     if (unknown != null) {
-      call.fail(unknown);
+      // A deposed leader's successor may know that name, and have saved an earlier copy.
+      Call bare = call.withoutParts();
+      reign.confirmations().then(bare, () -> bare.fail(unknown));
       return;
     }
     Failure noRoom = receiptBudget.refusalOf(call.request().getPatch());
@@ -254,6 +251,16 @@ final class Patches implements Turns {
     } else {
       refuse(call, full);
     }
+  }
+
+  private @Nullable Failure unknownNameIn(Request request) {
+    for (Part part : request.getPatch().getPartsList()) {
+      if (reign.state().queues().open(part.getDatabase()) == null) {
+        return Failures.unknownDatabase(part.getDatabase());
+      }
+    }
+    Failure unknown = EventTypes.refusalOf(request.getPatch().getEventsList(), reign);
+    return unknown == null ? DeliveryWatches.flawOf(request.getThenWaitsForList(), reign) : unknown;
   }
 
   private @Nullable Failure lackOfBacklogRoom(Call call) {

@@ -30,6 +30,7 @@ import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReceiptHorizon;
 import io.fencepost.protocol.Request;
+import io.fencepost.protocol.wire.RequestForms;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
@@ -170,6 +171,11 @@ public final class Reign {
   public void handle(Call call) {
     if (isDrill && !call.request().hasRead() && !call.request().hasCancel()) {
       call.fail(Restored.DRILL);
+      return;
+    }
+    Failure noRoom = watches.lackOfRoomFor(RequestForms.waitedForBy(call.request()));
+    if (noRoom != null) {
+      call.fail(noRoom);
       return;
     }
     switch (call.request().getOperationCase()) {

@@ -56,7 +56,7 @@ public record Call(
 
   /** All that it takes to answer a write from its receipt, or to refuse it. */
   public Call withoutParts() {
-    Request.Builder bare = request.toBuilder();
+    Request.Builder bare = request.toBuilder().clearThenWaitsFor();
     if (request.hasCommit()) {
       bare.getCommitBuilder().clearUpdates();
     } else if (request.hasPatch()) {

@@ -113,6 +113,9 @@ public final class RequestCheck {
     if (request.getRowWaitsCount() > MAX_ROW_WAITS) {
       throw invalid("row_waits must be those that the last copy's failure had.");
     }
+    if (request.getThenWaitsForCount() > Limits.MAX_WAITED_FOR) {
+      throw invalid("then_waits_for must be the wait_for of the Await that follows.");
+    }
     switch (request.getOperationCase()) {
       case LOCK -> check(request.getLock());
       case COMMIT -> check(request.getCommit());

@@ -2,15 +2,18 @@ package io.fencepost.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.CacheBuilder;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.StoredQueueEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +28,22 @@ public final class Backlog {
   private static final byte END_OF_ENTITY = (byte) 0xFF;
   private static final int FRAME_BYTES = Integer.BYTES + 1 + Long.BYTES;
 
+  private static final int MAX_CHAIN_STARTS = 1_024;
+
   private final Storage storage;
   private final int database;
   private volatile HashRange kept = HashRange.newBuilder().setUntil(KeyHash.SPACE).build();
+
+  /**
+   * For the chains whose oldest entry was lately asked for: a token up to which they have none. A
+   * read from 0 would step over all that has been delivered, until the storage compacts that.
+   */
+  private final Map<String, Long> startsAfter =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(MAX_CHAIN_STARTS)
+          .<String, Long>build()
+          .asMap();
 
   Backlog(Storage storage, int database) {
     this.storage = storage;
@@ -64,10 +80,13 @@ public final class Backlog {
     return value == null ? null : entry(key, value);
   }
 
+  /** Only for the thread that replays. */
   public @Nullable QueueEntry oldestOf(String entity) {
     List<QueueEntry> found = new ArrayList<>(1);
-    readChain(entity, 0, entry -> !found.add(entry));
-    return found.isEmpty() ? null : found.get(0);
+    readChain(entity, startsAfter.getOrDefault(entity, 0L), entry -> !found.add(entry));
+    QueueEntry oldest = found.isEmpty() ? null : found.get(0);
+    startsAfter.put(entity, oldest == null ? Limits.TOKEN_LIMIT : oldest.token() - 1);
+    return oldest;
   }
 
   public boolean isParked(String entity) {
@@ -110,6 +129,9 @@ public final class Backlog {
   }
 
   void add(QueueEntry entry) {
+    if (startsAfter.getOrDefault(entry.entity(), 0L) >= entry.token()) {
+      startsAfter.put(entry.entity(), entry.token() - 1);
+    }
     byte[] content = entry.content().build().toByteArray();
     storage.put(Table.BACKLOG, key(entry.entity(), entry.token()), content);
   }

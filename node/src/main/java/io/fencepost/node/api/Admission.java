@@ -26,11 +26,13 @@ final class Admission {
   private static final int LEAST_DEBT_BYTES = 3 * CALL_OVERHEAD_BYTES;
 
   private final long budgetBytes;
+  private final WaitingRoom waitingRoom;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong borrowedBytes = new AtomicLong();
 
   Admission(long budgetBytes) {
     this.budgetBytes = budgetBytes;
+    waitingRoom = WaitingRoom.within(budgetBytes);
   }
 
   /** Waiters may not fill a budget, or they would shut out the commit that they all wait for. */
@@ -47,9 +49,8 @@ final class Admission {
     return usedBytes.getAndUpdate(used -> used <= most ? used + bytes : used) <= most;
   }
 
-  /** Writes that wait for a database which is down must leave room for all other requests. */
-  boolean hasRoomToLinger() {
-    return usedBytes.get() < budgetBytes / 2;
+  WaitingRoom waitingRoom() {
+    return waitingRoom;
   }
 
   void giveBack(long bytes) {

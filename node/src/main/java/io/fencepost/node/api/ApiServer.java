@@ -49,7 +49,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
   /** Each holds some tens of kilobytes that no call is charged for. */
-  private static final int MAX_CONNECTIONS =
+  static final int MAX_CONNECTIONS =
       (int) Math.min(32_768, Runtime.getRuntime().maxMemory() / (64 << 10));
 
   /** A peer forwards a whole convoy over one connection, and may cancel it all at once. */

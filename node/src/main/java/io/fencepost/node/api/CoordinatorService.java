@@ -1,6 +1,7 @@
 package io.fencepost.node.api;
 
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.core.base.Failures;
 import io.fencepost.node.routing.Router;
 import io.fencepost.node.shard.KeptRequests;
 import io.fencepost.protocol.ClusterMap;
@@ -83,9 +84,12 @@ final class CoordinatorService {
           failure(request, Code.INVALID, "Cancel is for streams. Cancel the call itself instead."));
     }
     if (!ticket.tryAdd(request.getSerializedSize(), Admission.mayWait(request))) {
-      return CompletableFuture.completedFuture(busy(request));
+      return CompletableFuture.completedFuture(failure(request, Admission.BUSY));
     }
     ticket.giveBackRoomToInflate();
+    if (!ticket.tryWaitFor(RequestForms.waitedForBy(request))) {
+      return CompletableFuture.completedFuture(failure(request, WaitingRoom.FULL));
+    }
     return router.get().submit(request, callerName, ticket);
   }
 
@@ -99,14 +103,11 @@ final class CoordinatorService {
     observer.onCompleted();
   }
 
-  private static Response busy(Request request) {
-    return Response.newBuilder().setId(request.getId()).setFailure(Admission.BUSY).build();
+  private static Response failure(Request request, Failure failure) {
+    return Response.newBuilder().setId(request.getId()).setFailure(failure).build();
   }
 
   private static Response failure(Request request, Code code, String detail) {
-    return Response.newBuilder()
-        .setId(request.getId())
-        .setFailure(Failure.newBuilder().setCode(code).setDetail(detail))
-        .build();
+    return failure(request, Failures.ofThisCopy(code, detail));
   }
 }

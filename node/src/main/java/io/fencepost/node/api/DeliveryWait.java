@@ -1,18 +1,14 @@
 package io.fencepost.node.api;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Stopwatch;
-import io.fencepost.core.base.Failures;
-import io.fencepost.core.state.Formats;
-import io.fencepost.node.http.Problem;
 import io.fencepost.protocol.Await;
-import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.DeliveryReport;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Saved;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -21,21 +17,10 @@ import java.util.function.Function;
  * goes on under the next leader, and nothing that happens meanwhile can put a saved write in doubt.
  */
 final class DeliveryWait {
-  private static final int MAX_QUOTED_NAME = 64;
-
   private final Request.Builder request;
   private final Stopwatch sinceSaved = Stopwatch.createUnstarted();
 
-  /** Throws the {@link Problem} with it, since afterwards the write could not be refused. */
-  DeliveryWait(Request write, Await await, Charter charter) {
-    if (Formats.reachedBy(charter) < Formats.WAITING) {
-      throw Problem.of(Failures.CANNOT_WAIT_YET);
-    }
-    for (String name : await.getWaitForList()) {
-      if (charter.getDatabasesList().stream().noneMatch(it -> it.getName().equals(name))) {
-        throw Problem.of(Failures.unknownDatabase(Ascii.truncate(name, MAX_QUOTED_NAME, "...")));
-      }
-    }
+  DeliveryWait(Request write, Await await) {
     request =
         Request.newBuilder().setId(write.getId()).setEntity(write.getEntity()).setAwait(await);
   }
@@ -47,19 +32,42 @@ final class DeliveryWait {
       Saved saved, boolean mayWait, Function<Request, CompletableFuture<Response>> leader) {
     request.getAwaitBuilder().setVersion(saved.getVersion());
     sinceSaved.start();
-    return ask(mayWait ? Limits.waitMillisOf(request.build()) : 0, leader);
+    int waitMillis = mayWait ? Limits.waitMillisOf(request.build()) : 0;
+    return ask(List.copyOf(request.getAwait().getWaitForList()), waitMillis, leader);
   }
 
   private CompletableFuture<DeliveryReport> ask(
-      int waitMillis, Function<Request, CompletableFuture<Response>> leader) {
-    request.getAwaitBuilder().setWaitMs(leftOf(waitMillis));
+      List<String> databases,
+      int waitMillis,
+      Function<Request, CompletableFuture<Response>> leader) {
+    request.getAwaitBuilder().clearWaitFor().addAllWaitFor(databases).setWaitMs(leftOf(waitMillis));
     return leader
         .apply(request.build())
         .thenCompose(
-            response ->
-                response.getFailure().getCode() == Code.NO_QUORUM && leftOf(waitMillis) > 0
-                    ? ask(waitMillis, leader)
-                    : CompletableFuture.completedFuture(reportIn(response)));
+            response -> {
+              Code code = response.getFailure().getCode();
+              if (code == Code.NO_QUORUM && leftOf(waitMillis) > 0) {
+                return ask(databases, waitMillis, leader);
+              }
+              return databases.size() > 1 && (code == Code.UNKNOWN_DATABASE || code == Code.INVALID)
+                  ? askSingly(databases, waitMillis, leader)
+                  : CompletableFuture.completedFuture(reportIn(response, databases));
+            });
+  }
+
+  /** One of them has been removed since the write was saved, which says nothing of the others. */
+  private CompletableFuture<DeliveryReport> askSingly(
+      List<String> databases,
+      int waitMillis,
+      Function<Request, CompletableFuture<Response>> leader) {
+    CompletableFuture<DeliveryReport.Builder> all =
+        CompletableFuture.completedFuture(DeliveryReport.newBuilder());
+    for (String database : databases) {
+      all =
+          all.thenCompose(
+              report -> ask(List.of(database), waitMillis, leader).thenApply(report::mergeFrom));
+    }
+    return all.thenApply(DeliveryReport.Builder::build);
   }
 
   private int leftOf(int waitMillis) {
@@ -67,15 +75,12 @@ final class DeliveryWait {
   }
 
   /** Without a leader's word, no database is known to have the update. */
-  private DeliveryReport reportIn(Response response) {
+  private static DeliveryReport reportIn(Response response, List<String> databases) {
     if (response.hasDeliveries()) {
       return response.getDeliveries();
     }
     DeliveryReport.Builder timedOut = DeliveryReport.newBuilder();
-    request
-        .getAwait()
-        .getWaitForList()
-        .forEach(name -> timedOut.addDatabasesBuilder().setDatabase(name));
+    databases.forEach(name -> timedOut.addDatabasesBuilder().setDatabase(name));
     return timedOut.build();
   }
 }

@@ -18,6 +18,7 @@ import io.fencepost.protocol.Code;
 import io.fencepost.protocol.DeliveryReport;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.wire.RequestForms;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import java.util.Optional;
@@ -51,12 +52,14 @@ final class EntityService implements HttpService {
       ServiceRequestContext context, EntityCall call) {
     Request request = call.request();
     admit(context, KeptRequests.costOf(request));
+    Ticket ticket = Ticket.of(context);
+    if (!ticket.tryWaitFor(RequestForms.waitedForBy(request))) {
+      throw Problem.of(WaitingRoom.FULL);
+    }
     Router router = host.router().orElseThrow(() -> Problem.of(Code.NO_QUORUM, Host.NOT_A_MEMBER));
     // The relay bounds its own wait, and only it knows the outcome if that runs out.
     context.clearRequestTimeout();
-    Optional<DeliveryWait> wait =
-        call.onceSaved().map(it -> new DeliveryWait(request, it, router.charter()));
-    Ticket ticket = Ticket.of(context);
+    Optional<DeliveryWait> wait = call.onceSaved().map(it -> new DeliveryWait(request, it));
     return send(context, router, request, ticket)
         .thenCompose(
             response -> {
@@ -65,7 +68,7 @@ final class EntityService implements HttpService {
                       ? wait.get()
                           .after(
                               response.getSaved(),
-                              ticket.hasRoomToLinger(),
+                              ticket.tryWaitFor(request.getThenWaitsForList()),
                               await -> send(context, router, await, AnswerRoom.ENDLESS))
                       : CompletableFuture.completedFuture(response.getDeliveries());
               return deliveries.thenApply(

@@ -9,14 +9,17 @@ import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.common.stream.NoopSubscriber;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.node.api.WaitingRoom.Seat;
 import io.fencepost.node.routing.AnswerRoom;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Response;
 import io.netty.util.AsciiString;
 import io.netty.util.AttributeKey;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Publisher;
 
 /**
@@ -38,6 +41,9 @@ final class Ticket implements AnswerRoom {
   /** As a message, and as the bytes that are written. */
   private static final int COPIES_OF_AN_ANSWER = 2;
 
+  /** In HTTP/1 each wait holds a connection, and those may run out before the memory does. */
+  private static final int MAX_WAITING_CONNECTIONS = ApiServer.MAX_CONNECTIONS / 4 * 3;
+
   private final Admission admission;
   private final HttpConnection connection;
   private final ServiceRequestContext context;
@@ -54,6 +60,7 @@ final class Ticket implements AnswerRoom {
   private long borrowedBytes;
   private long answerBytes;
   private boolean hasRoomToInflate;
+  private @Nullable Seat seat;
   private boolean closed;
 
   Ticket(Admission admission, HttpConnection connection, ServiceRequestContext context) {
@@ -146,8 +153,17 @@ final class Ticket implements AnswerRoom {
     }
   }
 
-  boolean hasRoomToLinger() {
-    return admission.hasRoomToLinger();
+  /** Whether the call may wait for those databases, with all that it holds. Ask only once. */
+  synchronized boolean tryWaitFor(List<String> databases) {
+    if (databases.isEmpty()) {
+      return true;
+    }
+    WaitingRoom room = admission.waitingRoom();
+    long leastBytes =
+        context.sessionProtocol().isMultiplex() ? 0 : room.bytesOfOneIn(MAX_WAITING_CONNECTIONS);
+    Seat wanted = Seat.of(databases, Math.max(takenBytes, leastBytes));
+    seat = !closed && room.tryTake(wanted) ? wanted : null;
+    return seat != null;
   }
 
   @Override
@@ -189,6 +205,9 @@ final class Ticket implements AnswerRoom {
       admission.giveBack(takenBytes);
       borrow(-borrowedBytes);
       connection.holdAnswer(-answerBytes);
+      if (seat != null) {
+        admission.waitingRoom().leave(seat);
+      }
     }
   }
 

@@ -1,10 +1,13 @@
 package io.fencepost.node.api;
 
+import io.fencepost.node.api.WaitingRoom.Seat;
 import io.fencepost.node.shard.KeptRequests;
 import io.fencepost.node.traffic.Sampler;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.wire.RequestForms;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -16,7 +19,8 @@ final class Unanswered {
   private static final long STREAM_BUDGET_BYTES = 32 << 20;
 
   /** A caller may use an id twice, so each charge leads to the earlier one under the same id. */
-  private record Charge(int bytes, @Nullable Timing timing, @Nullable Charge earlier) {}
+  private record Charge(
+      int bytes, @Nullable Seat seat, @Nullable Timing timing, @Nullable Charge earlier) {}
 
   /** Only a request that asked to be timed, or was picked as a sample, has one. */
   private record Timing(
@@ -26,6 +30,7 @@ final class Unanswered {
   private final LongSupplier lagNanos;
   private final Sampler sampler;
   private final Map<Long, Charge> charges = new HashMap<>();
+  private final WaitingRoom waitingRoom = WaitingRoom.within(STREAM_BUDGET_BYTES);
   private long chargedBytes;
 
   Unanswered(Admission admission, LongSupplier lagNanos, Sampler sampler) {
@@ -41,13 +46,19 @@ final class Unanswered {
         || !admission.tryTake(bytes, mayWait)) {
       return false;
     }
+    List<String> databases = RequestForms.waitedForBy(request);
+    Seat seat = databases.isEmpty() ? null : Seat.of(databases, bytes);
+    if (seat != null && !tryTake(seat)) {
+      admission.giveBack(bytes);
+      return false;
+    }
     chargedBytes += bytes;
     Sampler.Sample sample = sampler.pick(request);
     Timing timing =
         request.getTimed() || sample != null
             ? new Timing(request.getTimed(), System.nanoTime(), lagNanos.getAsLong(), sample)
             : null;
-    charges.compute(request.getId(), (id, earlier) -> new Charge(bytes, timing, earlier));
+    charges.compute(request.getId(), (id, earlier) -> new Charge(bytes, seat, timing, earlier));
     return true;
   }
 
@@ -63,6 +74,7 @@ final class Unanswered {
     }
     chargedBytes -= charge.bytes;
     admission.giveBack(charge.bytes);
+    leave(charge.seat);
     if (charge.timing != null && charge.timing.sample != null) {
       charge.timing.sample.answered(answer);
     }
@@ -86,6 +98,29 @@ final class Unanswered {
   void clear() {
     admission.giveBack(chargedBytes);
     chargedBytes = 0;
+    for (Charge last : charges.values()) {
+      for (Charge charge = last; charge != null; charge = charge.earlier) {
+        leave(charge.seat);
+      }
+    }
     charges.clear();
+  }
+
+  private boolean tryTake(Seat seat) {
+    if (!waitingRoom.tryTake(seat)) {
+      return false;
+    }
+    boolean nodeHasRoom = admission.waitingRoom().tryTake(seat);
+    if (!nodeHasRoom) {
+      waitingRoom.leave(seat);
+    }
+    return nodeHasRoom;
+  }
+
+  private void leave(@Nullable Seat seat) {
+    if (seat != null) {
+      waitingRoom.leave(seat);
+      admission.waitingRoom().leave(seat);
+    }
   }
 }

@@ -76,7 +76,8 @@ public final class EntityRequests {
           "On a write, \"wait_ms\" is the wait for delivery, and needs \"wait_for\".");
     }
     return new EntityCall(
-        request.build(), Optional.of(wait).filter(it -> it.getWaitForCount() > 0));
+        request.addAllThenWaitsFor(wait.getWaitForList()).build(),
+        Optional.of(wait).filter(it -> it.getWaitForCount() > 0));
   }
 
   private static Await.Builder await(Body body) {

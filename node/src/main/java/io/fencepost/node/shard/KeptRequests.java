@@ -6,6 +6,7 @@ import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Update;
+import io.fencepost.protocol.wire.RequestForms;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,9 @@ public final class KeptRequests {
     int parts =
         request.getPatch().getPartsCount()
             + request.getPatch().getEventsCount()
-            + request.getRowWaitsCount();
+            + request.getRowWaitsCount()
+            + request.getThenWaitsForCount()
+            + RequestForms.waitedForBy(request).size();
     for (Update update : request.getCommit().getUpdatesList()) {
       parts += 1 + update.getPartsCount() + update.getEventsCount();
     }

@@ -3,6 +3,7 @@ package io.fencepost.protocol.wire;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.RequestOrBuilder;
 import io.fencepost.protocol.Update;
+import java.util.List;
 
 /**
  * A node passes over the fields that it does not know, but refuses an operation that it does not
@@ -42,6 +43,11 @@ public final class RequestForms {
     return detail.equals("The request names no operation that this node knows.")
         ? detail + " Events and waiting for delivery need a later version. Upgrade every node."
         : detail;
+  }
+
+  /** The databases that a lock or an await waits for. */
+  public static List<String> waitedForBy(RequestOrBuilder plain) {
+    return plain.hasAwait() ? plain.getAwait().getWaitForList() : plain.getLock().getWaitForList();
   }
 
   private static boolean needsV2(RequestOrBuilder plain) {
