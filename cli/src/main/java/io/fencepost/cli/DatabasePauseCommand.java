@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
     exitCodeList = {
       "0:It is paused.",
       "1:Some shard has no leader, or a transaction is still open in the database.",
-      "3:It is paused, but some node has not confirmed that, and may yet deliver."
+      "3:It is paused, but a delivery may yet take effect, since some node or the database has not answered."
     },
     footerHeading = "%nExample:%n",
     footer = "  fencepost database pause pharmacy")
@@ -43,6 +43,10 @@ final class DatabasePauseCommand implements Callable<Integer> {
       "%s is paused, but do not restore it yet. %s did not confirm the pause, and may be a frozen"
           + " leader that delivers when it wakes. Run this again once every node is up and upgraded."
           + " Or make sure that those are stopped, and add --stopped=%s.%n";
+
+  private static final String UNSETTLED =
+      "%s is paused, but it has not confirmed all its updates, and may still be committing one."
+          + " Restore it only once this succeeds, or once its server has been stopped.%n";
 
   @Mixin private Endpoints endpoints;
 
@@ -67,7 +71,8 @@ final class DatabasePauseCommand implements Callable<Integer> {
             .flatMap(List::stream)
             .filter(it -> it.getSubject().equals(Findings.PAUSE))
             .toList();
-    if (outcomes.stream().noneMatch(it -> it.getLevel() == Finding.Level.GOOD)) {
+    boolean isMarked = outcomes.stream().anyMatch(it -> it.getLevel() == Finding.Level.GOOD);
+    if (!isMarked) {
       Optional<Finding> worst = outcomes.stream().max(Comparator.comparing(Finding::getLevel));
       if (worst.filter(it -> it.getLevel() == Finding.Level.PROBLEM).isPresent()) {
         throw new IllegalStateException(
@@ -86,8 +91,19 @@ final class DatabasePauseCommand implements Callable<Integer> {
           UNCONFIRMED, name, String.join(" and ", unsure), String.join(" --stopped=", unsure));
       return Main.OUTCOME_UNKNOWN;
     }
+    if (!isMarked && !hasConfirmedAll()) {
+      System.err.printf(UNSETTLED, name);
+      return Main.OUTCOME_UNKNOWN;
+    }
     System.err.println(name + " is paused.");
     return ExitCode.OK;
+  }
+
+  /** Any leader, also an earlier one, may have sent an update that is still queued. */
+  private boolean hasConfirmedAll() throws InterruptedException {
+    try (ComparisonCalls calls = new ComparisonCalls(endpoints)) {
+      return calls.queue(name).pending() == 0;
+    }
   }
 
   private static boolean confirmsRest(List<Finding> answer) {
