@@ -272,7 +272,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
           requireVersion(record);
           if (all && keepsRow() && Sides.mayBeUnfilled(database, found)) {
             throw new IllegalArgumentException(
-                "Its row lacks values of its part, and may never have been given them. Keep the part, or keep the row by naming this entity.");
+                "Its row lacks values of its part, and may never have been given them, as when a column is new. Keep the part, or keep the row by naming this entity.");
           }
           return decided.value != null
               ? RecordJson.checkedValue(decided.value)

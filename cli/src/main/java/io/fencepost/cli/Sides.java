@@ -8,8 +8,6 @@ import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.ParkedChain.Reason;
-import java.util.Collection;
-import java.util.Set;
 
 /** An entity's part and its row, as {@code database reconcile} prints and keeps them. */
 final class Sides {
@@ -42,26 +40,28 @@ final class Sides {
     if (!found.hasRow()) {
       throw new IllegalArgumentException("This database gives no values back. Give --value.");
     }
-    return textOf(overlay(database, found, found.getUnwrittenColumnsList()));
+    return textOf(
+        RowOverlay.of(database, found.getPart(), found.getRow(), found.getUnwrittenColumnsList()));
   }
 
   /**
-   * Whether the row lacks something of its part, and no digest tells if someone has removed that,
-   * or if its column or table was mapped later and still awaits a resync.
+   * Whether keeping the row would destroy a saved value that the row may never have been given.
+   * Only a digest shows that someone has removed it instead.
    */
   static boolean mayBeUnfilled(Database database, ComparedEntity found) {
-    if (found.getReason() != Reason.ROW_CHANGED || found.getSince() != HeldRow.Since.UNRECORDED) {
+    boolean hasStatements = database.getJdbc().hasStatements();
+    boolean isChanged = found.getReason() == Reason.ROW_CHANGED;
+    boolean isRemapped = found.getPredatesMapping();
+    if (!(hasStatements || found.getSince() == HeldRow.Since.UNRECORDED)
+        || !(isChanged || isRemapped)) {
       return false;
+    } else if (found.getRow().isEmpty()) {
+      return database.getMovedToEmptyTable() || (hasStatements && isRemapped);
     }
-    Set<String> columns = database.getJdbc().getColumns().getFieldsMap().keySet();
-    return found.getRow().isEmpty()
-        ? database.getMovedToEmptyTable()
-        : !overlay(database, found, columns).equals(overlay(database, found, Set.of()));
-  }
-
-  private static ByteString overlay(
-      Database database, ComparedEntity found, Collection<String> unwritten) {
-    return RowOverlay.of(database, found.getPart(), found.getRow(), unwritten);
+    // Nobody has checked that the new columns of a statement began as NULL.
+    return hasStatements && isChanged && isRemapped
+        ? RowOverlay.replacesAny(database, found.getPart(), found.getRow())
+        : RowOverlay.erasesAny(database, found.getPart(), found.getRow());
   }
 
   /** An earlier version, or the database's own writers, may have left what no commit takes. */

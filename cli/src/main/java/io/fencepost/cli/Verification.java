@@ -2,6 +2,7 @@ package io.fencepost.cli;
 
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.CompareRequest;
+import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.RestoreAlarm;
@@ -86,7 +87,7 @@ final class Verification {
     boolean listsRows = !calls.isImporting(name);
     // Only an alarm from before the comparison is answered by it.
     List<RestoreAlarm> alarms = calls.alarms(name);
-    Tally tally = new Tally(mostExamples);
+    Tally tally = new Tally(mostExamples, Verification::mayBeFromBackup);
     // A resync is the operator's word that no restore is under way.
     boolean asOnlooker = restoring == null;
     sweep.records(CompareRequest.newBuilder().setAsOnlooker(asOnlooker).build(), tally);
@@ -105,7 +106,10 @@ final class Verification {
     ComparisonReport report =
         ComparisonReport.of(name, restoring, tally, heldBack, lost, listsRows, withMessages);
     System.out.print(json ? ClusterStatus.toJson(report) : report.toText());
-    boolean repaired = restoring != null && tally.count(Standing.BEHIND, Standing.UNADOPTED) == 0;
+    boolean repaired =
+        restoring != null
+            && tally.count(Standing.BEHIND, Standing.UNADOPTED) == 0
+            && tally.chosen().isEmpty();
     if (!alarms.isEmpty() && (repaired || !report.differs())) {
       calls.control(name, QueueControl.newBuilder().addAllClearAlarms(alarms).build());
       System.err.println("The alarm that " + name + " went back in time is cleared.");
@@ -114,6 +118,11 @@ final class Verification {
       return DIFFERS;
     }
     return heldBack ? HELD_BACK : lost.entities() > 0 ? LOST : ExitCode.OK;
+  }
+
+  /** An imported row has no token that could go back, so a restore only makes it different. */
+  private static boolean mayBeFromBackup(ComparedEntity found) {
+    return found.getStanding() == Standing.DIFFERENT && found.getDatabaseToken() == 0;
   }
 
   private void retryParked(ComparisonCalls calls) throws InterruptedException {

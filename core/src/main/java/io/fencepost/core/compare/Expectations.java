@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -47,8 +48,14 @@ public final class Expectations {
 
   /**
    * @param records how many were read, with a part for the database or without
+   * @param predatesMapping see {@link ApplyQueue#predatesMapping}
    */
-  public record Page(Database database, List<Expected> expected, int records, RecordCursor next) {}
+  public record Page(
+      Database database,
+      List<Expected> expected,
+      int records,
+      RecordCursor next,
+      LongPredicate predatesMapping) {}
 
   /**
    * @param valueToken as in {@link Expected}
@@ -243,7 +250,14 @@ public final class Expectations {
               expected.stream()
                   .filter(part -> part.confirmed() < part.token())
                   .forEach(part -> mayBeRestored.accept(queue, part.token()));
-              fulfil(answer, new Page(queue.database(), expected, parts.records, parts.next));
+              fulfil(
+                  answer,
+                  new Page(
+                      queue.database(),
+                      expected,
+                      parts.records,
+                      parts.next,
+                      queue::predatesMapping));
             });
   }
 

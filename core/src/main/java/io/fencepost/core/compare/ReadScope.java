@@ -2,38 +2,62 @@ package io.fencepost.core.compare;
 
 import io.fencepost.protocol.OwnStatements;
 import java.util.Collection;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** What it means that a department's {@code read} does not give some field of a part. */
 enum ReadScope {
   /** It gives the same fields for every entity, and says nothing of the others. */
   SOME_FIELDS,
   /** It gives back the value that was stored, so a field that this lacks has been removed. */
-  WHOLE_PART,
+  WHOLE_VALUE,
   UNKNOWN;
 
-  private static final Pattern WHOLE_VALUE = Pattern.compile("(?<!:):value(?![\\w.])");
+  private static final Pattern PARAMETER = Pattern.compile("(?<!:):value((\\.\\w+)*)(?!\\w)");
   private static final Pattern DROPS_NULLS =
       Pattern.compile("(?i)strip_nulls|absent\\s+on\\s+null");
+  private static final String COLUMN = "[\\w.\"`]+(::\\w+)?";
   private static final Pattern ONE_COLUMN =
-      Pattern.compile("(?i)\\s*SELECT\\s+[\\w.\"`]+(::\\w+)?\\s+FROM\\s+[\\w\"`]");
+      Pattern.compile("(?i)^\\s*SELECT\\s+" + COLUMN + "\\s+FROM\\s+[\\w\"`]");
 
   /**
-   * @param given the names of the fields that it has given for an entity
+   * @param path the names that lead to an object within the part, or none for the part itself
+   * @param given the names of that object's fields which it has given for an entity
    * @param missing those of that entity's part which it has not
    */
-  static ReadScope of(OwnStatements own, Collection<String> given, Collection<String> missing) {
+  static ReadScope of(
+      OwnStatements own, List<String> path, Collection<String> given, Collection<String> missing) {
     String read = own.getRead();
     if (DROPS_NULLS.matcher(read).find() || missing.stream().anyMatch(it -> names(read, it))) {
       return UNKNOWN;
     }
-    if (!WHOLE_VALUE.matcher(own.getWrite() + " " + own.getRestore()).find()) {
+    if (!isStoredWhole(own, path)) {
       return SOME_FIELDS;
     }
-    if (ONE_COLUMN.matcher(read).lookingAt()) {
-      return WHOLE_PART;
+    if (columnAt(path).matcher(read).find()) {
+      return WHOLE_VALUE;
     }
     return given.stream().allMatch(it -> names(read, it)) ? SOME_FIELDS : UNKNOWN;
+  }
+
+  /** Whether a statement takes that value, or one that it lies within. */
+  static boolean isStoredWhole(OwnStatements own, List<String> path) {
+    String place = path.stream().map(it -> "." + it).collect(Collectors.joining()) + ".";
+    return PARAMETER
+        .matcher(own.getWrite() + " " + own.getRestore())
+        .results()
+        .anyMatch(taken -> place.startsWith(taken.group(1) + "."));
+  }
+
+  private static Pattern columnAt(List<String> path) {
+    return path.isEmpty()
+        ? ONE_COLUMN
+        : Pattern.compile(
+            Pattern.quote("'" + path.get(path.size() - 1) + "'")
+                + "\\s*,\\s*"
+                + COLUMN
+                + "\\s*[,)]");
   }
 
   private static boolean names(String statement, String field) {

@@ -1,6 +1,5 @@
 package io.fencepost.core.compare;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.core.JsonPointer;
@@ -22,7 +21,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Makes a row the truth about a part. A row speaks only for the fields that are mapped, or that the
@@ -44,11 +45,7 @@ public final class RowOverlay {
     JdbcOptions options = database.getJdbc();
     Map<String, JsonPointer> mapped =
         Maps.transformValues(options.getColumns().getFieldsMap(), JsonTrees::pointer);
-    boolean isWhole =
-        options.hasColumns()
-            ? mapped.values().stream().anyMatch(JsonPointer::matches)
-            : !options.hasStatements();
-    if (isWhole || part.isEmpty() || !Json.isUnambiguous(row)) {
+    if (isWhole(options) || part.isEmpty() || !Json.isUnambiguous(row)) {
       return row;
     }
     try {
@@ -65,7 +62,7 @@ public final class RowOverlay {
       JsonNode kept =
           options.hasColumns()
               ? lay(ours, theirs, fields)
-              : layRead(options.getStatements(), ours, theirs);
+              : new ReadOverlay(options.getStatements()).lay(List.of(), ours, theirs);
       return kept == theirs ? row : Json.write(kept);
     } catch (IOException | NumberFormatException unreadable) {
       throw new IllegalArgumentException(
@@ -74,27 +71,64 @@ public final class RowOverlay {
     }
   }
 
+  /** Whether that would leave null, or nothing, where the part has a value. */
+  public static boolean erasesAny(Database database, ByteString part, ByteString row) {
+    return changesAny(database, part, row, RowOverlay::isBlank);
+  }
+
+  /** Whether it would change any value that the part has. */
+  public static boolean replacesAny(Database database, ByteString part, ByteString row) {
+    return changesAny(database, part, row, kept -> true);
+  }
+
+  /** A row that holds the whole part in one piece has no place that could be unfilled. */
+  private static boolean changesAny(
+      Database database, ByteString part, ByteString row, Predicate<JsonNode> into) {
+    OwnStatements own = database.getJdbc().getStatements();
+    if (isWhole(database.getJdbc())
+        || ReadScope.of(own, List.of(), List.of(), List.of()) == ReadScope.WHOLE_VALUE
+        || part.isEmpty()
+        || !Json.isUnambiguous(row)) {
+      return false;
+    }
+    try {
+      return changesAny(treeOf(part), treeOf(of(database, part, row, List.of())), into);
+    } catch (IOException tooLarge) {
+      return true;
+    }
+  }
+
+  private static boolean changesAny(JsonNode saved, JsonNode kept, Predicate<JsonNode> into) {
+    if (saved.isObject()) {
+      return saved
+          .propertyStream()
+          .anyMatch(it -> changesAny(it.getValue(), kept.path(it.getKey()), into));
+    } else if (saved.isArray()) {
+      // An array that has any elements has been filled, so those that it lacks were removed.
+      int compared = kept.isEmpty() ? saved.size() : Math.min(saved.size(), kept.size());
+      return IntStream.range(0, compared)
+          .anyMatch(i -> changesAny(saved.get(i), kept.path(i), into));
+    }
+    return !isBlank(saved) && !saved.equals(kept) && into.test(kept);
+  }
+
+  private static boolean isBlank(JsonNode field) {
+    return isAbsent(field) || "".equals(field.textValue());
+  }
+
+  private static boolean isWhole(JdbcOptions options) {
+    return options.hasColumns()
+        ? options.getColumns().getFieldsMap().values().stream()
+            .map(JsonTrees::pointer)
+            .anyMatch(JsonPointer::matches)
+        : !options.hasStatements();
+  }
+
   private static JsonNode treeOf(ByteString json) throws IOException {
     if (Json.containersIn(json) > JsonTrees.MAX_CONTAINERS) {
       throw new IOException("It has too many arrays and objects.");
     }
     return Json.parseUnambiguous(json);
-  }
-
-  private static JsonNode layRead(OwnStatements statements, JsonNode part, JsonNode row) {
-    if (!(part instanceof ObjectNode ours && row instanceof ObjectNode theirs) || row.isEmpty()) {
-      return row;
-    }
-    List<String> missing =
-        part.propertyStream()
-            .filter(it -> !it.getValue().isNull() && !row.has(it.getKey()))
-            .map(Map.Entry::getKey)
-            .toList();
-    ReadScope scope = ReadScope.of(statements, Lists.newArrayList(row.fieldNames()), missing);
-    checkArgument(
-        scope != ReadScope.UNKNOWN || missing.isEmpty(),
-        "Its row lacks fields of its part, and the read statement does not show whether they were removed. Let that name each field that it gives, or select just the column that holds the whole part.");
-    return scope == ReadScope.SOME_FIELDS ? ours.setAll(theirs) : row;
   }
 
   /** Changes the part, and returns what stands in its place. */

@@ -1,5 +1,6 @@
 package io.fencepost.core.port;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
@@ -35,4 +36,9 @@ public interface Databases {
       boolean withValues,
       Consumer<List<HeldRow>> answered,
       Consumer<String> failed);
+
+  /** Whether a value that was read is what writing that part leaves. It is for workers. */
+  default boolean matches(Database database, ByteString part, ByteString held) {
+    return part.equals(held);
+  }
 }

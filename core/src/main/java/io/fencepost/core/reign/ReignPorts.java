@@ -1,5 +1,6 @@
 package io.fencepost.core.reign;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.OtherShards;
@@ -106,6 +107,11 @@ final class ReignPorts {
           Consumer<List<Answer>> answered,
           Consumer<String> failed) {
         databases.offerWithOthers(database, writes, unlessEnded(answered), unlessEnded(failed));
+      }
+
+      @Override
+      public boolean matches(Database database, ByteString part, ByteString held) {
+        return databases.matches(database, part, held);
       }
 
       @Override

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BacklogEntryId;
+import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.ImportBookmark;
+import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
@@ -41,6 +43,7 @@ public final class ApplyQueue {
   private final RepairNotes repairNotes;
   private final Fates fates;
   private Database database;
+  private volatile long remappedAtToken;
   private long backlogBytes;
   private long parked;
   private long unparkings;
@@ -57,6 +60,7 @@ public final class ApplyQueue {
     database = image.getDatabase();
     bookmark = image.getImportBookmark();
     addedAtToken = image.getAddedAtToken();
+    remappedAtToken = image.getRemappedAtToken();
     line =
         new MemoryQueue(
             image.getLineList().stream().map(QueueEntry::from).toList(), image.getNextPosition());
@@ -85,6 +89,14 @@ public final class ApplyQueue {
   /** False for an update from before this database was added, whatever name it gave. */
   public boolean existedAt(long token) {
     return token > addedAtToken;
+  }
+
+  /**
+   * Whether a part with that token may have been written to other columns than today's, or by
+   * another statement. Its token then says nothing of what the row holds. Workers may ask.
+   */
+  public boolean predatesMapping(long token) {
+    return remappedAtToken > 0 && token <= remappedAtToken;
   }
 
   /** At the start, unless an import of the database as it is now described has come further. */
@@ -370,8 +382,22 @@ public final class ApplyQueue {
   }
 
   /** The same database, at another address or with other options. */
-  void describeAs(Database changed) {
+  void describeAs(Database changed, long tokenCeiling) {
+    if (mayWriteMore(database.getJdbc(), changed.getJdbc())) {
+      remappedAtToken = tokenCeiling;
+    }
     database = changed;
+  }
+
+  private static boolean mayWriteMore(JdbcOptions before, JdbcOptions after) {
+    ColumnMapping old = before.getColumns();
+    ColumnMapping both =
+        after.getColumns().toBuilder()
+            .putAllFields(old.getFieldsMap())
+            .putAllFields(after.getColumns().getFieldsMap())
+            .build();
+    return !both.equals(old)
+        || !before.getStatements().getWrite().equals(after.getStatements().getWrite());
   }
 
   void voidImportBookmark() {
@@ -392,6 +418,7 @@ public final class ApplyQueue {
             .setDatabase(database)
             .setImportBookmark(bookmark)
             .setAddedAtToken(addedAtToken)
+            .setRemappedAtToken(remappedAtToken)
             .setNextPosition(line.end())
             .setBacklogBytes(backlogBytes)
             .putAllBacklogFromMs(ages.image())

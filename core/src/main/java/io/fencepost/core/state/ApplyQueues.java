@@ -73,7 +73,7 @@ public final class ApplyQueues {
         QueueImage.Builder empty = QueueImage.newBuilder().setAddedAtToken(tokenCeiling);
         queue = new ApplyQueue(storage, empty.setDatabase(database).build());
       }
-      queue.describeAs(database);
+      queue.describeAs(database, tokenCeiling);
       after.add(queue);
     }
     version = newVersion;

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Database;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,6 +93,46 @@ class RowOverlayTest {
     } else {
       assertThat(keeping.get()).isEqualTo(kept);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          :value.d.a   | f('d', f('a', a))         | {"a":1,"b":2}         | {"a":9}       | {"a":9,"b":2}
+          :value.d.e.a | f('d', f('e', f('a', a))) | {"e":{"a":1,"b":2}}   | {"e":{"a":9}} | {"e":{"a":9,"b":2}}
+          :value       | f('d', f('a', a))         | {"a":1,"b":2}         | {"a":9}       | {"a":9,"b":2}
+          :value.d     | f('d', f('a', a))         | {"a":1,"b":2}         | {"a":9}       | {"a":9,"b":2}
+          :value.d     | f('d', d)                 | {"a":1,"b":2}         | {"a":9}       | {"a":9}
+          :value.d     | f('d', d)                 | {"a":1,"b":2}         | null          | null
+          :value.d     | f('d', to_json(d))        | {"a":1,"b":2}         | {"a":9}       | refused
+          :value.d.a   | f('d', f('a', a))         | {"a":1,"b":2}         | {}            | refused
+          :value.d.a   | f('d', f('a', a))         | {"a":1,"b":2}         | null          | refused
+          :value.d.a   | f('d', f('a', a))         | {"a":1}               | null          | null
+          :value.d     | f('d', agg(f('a', a)))    | [{"a":1,"b":2}]       | [{"a":9}]     | refused
+          :value.d     | f('d', agg(f('a', a)))    | [{"a":1},{"a":2}]     | [{"a":9}]     | [{"a":9}]
+          :value.d     | f('d', d)                 | [{"a":1,"b":2}]       | [{"a":9}]     | [{"a":9}]
+          """)
+  void theSameHoldsAtEveryDepth(
+      String argument, String read, String part, String row, String kept) {
+    Database.Builder database = Database.newBuilder();
+    database.getJdbcBuilder().getStatementsBuilder().setWrite(argument).setRead("SELECT " + read);
+    UnaryOperator<String> nested = "{\"d\":%s}"::formatted;
+    Supplier<String> keeping = () -> overlay(database, nested.apply(part), nested.apply(row));
+
+    if (kept.equals("refused")) {
+      assertThatIllegalArgumentException().isThrownBy(keeping::get);
+    } else {
+      assertThat(keeping.get()).isEqualTo(nested.apply(kept));
+    }
+  }
+
+  @Test
+  void aRowWithoutFieldsErasesNoneThatTheDatabaseWasNeverGiven() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> overlay(withStatements(), "{\"a\":1}", "{}"));
   }
 
   @Test

@@ -76,7 +76,7 @@ public final class Comparer {
             page -> {
               Reconciler reconciler = new Reconciler(request, leader, page.database(), worker);
               return judge(page, leader.target(page.database()))
-                  .thenComposeAsync(pairs -> reconciler.take(page.records(), pairs), worker);
+                  .thenComposeAsync(pairs -> reconciler.take(page, pairs), worker);
             },
             worker);
   }

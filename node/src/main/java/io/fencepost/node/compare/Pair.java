@@ -13,6 +13,7 @@ import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedChain.Reason;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 
 /** One entity's part and its row, and how they stand. One step of a call at a time works on it. */
 final class Pair {
@@ -176,11 +177,13 @@ final class Pair {
   }
 
   /** The same with both sides' values, as they were before any repair. */
-  ComparedEntity resultWithValues() {
+  ComparedEntity resultWithValues(LongPredicate predatesMapping) {
     ComparedEntity.Builder shown =
         result().toBuilder()
             .setPart(expected.value())
             .setSince(row.getSince())
+            .setPredatesMapping(
+                predatesMapping.test(Math.min(expected.valueToken(), row.getToken())))
             .addAllUnwrittenColumns(row.getUnwrittenColumnsList())
             .addAllChangedColumns(row.getChangedColumnsList());
     if (row.hasValue()) {

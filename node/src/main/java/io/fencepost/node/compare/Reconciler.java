@@ -3,6 +3,7 @@ package io.fencepost.node.compare;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.fencepost.core.compare.Expectations.Page;
 import io.fencepost.core.compare.NextUpdate;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity;
@@ -53,15 +54,15 @@ final class Reconciler {
   }
 
   /**
-   * @param read how many of the request's entities were read
+   * @param page the first of the request's entities
    * @param pairs those of them that have a part
    */
-  CompletableFuture<ReconciledEntities> take(int read, List<Pair> pairs) {
+  CompletableFuture<ReconciledEntities> take(Page page, List<Pair> pairs) {
     Map<String, Pair> byEntity = Maps.uniqueIndex(pairs, it -> it.expected.entity());
     List<Decision> taken = new ArrayList<>();
     List<Pair> found = new ArrayList<>();
     long bytes = 0;
-    for (int i = 0; i < read && bytes < MAX_ANSWER_BYTES; i++) {
+    for (int i = 0; i < page.records() && bytes < MAX_ANSWER_BYTES; i++) {
       taken.add(request.getEntities(i));
       Pair pair = byEntity.get(request.getEntities(i).getEntity());
       if (pair != null) {
@@ -73,7 +74,7 @@ final class Reconciler {
         .thenApplyAsync(
             done -> {
               ReconciledEntities.Builder answer = ReconciledEntities.newBuilder();
-              taken.forEach(it -> answer.addEntities(resultOf(it.getEntity(), byEntity)));
+              taken.forEach(it -> answer.addEntities(resultOf(it.getEntity(), byEntity, page)));
               return answer.build();
             },
             worker);
@@ -176,10 +177,10 @@ final class Reconciler {
     return pair.row.getToken();
   }
 
-  private static ComparedEntity resultOf(String entity, Map<String, Pair> pairs) {
+  private static ComparedEntity resultOf(String entity, Map<String, Pair> pairs, Page page) {
     Pair pair = pairs.get(entity);
     return pair != null
-        ? pair.resultWithValues()
+        ? pair.resultWithValues(page.predatesMapping())
         : ComparedEntity.newBuilder().setEntity(entity).setStanding(Standing.UNKNOWN).build();
   }
 }

@@ -1,6 +1,7 @@
 package io.fencepost.node.shard;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Commons;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
@@ -181,6 +182,11 @@ final class RealPorts {
             shardThread,
             answered,
             failed);
+      }
+
+      @Override
+      public boolean matches(Database database, ByteString part, ByteString held) {
+        return node.target(database).matches(part, held);
       }
 
       @Override

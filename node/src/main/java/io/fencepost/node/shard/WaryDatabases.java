@@ -1,5 +1,6 @@
 package io.fencepost.node.shard;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Databases;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
@@ -53,6 +54,11 @@ record WaryDatabases(Databases real, BooleanSupplier isInTouch, Consumer<Runnabl
       Consumer<List<HeldRow>> answered,
       Consumer<String> failed) {
     send(() -> real.read(database, entities, withValues, answered, failed));
+  }
+
+  @Override
+  public boolean matches(Database database, ByteString part, ByteString held) {
+    return real.matches(database, part, held);
   }
 
   private void send(Runnable call) {
