@@ -39,7 +39,9 @@ final class Detour extends SimpleChannelInboundHandler<ByteBuf> {
 
   private @Nullable Channel member;
   private boolean dialling;
-  private boolean refused;
+
+  /** Closing takes time, and what follows dropped bytes could pass for another protocol. */
+  private boolean hasGap;
 
   Detour(Detours detours, Channel client) {
     super(ByteBuf.class);
@@ -62,7 +64,7 @@ final class Detour extends SimpleChannelInboundHandler<ByteBuf> {
       pass(bytes, client, member);
     } else if (bytes.readableBytes() > early.writableBytes()) {
       refuse(MALFORMED);
-    } else if (!refused) {
+    } else if (!hasGap) {
       early.writeBytes(bytes);
       dialOnceNamed();
     }
@@ -120,7 +122,8 @@ final class Detour extends SimpleChannelInboundHandler<ByteBuf> {
   /** While the receiver is backed up, the sender is not read. */
   private void pass(ByteBuf bytes, Channel from, Channel to) {
     int count = bytes.readableBytes();
-    if (!detours.admission.tryTake(count, false)) {
+    if (hasGap || !detours.admission.tryTake(count, false)) {
+      hasGap = true;
       client.close();
       return;
     }
@@ -137,8 +140,8 @@ final class Detour extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void refuse(Failure why) {
-    if (!refused) {
-      refused = true;
+    if (!hasGap) {
+      hasGap = true;
       client
           .writeAndFlush(Unpooled.wrappedBuffer(Frame.encode(List.of(Frame.goodbye(why)))))
           .addListener(ChannelFutureListener.CLOSE);

@@ -9,7 +9,10 @@ import io.fencepost.protocol.wire.Frame;
 import io.fencepost.targets.ConnectionPolicy;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +42,26 @@ class DetoursTest {
   private final Detours detours = new Detours(() -> charter, ConnectionPolicy.DEFAULT, admission);
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Socket client = new Socket();
+  private final CompletableFuture<Boolean> closeAsked = new CompletableFuture<>();
+  private volatile CompletableFuture<Boolean> mayClose = CompletableFuture.completedFuture(true);
+
+  /** As with TLS, whose last message must leave first. It closes after the next read. */
+  private final class SlowClose extends ChannelDuplexHandler {
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+      closeAsked.complete(true);
+      mayClose.thenRun(() -> context.close(promise));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      boolean isClosing = closeAsked.isDone();
+      context.fireChannelRead(bytes);
+      if (isClosing) {
+        mayClose.complete(true);
+      }
+    }
+  }
 
   DetoursTest() throws IOException {
     Channel near =
@@ -48,6 +72,7 @@ class DetoursTest {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new SlowClose());
                     detours.begin(channel);
                   }
                 })
@@ -87,6 +112,21 @@ class DetoursTest {
       assertThat(detours.counts()).isEqualTo(Map.of("far", 1));
     }
     assertThat(client.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void nothingFollowsAHelloThatFoundNoRoom() throws Exception {
+    mayClose = new CompletableFuture<>();
+    await().atMost(Duration.ofMinutes(1)).until(() -> admission.usedBytes() > 0);
+    long rest = (1 << 20) - admission.usedBytes();
+    assertThat(admission.tryTake(rest, false)).isTrue();
+    send(Frame.detour("far"), Frame.hello());
+    try (Socket far = member.accept()) {
+      closeAsked.get(1, TimeUnit.MINUTES);
+      admission.giveBack(rest);
+      send(Frame.empty(Frame.PING));
+      assertThat(far.getInputStream().readAllBytes()).isEmpty();
+    }
   }
 
   @Test
