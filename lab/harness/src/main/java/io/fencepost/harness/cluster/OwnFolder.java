@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 
 /** A cluster's folder says what to run and whom to signal, so nobody else may have written it. */
 public final class OwnFolder {
+  private static final int OTHERS_WRITE = 00002;
+  private static final int STICKY = 01000;
+
   private OwnFolder() {}
 
   /** Makes it if need be. That comes first, so that nobody can slip in after the look. */
@@ -52,15 +55,19 @@ public final class OwnFolder {
     }
   }
 
-  /** Anyone can be the first to take a name in a folder like {@code /tmp}, also with a link. */
+  /**
+   * Anyone can be the first to take a name in a folder like {@code /tmp}, also with a link. If such
+   * a folder is not sticky, anyone can also swap what is in it after this look.
+   */
   private static void requireWayTo(Path path) throws IOException {
     for (Path step = path; step.getParent() != null; step = step.getParent()) {
       int owner = (int) Files.getAttribute(step, "unix:uid", NOFOLLOW_LINKS);
-      if (owner != 0
-          && owner != user()
-          && Files.getPosixFilePermissions(step.getParent())
-              .contains(PosixFilePermission.OTHERS_WRITE)) {
+      int parentMode = (int) Files.getAttribute(step.getParent(), "unix:mode");
+      if ((parentMode & OTHERS_WRITE) != 0 && owner != 0 && owner != user()) {
         throw refusal(step, "belongs to another user");
+      }
+      if ((parentMode & (OTHERS_WRITE | STICKY)) == OTHERS_WRITE) {
+        throw refusal(step, "can be swapped by other users");
       }
     }
   }

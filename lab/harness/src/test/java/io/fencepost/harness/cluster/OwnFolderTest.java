@@ -22,7 +22,7 @@ class OwnFolderTest {
 
   @BeforeEach
   void makeAFolderAsAnEarlierVersionDid() throws IOException {
-    setMode(shared, "rwxrwxrwx");
+    Files.setAttribute(shared, "unix:mode", 01777);
     folder = shared.resolve("fencepost");
     setMode(Files.createDirectories(folder.resolve("config")), "rwxr-xr-x");
     setMode(folder, "rwxr-xr-x");
@@ -37,6 +37,15 @@ class OwnFolderTest {
     OwnFolder.claim(shared.resolve("new"));
     assertThat(Files.getPosixFilePermissions(shared.resolve("new")))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
+
+  @Test
+  void whatOthersCanSwapIsRefused() throws IOException {
+    setMode(shared, "rwxrwxrwx");
+
+    assertThatThrownBy(() -> LocalCluster.open(folder)).hasMessageContaining("swapped");
+    assertThatThrownBy(() -> OwnFolder.claim(folder.resolve("deeper")))
+        .hasMessageContaining("swapped");
   }
 
   @Test
