@@ -21,11 +21,7 @@ final class RecordJson {
 
   /** One line, in UTF-8 whatever the locale. */
   static byte[] line(EntityRecord record) {
-    return line(tree(record));
-  }
-
-  static byte[] line(ObjectNode json) {
-    return (json + "\n").getBytes(StandardCharsets.UTF_8);
+    return printableLine(tree(record));
   }
 
   private static ObjectNode tree(EntityRecord record) {

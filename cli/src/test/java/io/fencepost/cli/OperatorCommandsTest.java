@@ -87,6 +87,13 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void getPrintsAnEscapeForAControlCharacter() {
+    http.commit("steering", http.lock("steering"), "{\"records\": \"\2332J\"}").ok();
+
+    assertThat(run("get", "steering").assertSucceeded().out()).contains("\"\\u009b2J\"");
+  }
+
+  @Test
   void editGoesByTheSpellingOfNumbers() {
     http.commit("spelled", http.lock("spelled"), "{\"records\": [1.5], \"pharmacy\": 12.00}").ok();
 

@@ -306,6 +306,10 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
 
   @Override
   public FailureKind troubleOf(SQLException failure) {
+    return kindOf(failure);
+  }
+
+  static FailureKind kindOf(SQLException failure) {
     SQLException first = firstOf(failure);
     String stateClass = Ascii.truncate(Objects.toString(first.getSQLState(), ""), 2, "");
     int code = first.getErrorCode();

@@ -155,10 +155,11 @@ final class MariaDbPipelines {
                 step,
                 answer instanceof ResultSet rows ? rows : null,
                 answer instanceof OkPacket done ? done.getAffectedRows() : 0);
+    Consumer<SQLException> failed = it -> pipeline.failed(MariaDbWords.withoutBorrowed(it));
     int rowsAtOnce = step.streams() ? ROWS_AT_ONCE : 0;
     Prepared statement = prepared.get(step.sql());
     if (statement == null) {
-      return new Message(new QueryPacket(step.sql()), plain, rowsAtOnce, taker, pipeline::failed);
+      return new Message(new QueryPacket(step.sql()), plain, rowsAtOnce, taker, failed);
     }
     ParameterList parameters = new ParameterList(step.parameters().size());
     for (int i = 0; i < step.parameters().size(); i++) {
@@ -166,7 +167,7 @@ final class MariaDbPipelines {
     }
     ClientMessage run =
         new ExecutePacket(statement.handle(), parameters, step.sql(), statement.owner(), null);
-    return new Message(run, statement.owner(), rowsAtOnce, taker, pipeline::failed);
+    return new Message(run, statement.owner(), rowsAtOnce, taker, failed);
   }
 
   @SuppressWarnings("unchecked") // The codec has said that it takes the value.

@@ -45,12 +45,9 @@ class TroublesomeEntityTest extends OnEachServer {
       write("bad1", 1, 0, "\"private\""), write("bad1", 2, 1), write("bad2", 1, 0, "\"private\"")
     };
     assertOthersPass(target, bad);
-    // MariaDB cannot tell a trigger that borrows an error's number from the error itself.
-    if (server == Server.POSTGRES || !state.equals("42501")) {
-      String said =
-          target.apply(List.of(bad)).handle((answers, failure) -> answers + " " + failure).join();
-      assertThat(said).contains(state).doesNotContain("private", "APPLIED", "STALE", "REJECTED");
-    }
+    String said =
+        target.apply(List.of(bad)).handle((answers, failure) -> answers + " " + failure).join();
+    assertThat(said).contains(state).doesNotContain("private", "APPLIED", "STALE", "REJECTED");
     server.execute(server.either("DROP TRIGGER fire ON fencepost_parts", "DROP TRIGGER on_INSERT"));
     if (server == Server.MARIADB) {
       server.execute("DROP TRIGGER on_UPDATE");
