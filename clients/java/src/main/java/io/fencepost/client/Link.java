@@ -21,6 +21,9 @@ final class Link {
 
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A way that loses only large packets answers each greeting, and then falls silent again. */
+  private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final String address;
   private final Transport transport;
   private final Timers timers;
@@ -33,6 +36,8 @@ final class Link {
   private final Timers.Timer silenceCheck;
   private @Nullable Way inUse;
   private long triedNanos;
+  private long silencedNanos;
+  private boolean isShunned;
   private boolean heardSinceCheck;
   private long lastId;
   private String trouble = "no answer yet";
@@ -43,12 +48,19 @@ final class Link {
     this.timers = timers;
     this.router = router;
     triedNanos = timers.nanos();
+    silencedNanos = triedNanos - 2 * SHUN_NANOS;
     reconnection = timers.create(this::connect);
     silenceCheck = timers.create(this::checkSilence);
   }
 
   void connect() {
-    direct.open(address, null);
+    long sinceSilenced = timers.nanos() - silencedNanos;
+    isShunned &= sinceSilenced < (detour.stream != null ? SHUN_NANOS : 2 * DETOUR_AFTER_NANOS);
+    if (isShunned) {
+      reconnection.setAfter(DETOUR_AFTER_NANOS);
+    } else {
+      direct.open(address, null);
+    }
   }
 
   /**
@@ -191,6 +203,10 @@ final class Link {
     public void broken(String reason) {
       if (equals(direct)) {
         trouble = reason;
+        if (isInUse() && reason.equals(Transport.SILENT)) {
+          isShunned = timers.nanos() - silencedNanos < 2 * SHUN_NANOS;
+          silencedNanos = timers.nanos();
+        }
         reconnection.setAfter(backoff.nextNanos());
       }
       end();

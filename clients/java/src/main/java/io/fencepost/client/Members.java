@@ -34,6 +34,7 @@ final class Members {
   private List<String> seeds = List.of();
   private @Nullable String clusterId;
   private long foundingId;
+  private long lateFoundingId;
   private long version;
   private long newestHeardVersion;
   private @Nullable Link hasNewest;
@@ -92,7 +93,8 @@ final class Members {
       return "it belongs to cluster " + id + ", not to " + clusterId;
     }
     long founding = map.hasCharter() ? map.getCharter().getFoundingId() : map.getFoundingId();
-    if (areKnown() && founding != foundingId) {
+    long late = map.hasCharter() ? map.getCharter().getLateFoundingId() : map.getLateFoundingId();
+    if (areKnown() && (founding != foundingId || (lateFoundingId != 0 && late != lateFoundingId))) {
       return "it belongs to another cluster that is also called "
           + id
           + "; if that has replaced this one, connect anew";
@@ -107,6 +109,7 @@ final class Members {
     }
     clusterId = charter.getClusterId();
     foundingId = charter.getFoundingId();
+    lateFoundingId = charter.getLateFoundingId();
     version = charter.getVersion();
     linksByName.clear();
     for (Member member : charter.getMembersList()) {

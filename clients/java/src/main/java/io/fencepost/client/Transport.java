@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The network, as the client's logic sees it. */
 interface Transport {
+  /** Why a stream broke, if no error said so. */
+  String SILENT = "it has gone silent";
+
   /**
    * Makes one attempt to connect. The listener is called on the loop, never from within a call.
    *

@@ -61,7 +61,7 @@ final class WireStream extends SimpleChannelInboundHandler<ByteBuf>
             loop,
             () -> !closed && (describing || answersOwed > 0),
             () -> queue(Frame.empty(Frame.PING)),
-            () -> broken("it has gone silent"));
+            () -> broken(Transport.SILENT));
     if (beyond != null) {
       queue(Frame.detour(beyond));
     }

@@ -37,6 +37,25 @@ class DetourTest extends ScriptedCluster {
   }
 
   @Test
+  void aWayThatAnswersGreetingsAndKeepsFallingSilentIsShunnedForAWhile() {
+    first.thaw();
+    var read = client.getAsync(PATIENT);
+    for (int i = 0; i < 2; i++) {
+      loop.advance(LONGEST_BACKOFF);
+      othersName(first.leading(1), 100);
+      first.expect(READ);
+      first.breakStream(Transport.SILENT);
+    }
+    othersName(first.leading(1), 3_000);
+    firstByDetour.read(firstByDetour.expect(READ));
+    assertThat(read).isCompleted();
+
+    loop.advance(Duration.ofSeconds(30));
+    assertThat(firstByDetour.isConnected()).isFalse();
+    assertThat(first.isConnected()).isTrue();
+  }
+
+  @Test
   void aLeaderThatHasDiedCostsTheOthersNoDetour() {
     client.getAsync(PATIENT);
     othersName(first.leading(1), 500);

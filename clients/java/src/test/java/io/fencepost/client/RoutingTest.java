@@ -117,6 +117,19 @@ class RoutingTest extends ScriptedCluster {
   }
 
   @Test
+  void foundingsWithoutAnIdDifferByTheOnesThatTheirUpgradesDrew() {
+    first.drewLateId(5);
+    loop.advance(Duration.ofNanos(Members.FETCH_WITHIN_NANOS));
+    second.drewLateId(7);
+    var read = client.getAsync(PATIENT);
+    first.redirect(first.expect(READ), second.leading(2));
+    loop.advance(TIMEOUT);
+
+    second.expectNothing();
+    assertThat(failureOf(read)).hasMessageContaining("second:7400: it belongs to another cluster");
+  }
+
+  @Test
   void nodeOfAnotherClusterWithTheSameIdIsNeverUsed() {
     second.wasFoundedAs(7);
     var read = client.getAsync(PATIENT);

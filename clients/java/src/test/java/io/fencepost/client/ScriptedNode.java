@@ -65,6 +65,11 @@ final class ScriptedNode implements Transport.Stream {
         map.toBuilder().setCharter(map.getCharter().toBuilder().setFoundingId(foundingId)).build();
   }
 
+  void drewLateId(long id) {
+    Charter old = map.getCharter();
+    adopt(old.toBuilder().setLateFoundingId(id).setVersion(old.getVersion() + 1).build());
+  }
+
   void hasLogTime(long millis) {
     map = map.toBuilder().putLogTimesMs(1, millis).build();
   }
@@ -90,6 +95,7 @@ final class ScriptedNode implements Transport.Stream {
         .clearCharter()
         .setClusterId(map.getCharter().getClusterId())
         .setFoundingId(map.getCharter().getFoundingId())
+        .setLateFoundingId(map.getCharter().getLateFoundingId())
         .setCharterVersion(map.getCharter().getVersion())
         .build();
   }
@@ -188,7 +194,11 @@ final class ScriptedNode implements Transport.Stream {
   }
 
   void breakStream() {
-    Objects.requireNonNull(listener).broken("reset");
+    breakStream("reset");
+  }
+
+  void breakStream(String reason) {
+    Objects.requireNonNull(listener).broken(reason);
     loop.runDueTasks();
   }
 

@@ -69,6 +69,9 @@ public final class Formats {
   /** A charter whose founding id is part of its groups' names. */
   public static final int FOUNDING_IDS = 5;
 
+  /** A charter from before those, with an id for clients. An older node would drop it. */
+  public static final int LATE_FOUNDING_IDS = 8;
+
   /** A charter that records that an operator has split a shard. */
   public static final int SPLITS_BY_HAND = 5;
 

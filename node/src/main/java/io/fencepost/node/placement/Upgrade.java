@@ -7,6 +7,7 @@ import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 
@@ -28,9 +29,16 @@ public final class Upgrade {
   Charter finish(Charter charter) {
     int common = members(charter).stream().mapToInt(this::formatOf).min().orElse(0);
     int format = Math.min(common, Formats.NEWEST);
-    return format > charter.getFormat()
-        ? charter.toBuilder().setFormat(format).setUpgrades(charter.getUpgrades() + 1).build()
-        : charter;
+    if (format <= charter.getFormat()) {
+      return charter;
+    }
+    Charter.Builder next = charter.toBuilder();
+    if (format >= Formats.LATE_FOUNDING_IDS
+        && charter.getFoundingId() == 0
+        && charter.getLateFoundingId() == 0) {
+      next.setLateFoundingId(new SecureRandom().nextLong() | 1);
+    }
+    return next.setFormat(format).setUpgrades(charter.getUpgrades() + 1).build();
   }
 
   /** For a command that needs a format which this node's charter has not reached. */

@@ -122,6 +122,7 @@ public final class Router implements AutoCloseable {
     return ClusterMap.newBuilder()
         .setClusterId(charter.getClusterId())
         .setFoundingId(charter.getFoundingId())
+        .setLateFoundingId(charter.getLateFoundingId())
         .setCharterVersion(charter.getVersion());
   }
 
