@@ -38,6 +38,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is sick, and leaves its shards to the others. Stop no other node."
           runbook: docs/recovery.md#a-node-is-sick
+      - alert: FencepostCertificateExpires
+        expr: fencepost_certificate_left_seconds < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "A certificate of {{ $labels.instance }}, of its CA or of a caller ends soon. Status names it."
+          runbook: docs/security.md#renewing-certificates
       - alert: FencepostNodeUnfit
         expr: fencepost_unfit == 1
         for: 5m

@@ -87,7 +87,7 @@ class OperatorCommandsTest {
   }
 
   @Test
-  void getPrintsAnEscapeForAControlCharacter() {
+  void getPrintsAnEscapeForAControlCharacter() throws Exception {
     http.commit("steering", http.lock("steering"), "{\"records\": \"\2332J\"}").ok();
 
     assertThat(run("get", "steering").assertSucceeded().out()).contains("\"\\u009b2J\"");

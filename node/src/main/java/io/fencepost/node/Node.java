@@ -19,6 +19,7 @@ import io.fencepost.node.routing.RoutedLeaders;
 import io.fencepost.node.routing.Router;
 import io.fencepost.node.shard.DiskRoom;
 import io.fencepost.node.shard.Shards;
+import io.fencepost.node.status.CertificateAdvice;
 import io.fencepost.node.status.FenceOwners;
 import io.fencepost.node.status.Reporting;
 import io.fencepost.node.status.StatusGatherer;
@@ -36,6 +37,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -137,6 +139,7 @@ public final class Node implements Host, AutoCloseable {
     try {
       Node node = new Node(config, nextConfig, folder, peers);
       StartChecks.portsAreFree(config);
+      StartChecks.peersCanCall(config);
       node.listen();
       return node;
     } catch (RuntimeException failed) {
@@ -148,7 +151,12 @@ public final class Node implements Host, AutoCloseable {
 
   private void listen() {
     server.start();
-    LOG.info("{} listens on {}", config.member().getName(), config.member().getAddress());
+    String address = config.member().getAddress();
+    LOG.info(
+        "{} listens on {}, at {}",
+        config.member().getName(),
+        address,
+        StartChecks.listenAddress(config, address).getAddress().getHostAddress());
     if (!identity().getFounded()) {
       LOG.info(
           "Waiting for `fencepost init`, for `fencepost nodes add`, or for a peer that knows this node");
@@ -421,6 +429,11 @@ public final class Node implements Host, AutoCloseable {
         .ifPresent(it -> report.setBeginsHistories(it.shards().replication().beginsHistories()));
     router().ifPresent(it -> report.getTrafficBuilder().putAllSavedByShard(it.savedByShard()));
     placement().flatMap(Placement::report).ifPresent(report::setPlacement);
+    config
+        .policy()
+        .tls()
+        .map(tls -> CertificateAdvice.report(tls.expiries(), Instant.now()))
+        .ifPresent(report::setCertificates);
     backups.last().ageMillis().ifPresent(report::setBackupAgeMs);
     return replicas.thenApplyAsync(all -> report.addAllReplicas(all).build(), Reporting.THREAD);
   }

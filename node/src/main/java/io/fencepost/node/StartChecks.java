@@ -1,6 +1,7 @@
 package io.fencepost.node;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
@@ -29,6 +30,22 @@ final class StartChecks {
       throw new StartException(
           "%s is not a loopback address, and whoever reached this node there could read every record and remove every node. Set \"tls\" or --tls (see docs/security.md), or accept that with \"insecure\": true or --insecure."
               .formatted(config.listenHost()));
+    }
+  }
+
+  /** Debian's hosts file gives a machine's own name a loopback address. */
+  static void peersCanCall(NodeConfig config) {
+    String host = HostAndPort.fromString(config.member().getAddress()).getHost();
+    InetAddress listen = listenAddress(config, config.member().getAddress()).getAddress();
+    if (host.equals(config.listenHost())
+        && listen.isLoopbackAddress()
+        && !InetAddresses.isInetAddress(host)
+        && config.peers().stream()
+            .map(peer -> new InetSocketAddress(HostAndPort.fromString(peer).getHost(), 0))
+            .anyMatch(peer -> !peer.isUnresolved() && !peer.getAddress().isLoopbackAddress())) {
+      throw new StartException(
+          "On this machine, %s is the loopback address %s, where the peers cannot reach it. Put \"listen\": \"0.0.0.0\" into the config file, or correct /etc/hosts."
+              .formatted(host, listen.getHostAddress()));
     }
   }
 

@@ -14,6 +14,7 @@ import io.fencepost.testbed.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,21 @@ class StartChecksTest {
   @CsvSource({"127.0.0.1", "127.0.0.2", "::1", "localhost"})
   void onLoopbackNothingNeedsToBeSaid(String host, @TempDir Path folder) {
     StartChecks.strangersAreKeptOut(listening(host, false, folder));
+  }
+
+  @Test
+  void aNameForLoopbackIsRefusedIfAPeerIsElsewhere() {
+    Map<String, Object> file = new HashMap<>();
+    file.putAll(Map.of("name", "a", "data", "d", "peers", List.of("localhost:3")));
+    file.putAll(Map.of("address", "localhost:1", "replication_address", "localhost:2"));
+    StartChecks.peersCanCall(NodeConfig.of(file));
+
+    file.put("peers", List.of("192.0.2.1:1"));
+    assertThatThrownBy(() -> StartChecks.peersCanCall(NodeConfig.of(file)))
+        .hasMessageContaining("localhost is the loopback address");
+
+    file.put("listen", "0.0.0.0");
+    StartChecks.peersCanCall(NodeConfig.of(file));
   }
 
   @Test

@@ -51,7 +51,11 @@ public final class Authority {
 
   /** Fills that folder for one party on 127.0.0.1, and returns it. */
   public Path issue(Path folder, String role) {
-    return issue(folder, "CN=local-" + role + ",OU=" + role, "127.0.0.1", Instant.now().plus(LIFE));
+    return issueUntil(folder, role, Instant.now().plus(LIFE));
+  }
+
+  public Path issueUntil(Path folder, String role, Instant until) {
+    return issue(folder, "CN=local-" + role + ",OU=" + role, "127.0.0.1", until);
   }
 
   /** One that no caller takes for a server's, not even those that do not look at the role. */

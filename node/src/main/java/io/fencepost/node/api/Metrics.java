@@ -5,6 +5,7 @@ import io.fencepost.node.status.RecordCapacity;
 import io.fencepost.node.traffic.Buckets;
 import io.fencepost.node.traffic.LogSyncs;
 import io.fencepost.node.traffic.Sampler;
+import io.fencepost.protocol.CertificateReport;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Fitness;
 import io.fencepost.protocol.LeaderReport;
@@ -71,6 +72,7 @@ final class Metrics {
       if (report.hasBackupAgeMs()) {
         node.gauge("backup.age.seconds", report.getBackupAgeMs() / 1000.0);
       }
+      node.gauge("certificate.left.seconds", secondsLeft(report));
       node.gauge("unfit", report.getFitnessValue() > Fitness.DEMOTED_VALUE ? 1 : 0);
       node.gauge("sick", report.getSickness().isEmpty() ? 0 : 1);
       for (Database database : host.identity().getCharter().getDatabasesList()) {
@@ -86,6 +88,13 @@ final class Metrics {
     } finally {
       registry.close();
     }
+  }
+
+  private static double secondsLeft(NodeReport node) {
+    CertificateReport report = node.getCertificates();
+    return Math.min(
+        node.hasCertificates() ? (double) report.getOwnSeconds() : Double.POSITIVE_INFINITY,
+        report.hasCallerSeconds() ? (double) report.getCallerSeconds() : Double.POSITIVE_INFINITY);
   }
 
   /** Written by hand, since a Micrometer histogram cannot be filled from counts. */

@@ -10,6 +10,8 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fencepost.node.http.CrossSite;
 import io.fencepost.protocol.tls.Access;
 import io.fencepost.protocol.tls.Bearer;
+import io.fencepost.protocol.tls.Expiries;
+import io.fencepost.protocol.tls.Role;
 import io.fencepost.protocol.tls.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,9 +35,11 @@ final class TlsGate extends ChannelInboundHandlerAdapter {
   private static final AttributeKey<Bearer> CALLER = AttributeKey.valueOf(TlsGate.class, "caller");
 
   private final SSLEngine engine;
+  private final Expiries expiries;
   private boolean identified;
 
-  private TlsGate(SSLEngine engine) {
+  private TlsGate(SSLEngine engine, Expiries expiries) {
+    this.expiries = expiries;
     this.engine = engine;
   }
 
@@ -50,7 +54,7 @@ final class TlsGate extends ChannelInboundHandlerAdapter {
           SslHandler cipher = new SslHandler(tls.serverEngine("h2", "http/1.1"));
           // A caller that is dropped for not reading must not keep its buffers any longer.
           cipher.setCloseNotifyFlushTimeoutMillis(1);
-          pipeline.addFirst(cipher, new TlsGate(cipher.engine()));
+          pipeline.addFirst(cipher, new TlsGate(cipher.engine(), tls.expiries()));
         });
   }
 
@@ -82,7 +86,13 @@ final class TlsGate extends ChannelInboundHandlerAdapter {
         context.close();
         return;
       }
-      context.channel().attr(CALLER).set(caller.get());
+      Channel channel = context.channel();
+      channel.attr(CALLER).set(caller.get());
+      // A node tells of its own certificate.
+      if (caller.get().role() != Role.NODE) {
+        expiries.opened(channel, caller.get());
+        channel.closeFuture().addListener(closed -> expiries.closed(channel));
+      }
       identified = true;
     }
     context.fireChannelRead(bytes);

@@ -49,6 +49,7 @@ final class StatusSummary {
     answers.forEach(findings::checkHealth);
     findings.warnings().addAll(FitnessAdvice.warnings(answers));
     answers.forEach(findings::checkSeals);
+    answers.forEach(node -> CertificateAdvice.check(node, findings));
     answers.stream()
         .filter(summary::onlySeemsUp)
         .map(NodeReport::getName)

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fencepost.node.routing.Peers;
+import io.fencepost.node.status.CertificateAdvice;
 import io.fencepost.protocol.AdminGrpc;
+import io.fencepost.protocol.CertificateReport;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.tls.Access;
@@ -20,8 +22,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -44,7 +49,7 @@ class TlsGateTest {
   private static final String FOR_APPLICATIONS =
       "/fencepost.v1.Coordinator/.*|/v1/entities.*|/healthz|/readyz|/metrics|/openapi.yaml|/|/console/.*";
   private static final String FOR_NODES_ALONE =
-      "/fencepost.v1.(Admin/Share|Admin/Reshape|Admin/BeginHistory|Admin/Seal|Merge/Call)";
+      "/fencepost.v1.(Admin/Share|Admin/Reshape|Admin/BeginHistory|Admin/Seal|Admin/OverrideGuard|Merge/Call)";
 
   private static final int HEAD_BYTES = 4096;
 
@@ -121,6 +126,44 @@ class TlsGateTest {
       for (String route : server.paths()) {
         assertThat(exchange(stranger, request(route), 1)).as(route).isIn("", "\u0015");
       }
+    }
+  }
+
+  @Test
+  void theEndOfACallersCertificateIsKnownWhileItIsConnected() throws IOException {
+    Instant soon = Instant.now().plus(Duration.ofDays(2)).truncatedTo(ChronoUnit.SECONDS);
+    Tls caller = Tls.read(AUTHORITY.issueUntil(folder.resolve("soon"), "application", soon));
+    Tls node = of(Role.NODE);
+    assertThat(caller.expiries().own()).isEqualTo(soon);
+    try (ApiServer other = serverWith(node)) {
+      try (Socket socket =
+          caller.context().getSocketFactory().createSocket("127.0.0.1", other.port())) {
+        socket.getOutputStream().write(PING);
+        assertThat(socket.getInputStream().read()).isEqualTo(Frame.PONG);
+        assertThat(CertificateAdvice.report(node.expiries(), soon.minusSeconds(9)))
+            .returns("local-application", CertificateReport::getCaller)
+            .returns(9L, CertificateReport::getCallerSeconds);
+      }
+      patiently().until(() -> node.expiries().firstCaller().isEmpty());
+    }
+  }
+
+  @Test
+  void aCertificateEndsWithItsAuthority() {
+    Instant late = Instant.now().plus(Duration.ofDays(5_000));
+    assertThat(
+            Tls.read(AUTHORITY.issueUntil(folder.resolve("late"), "node", late)).expiries().own())
+        .isBefore(Instant.now().plus(Duration.ofDays(3_651)));
+  }
+
+  @Test
+  void aFileThatHoldsNoCertificateIsNamed() throws IOException {
+    for (String name : List.of("ca.pem", "certificate.pem")) {
+      Path file = AUTHORITY.issue(folder.resolve("marked"), "node").resolve(name);
+      Files.writeString(file, "\uFEFF" + Files.readString(file));
+      assertThatThrownBy(() -> Tls.read(folder.resolve("marked")))
+          .hasMessageContaining(": " + name + " holds no certificate")
+          .hasMessageContaining("byte order mark");
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Charters;
+import io.fencepost.protocol.CertificateReport;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
@@ -58,6 +59,27 @@ class StatusSummaryTest {
     assertThat(status.warnings()).singleElement().asString().startsWith("c did not answer");
     assertThat(status.unanswered()).containsExactly("c");
     assertThat(ClusterStatus.fromJson(status.toJson())).isEqualTo(status);
+  }
+
+  @Test
+  void tellsOfCertificatesThatEndSoon() {
+    Function<CertificateReport.Builder, ClusterStatus> with =
+        report ->
+            summary(
+                node("a", leading(0, 1, queue(0))).toBuilder().setCertificates(report).build(),
+                node("b", leading(1, 1, queue(0))),
+                node("c"));
+    long day = 86_400;
+    CertificateReport.Builder report = CertificateReport.newBuilder().setOwnSeconds(31 * day);
+
+    assertThat(with.apply(report).warnings()).noneMatch(it -> it.contains("certificate"));
+    assertThat(with.apply(report).alarms()).isEmpty();
+    assertThat(with.apply(report.setOwnSeconds(20 * day - 1)).warnings())
+        .anyMatch(it -> it.startsWith("The certificate of a or of its CA expires within 20 days"));
+    assertThat(with.apply(report.setCaller("ward-7").setCallerSeconds(-1)).alarms())
+        .singleElement()
+        .asString()
+        .startsWith("The certificate of the caller ward-7 has expired");
   }
 
   @Test

@@ -44,7 +44,6 @@ public final class Access {
         "/fencepost.v1.Admin/Found",
         "/fencepost.v1.Admin/Report",
         "/fencepost.v1.Admin/Control",
-        "/fencepost.v1.Admin/OverrideGuard",
         "/fencepost.v1.Placement/Change",
         "/fencepost.v1.Placement/Describe",
         "/fencepost.v1.DatabaseCheck/Check",
@@ -80,6 +79,7 @@ public final class Access {
         "/fencepost.v1.Admin/Reshape",
         "/fencepost.v1.Admin/BeginHistory",
         "/fencepost.v1.Admin/Seal",
+        "/fencepost.v1.Admin/OverrideGuard",
         "/fencepost.v1.Merge/Call");
   }
 

@@ -2,6 +2,7 @@ package io.fencepost.protocol.tls;
 
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,8 +14,8 @@ import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
-/** Whom a certificate names. */
-public record Bearer(String name, Role role) {
+/** Whom a certificate names, and for how long. */
+public record Bearer(String name, Role role, Instant until) {
   /** The other end, once the handshake has ended. Empty if it has proved nothing. */
   public static Optional<Bearer> of(SSLSession session) {
     try {
@@ -35,7 +36,8 @@ public record Bearer(String name, Role role) {
       throw new CertificateException(
           "The certificate's subject must name one role: OU=application, OU=operator or OU=node");
     }
-    return new Bearer(String.join(" ", values(certificate, "CN")), roles.get(0));
+    return new Bearer(
+        String.join(" ", values(certificate, "CN")), roles.get(0), Expiries.endOf(certificate));
   }
 
   private static List<String> values(X509Certificate certificate, String type)

@@ -32,9 +32,14 @@ final class Pem {
               .map(X509Certificate.class::cast)
               .toArray(X509Certificate[]::new);
       if (all.length == 0) {
-        throw new CertificateException(file.getFileName() + " holds no certificate");
+        throw new CertificateException("The file is empty");
       }
       return all;
+    } catch (CertificateException malformed) {
+      throw new CertificateException(
+          file.getFileName()
+              + " holds no certificate that can be read. Save it as PEM, in ASCII and without a byte order mark",
+          malformed);
     }
   }
 

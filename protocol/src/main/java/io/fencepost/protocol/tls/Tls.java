@@ -34,13 +34,16 @@ public final class Tls {
   private final KeyManager keys;
   private final RoleTrust trust;
   private final SSLContext context;
+  private final Expiries expiries;
 
   private Tls(Path folder) throws IOException, GeneralSecurityException {
     this.folder = folder;
     chain = Pem.certificates(folder.resolve("certificate.pem"));
     role = Bearer.of(chain[0]).role();
     keys = keysOf(chain, folder.resolve("key.pem"));
-    trust = trustIn(Pem.certificates(folder.resolve("ca.pem")));
+    X509Certificate[] authorities = Pem.certificates(folder.resolve("ca.pem"));
+    trust = trustIn(authorities);
+    expiries = new Expiries(chain, authorities);
     context = SSLContext.getInstance("TLS");
     context.init(new KeyManager[] {keys}, new TrustManager[] {trust}, null);
   }
@@ -116,6 +119,10 @@ public final class Tls {
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     engine.setSSLParameters(parameters);
     return engine;
+  }
+
+  public Expiries expiries() {
+    return expiries;
   }
 
   public Role role() {
