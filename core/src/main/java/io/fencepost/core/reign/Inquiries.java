@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.fencepost.core.courier.Courier;
+import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Fates.Span;
 import io.fencepost.core.state.QueueEntry;
-import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.Records;
 import io.fencepost.protocol.DatabaseDelivery.State;
 import io.fencepost.protocol.HeldRow;
@@ -15,6 +15,7 @@ import io.fencepost.protocol.StoredPart;
 import io.fencepost.protocol.StoredRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class Inquiries {
     private final Runnable changed;
     private Span update;
     private long confirmed;
+    private Optional<AwaitedRow> awaited = Optional.empty();
     private @Nullable RowReader reader;
     private @Nullable Sighting sighting;
     private @Nullable State state;
@@ -100,7 +102,21 @@ final class Inquiries {
 
     @Override
     public void shown(HeldRow row) {
-      boolean lacksRow = row.hasValue() && row.getValue().isEmpty();
+      if (awaited.isEmpty()) {
+        shown(row, /* lacksRow= */ false);
+        return;
+      }
+      AwaitedRow wanted = awaited.get();
+      Ports ports = reign.ports();
+      ports
+          .workers()
+          .run(() -> !wanted.isMetBy(row, ports.databases()), lacks -> shown(row, lacks));
+    }
+
+    private void shown(HeldRow row, boolean lacksRow) {
+      if (cancelled) {
+        return;
+      }
       if (row.getToken() < confirmed) {
         couriers.apply(queue).foundBehind(entity, confirmed, row.getToken());
       }
@@ -118,14 +134,8 @@ final class Inquiries {
       QueueEntry oldest = chains.of(queue, entity).oldest();
       confirmed = Arrival.before(oldest, Span.exactly(part.getToken())).most();
       update = update.endingAt(confirmed);
-      // An adopted row has no token yet, and the tokens of a table that was left say nothing of
-      // the new one.
-      boolean needsRow =
-          (oldest == null ? !part.getValue().isEmpty() : !oldest.first())
-              && (confirmed == 0 || queue.database().getMovedToEmptyTable())
-              && !queue
-                  .givenUp()
-                  .contains(entity, Math.min(confirmed, RecordDraft.valueTokenOf(part)));
+      awaited = AwaitedRow.of(queue, entity, part, oldest);
+      boolean needsRow = awaited.isPresent();
       if (update.most() == 0 && !needsRow) {
         end(State.APPLIED);
         return;
@@ -162,8 +172,11 @@ final class Inquiries {
         return State.LOST;
       }
       boolean lacksRow = seen.lacksRow() && seen.token() <= confirmed;
-      // Nothing tells an adopted row from an earlier one that a restore has brought back.
-      boolean mayBeOlder = seen.token() == 0 && queue.witnesses().alarm().isPresent();
+      // Only its value tells an adopted row from an earlier one that a restore has brought back.
+      boolean mayBeOlder =
+          seen.token() == 0
+              && awaited.map(AwaitedRow::part).isEmpty()
+              && queue.witnesses().alarm().isPresent();
       return lacksRow || mayBeOlder || seen.token() < update.most()
           ? State.TIMED_OUT
           : State.APPLIED;

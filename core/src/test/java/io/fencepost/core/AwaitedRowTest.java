@@ -1,0 +1,72 @@
+package io.fencepost.core;
+
+import static io.fencepost.core.Requests.PATIENT;
+import static io.fencepost.core.Requests.commit;
+import static io.fencepost.core.Requests.lock;
+import static io.fencepost.core.Requests.part;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.TextFormat;
+import com.google.protobuf.TextFormat.ParseException;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.protocol.Request;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A lock that waits for a database goes by the row wherever no token vouches for that. */
+class AwaitedRowTest {
+  private static final String MAPPED = "columns { table: 't' fields { key: 'a' value: 'a' } }";
+
+  private final LoneShard shard = new LoneShard(Map.of());
+  private long listVersion;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          columns { table: 't' fields [{ key: 'a' value: 'a' }, { key: 'b' value: 'b' }] } | false
+          columns { table: 't' fields { key: 'a' value: 'b' } }                            | false
+          columns { table: 'u' fields { key: 'a' value: 'a' } }                            | false
+          statements { write: 'CALL put(:value)' }                                         | false
+          columns { table: 't' }                                                           | true
+          columns { table: 't' fields { key: 'a' value: 'a' } } user: 'other'              | true
+          """)
+  void aTokenFromBeforeAChangeOfMappingIsEnoughOnlyIfNothingIsToBeFilled(
+      String options, boolean isEnough) throws ParseException {
+    shard.showAppliedTokens();
+    describeAs(MAPPED);
+    write("1");
+    shard.showValue("0");
+    describeAs(options);
+    shard.restartWithFoundingList();
+
+    assertThat(isGranted()).isEqualTo(isEnough);
+    shard.showValue("1");
+    assertThat(isGranted()).as("After a resync").isTrue();
+    write("2");
+    assertThat(isGranted()).as("After an update").isTrue();
+  }
+
+  private void describeAs(String options) throws ParseException {
+    JdbcOptions jdbc = TextFormat.parse(options, JdbcOptions.class);
+    shard.relist(++listVersion, Database.newBuilder().setId(1).setName("records").setJdbc(jdbc));
+  }
+
+  private void write(String value) {
+    shard.ask(commit(shard.ask(lock(PATIENT)).getGranted().getToken(), part("records", value)));
+    shard.pass(Duration.ofSeconds(5));
+  }
+
+  private boolean isGranted() {
+    Request.Builder lock = lock(PATIENT);
+    lock.getLockBuilder().addWaitFor("records").setWaitMs(500).setLeaseMs(500);
+    long sent = shard.send(lock);
+    shard.pass(Duration.ofSeconds(3));
+    return shard.answerTo(sent).hasGranted();
+  }
+}
