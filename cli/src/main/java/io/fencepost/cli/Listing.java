@@ -9,22 +9,36 @@ import java.util.List;
 enum Listing {
   /** What a department's {@code keys} statement gives. It lacks the entities that were deleted. */
   OWN_KEYS,
-  /** All that have a token or a row. Of a department's own statements, those with a token. */
+  /** The keys of a mapped table. They lack an entity that can have no row, or has lost it. */
+  MAPPED_KEYS,
+  /** All that have a token. */
+  TOKENS,
+  /** All that have a token or a value, where the fence keeps both. */
   ROWS;
 
   /** Together they miss no entity. */
   static List<Listing> allOf(Database database) {
-    return database.getJdbc().getStatements().getKeys().isBlank()
-        ? List.of(ROWS)
-        : List.of(OWN_KEYS, ROWS);
+    return switch (database.getJdbc().getWayCase()) {
+      case COLUMNS -> List.of(MAPPED_KEYS, TOKENS);
+      case STATEMENTS ->
+          database.getJdbc().getStatements().getKeys().isBlank()
+              ? List.of(TOKENS)
+              : List.of(OWN_KEYS, TOKENS);
+      case WAY_NOT_SET -> List.of(ROWS);
+    };
   }
 
   ListRowsRequest.Builder after(String entity) {
-    return ListRowsRequest.newBuilder().setAfter(entity).setOwnKeys(this == OWN_KEYS);
+    return ListRowsRequest.newBuilder()
+        .setAfter(entity)
+        .setOwnKeys(this == OWN_KEYS)
+        .setTokens(this == TOKENS);
   }
 
-  /** Without those that a later listing gives again. */
+  /** Without those that another listing gives too. */
   List<HeldRow> onlyHere(List<HeldRow> page) {
-    return page.stream().filter(row -> this == ROWS || row.getToken() == 0).toList();
+    return page.stream()
+        .filter(row -> this == ROWS || (row.getToken() != 0) == (this == TOKENS))
+        .toList();
   }
 }

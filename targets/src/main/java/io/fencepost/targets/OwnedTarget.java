@@ -63,6 +63,11 @@ public final class OwnedTarget implements Target {
     public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
       return asOnlooker(rows -> rows.page(after, mostRows, withValues));
     }
+
+    @Override
+    public CompletableFuture<List<HeldRow>> tokens(String after, int mostRows) {
+      return asOnlooker(rows -> rows.tokens(after, mostRows));
+    }
   }
 
   private final StampedTarget fence;
@@ -119,6 +124,11 @@ public final class OwnedTarget implements Target {
   @Override
   public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
     return asOwner(() -> fence.page(after, mostRows, withValues));
+  }
+
+  @Override
+  public CompletableFuture<List<HeldRow>> tokens(String after, int mostRows) {
+    return asOwner(() -> fence.tokens(after, mostRows));
   }
 
   @Override
@@ -229,10 +239,11 @@ public final class OwnedTarget implements Target {
     if (look.standing() != Standing.FOREIGN) {
       return;
     }
-    if (look.state().getHasTokens()
-        && !owner.succeeds(look.state().getStamp())
-        && !owner.adoptsTokens()
-        && !isOwn(fence.fenceState().join())) {
+    if (owner.succeeds(look.state().getStamp())) {
+      fence.inherit(look.state()).join();
+      return;
+    }
+    if (look.state().getHasTokens() && !owner.adoptsTokens() && !isOwn(fence.fenceState().join())) {
       throw new IllegalStateException(
           "Its fence holds another's tokens, which updates could be mistaken for. It is taken over"
               + " only once it is empty, or while the database is importing and has no backlog.");

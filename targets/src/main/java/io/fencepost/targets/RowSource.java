@@ -20,4 +20,12 @@ public interface RowSource {
    * @param after the last entity of the page before, or empty for the first page
    */
   CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues);
+
+  /**
+   * The next entities that have a token, in the fence's order and without values. A mapped table's
+   * pages go by its keys, and so miss an entity that can have no row, or has lost it.
+   */
+  default CompletableFuture<List<HeldRow>> tokens(String after, int mostRows) {
+    return page(after, mostRows, /* withValues= */ false);
+  }
 }

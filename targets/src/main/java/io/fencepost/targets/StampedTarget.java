@@ -29,6 +29,11 @@ public interface StampedTarget extends Target {
    */
   CompletableFuture<?> stamp(FenceState seen);
 
+  /** The same for a cluster that goes on with the owner's queues. An emptied fence stays so. */
+  default CompletableFuture<?> inherit(FenceState seen) {
+    return stamp(seen);
+  }
+
   /** Every cluster's marks, whoever's the fence is. It makes no table. */
   CompletableFuture<List<ShardMark>> readMarks();
 

@@ -120,6 +120,7 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
       if (request.getTakeOver() && database.getId() != 0) {
         asOwner.takeOver();
       }
+      prepareForFirstEvents(database);
       findings.addAll(await(target.check()));
       if (request.getMustBeEmpty() && isWell(findings)) {
         boolean hasPage = !await(target.page("", 1, false)).isEmpty();
@@ -153,6 +154,20 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
                   : "The database cannot be used: " + cause.getMessage()));
     }
     return findings;
+  }
+
+  /** An empty batch under the present options makes the table that their tokens will need. */
+  private void prepareForFirstEvents(Database wanted) {
+    for (Database listed : host.identity().getCharter().getDatabasesList()) {
+      if (listed.getId() == wanted.getId()
+          && listed.getJdbc().getEventsCount() == 0
+          && wanted.getJdbc().getEventsCount() > 0
+          && host.ownerOf(listed).isResumed()) {
+        try (Target target = policy.connect(listed, host.ownerOf(listed))) {
+          await(target.apply(List.of()).exceptionally(leftToTheCheck -> List.of()));
+        }
+      }
+    }
   }
 
   /** It has no finding about the contents if those cannot be told. */

@@ -68,6 +68,9 @@ final class ImportService extends ImportGrpc.ImportImplBase {
     if (request.getWithoutKey()) {
       return target.hasRowWithoutKey().thenApply(has -> has ? List.of(WITHOUT_KEY) : List.of());
     }
+    if (request.getTokens()) {
+      return source.tokens(request.getAfter(), PAGE_ROWS);
+    }
     if (request.getOwnKeys()) {
       return target
           .ownKeys(request.getAfter(), PAGE_ROWS)

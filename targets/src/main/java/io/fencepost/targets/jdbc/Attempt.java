@@ -73,7 +73,7 @@ final class Attempt {
   private List<Answer> run(Connection connection) throws SQLException {
     atomicity.requireBeforeWriting(connection);
     tokens.lookAhead(connection);
-    boolean neverHadRows = stamps.holdFor(connection, writes);
+    List<StampTable.TokenTable> neverHadRows = stamps.holdFor(connection, writes);
     tokens.lock(connection);
     tokens.requireNonePassedOver(connection);
     RowChanges rows = strategy.changes(connection, tokens, writes);
@@ -127,9 +127,7 @@ final class Attempt {
     tokens.note(connection, rows.finish(passed));
     events.finish(connection);
     restores.requireRepaired();
-    if (neverHadRows) {
-      stamps.noteRows(connection);
-    }
+    stamps.noteRows(connection, neverHadRows);
     if (passed.isEmpty()) {
       strategy.fence().syncAtCommit(connection);
     } else {

@@ -87,12 +87,15 @@ record Checkup(
     }
     FenceTable givenUp = strategy.givenUpTokens().orElse(null);
     if (givenUp != null && !givenUp.isReadable(connection)) {
+      String lack =
+          "Giving an update up needs %s, which is missing or may not be read. So does an update with only events. Unless the user may create it, have its owner run this, and grant SELECT, INSERT and UPDATE on it: %s"
+              .formatted(
+                  givenUp.name(), String.join("; ", givenUp.definition()).replace('\n', ' '));
       findings.add(
-          Findings.warning(
-              "rights",
-              "Giving an update up needs %s, which is missing or may not be read. So does an update with only events. Unless the user may create it, have its owner run this, and grant SELECT, INSERT and UPDATE on it: %s"
-                  .formatted(
-                      givenUp.name(), String.join("; ", givenUp.definition()).replace('\n', ' '))));
+          tables
+              .whyNotMade(givenUp)
+              .map(why -> Findings.problem("fence", why + " " + lack))
+              .orElse(Findings.warning("rights", lack)));
     }
     if (strategy.applied().isPresent()) {
       findings.addAll(checkMigration(connection, strategy.applied().get()));

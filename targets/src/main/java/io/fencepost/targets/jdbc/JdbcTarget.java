@@ -75,6 +75,19 @@ public final class JdbcTarget implements StampedTarget {
           });
     }
 
+    @Override
+    public CompletableFuture<List<HeldRow>> tokens(String after, int mostRows) {
+      if (strategy.fence().keepsValues()) {
+        return page(after, mostRows, /* withValues= */ false);
+      }
+      return run(
+          connection -> {
+            begin(connection, /* onlyTokens= */ true);
+            strategy.fence().requireAllRowsShown(connection);
+            return strategy.fence().page(connection, after, mostRows, /* withValues= */ false);
+          });
+    }
+
     private CompletableFuture<List<HeldRow>> run(DatabaseCalls.Work<List<HeldRow>> work) {
       return call(work, OwnTables.NEVER_USED, mayMake);
     }
@@ -100,6 +113,7 @@ public final class JdbcTarget implements StampedTarget {
   private final Delivery.Shared deliveries;
   private CompletableFuture<?> lastInTurn = CompletableFuture.allOf();
   private final List<String> departmentsWrites;
+  private volatile boolean wasTouched;
 
   /**
    * Opens no connection until the first call.
@@ -114,9 +128,7 @@ public final class JdbcTarget implements StampedTarget {
   JdbcTarget(Database database, FenceOwner owner, UnaryOperator<WriteStrategy> altered) {
     dialect = dialectOf(database.getAddress());
     strategy = altered.apply(wayOf(dialect, database));
-    stamps =
-        new StampTable(
-            dialect, strategy, DatabaseSpec.fenceTable(database.getJdbc()), owner.stamp());
+    stamps = new StampTable(dialect, strategy, database.getJdbc(), owner.stamp());
     marks = new MarkSlots(dialect, stamps, strategy.fence());
     tables =
         new OwnTables(dialect, strategy, stamps, owner, database.getJdbc().getEventsCount() > 0);
@@ -202,6 +214,11 @@ public final class JdbcTarget implements StampedTarget {
   @Override
   public CompletableFuture<List<HeldRow>> page(String after, int mostRows, boolean withValues) {
     return new Reads(/* needsStamp= */ true, () -> true).page(after, mostRows, withValues);
+  }
+
+  @Override
+  public CompletableFuture<List<HeldRow>> tokens(String after, int mostRows) {
+    return new Reads(/* needsStamp= */ true, () -> true).tokens(after, mostRows);
   }
 
   @Override
@@ -339,6 +356,11 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   @Override
+  public CompletableFuture<?> inherit(FenceState seen) {
+    return insist(connection -> stamps.inherit(connection, seen), System.nanoTime());
+  }
+
+  @Override
   public CompletableFuture<?> markPause() {
     return insist(stamps::markPause, System.nanoTime());
   }
@@ -388,6 +410,10 @@ public final class JdbcTarget implements StampedTarget {
     strategy.fence().read(connection, List.of(""), false);
     stamps.requireOwn(connection);
     tables.requireMigrated(connection);
+    if (!wasTouched) {
+      tables.prepareForEvents(connection);
+      wasTouched = true;
+    }
     return List.of();
   }
 

@@ -125,11 +125,28 @@ record OwnTables(
         && writes.stream().anyMatch(LockedTokens::goesBesideValue)
         && !givenUp.get().isReadable(connection)) {
       requireTokensOfEvents(connection, NEVER_USED);
-      try {
-        dialect.createTables(connection, givenUp.get().definition());
-      } catch (SQLException notAllowed) {
-        connection.rollback();
-      }
+      tryToCreate(givenUp.get(), connection);
+    }
+  }
+
+  /**
+   * Makes that table while it is sure that no event has needed it. Afterwards one that never
+   * existed could not be told from one that was lost.
+   */
+  void prepareForEvents(Connection connection) throws SQLException {
+    FenceTable beside = strategy.givenUpTokens().orElse(null);
+    if (beside != null
+        && !isThere(beside, connection)
+        && (takesEvents ? owner.usageByUpdates() == Usage.NEW : owner.isResumed())) {
+      tryToCreate(beside, connection);
+    }
+  }
+
+  private void tryToCreate(FenceTable table, Connection connection) throws SQLException {
+    try {
+      dialect.createTables(connection, table.definition());
+    } catch (SQLException notAllowed) {
+      connection.rollback();
     }
   }
 
@@ -155,6 +172,12 @@ record OwnTables(
     boolean isThere = table.isReadable(connection);
     connection.rollback();
     return isThere;
+  }
+
+  /** Of the table beside a ready-made one, which is missing. Empty if it will be tried. */
+  Optional<String> whyNotMade(FenceTable beside) {
+    Usage usage = takesEvents ? owner.usage() : Usage.NEW;
+    return NEVER_USED.contains(usage) ? Optional.empty() : Optional.of(refusal(beside, usage));
   }
 
   /** Why a missing fence table is not made. */

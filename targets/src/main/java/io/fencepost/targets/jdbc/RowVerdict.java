@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.RowDigest.Cell;
 import java.sql.SQLException;
@@ -119,8 +120,10 @@ final class RowVerdict {
       expected = noted;
       return;
     }
-    RowDigest part =
-        applied != null && applied.isGivenUp() ? null : lastPart(following.get(0), row);
+    RowDigest part = lastPart(following.get(0), row);
+    if (applied != null && applied.isGivenUp() && !holdsAllOf(part, row)) {
+      part = null;
+    }
     if (noted != null || part != null) {
       Baseline baseline = Baseline.of(row, noted, part, beganEmpty);
       expected = baseline.expected();
@@ -153,6 +156,11 @@ final class RowVerdict {
           "The field for %s is an escape, and the column holds that escape's own letters, as an earlier version wrote them. `fencepost database reconcile` shows today's spelling of the row."
               .formatted(names(places));
     }
+  }
+
+  /** A part that was given up is not in the row. One that was adopted afterwards is. */
+  private static boolean holdsAllOf(@Nullable RowDigest part, LockedRows.Found row) {
+    return Baseline.of(row, null, part, /* beganEmpty= */ false).since() == HeldRow.Since.UNCHANGED;
   }
 
   private static @Nullable RowDigest lastPart(Write write, LockedRows.Found row)

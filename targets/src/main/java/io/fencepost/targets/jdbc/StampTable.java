@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.NotStamped;
 import io.fencepost.targets.StampedTarget;
@@ -43,25 +45,54 @@ final class StampTable {
   private static final int PAUSE = -3;
 
   /**
-   * A 1 in this slot, or in any below, says that the fence has had rows. An earlier version may
-   * have left a 2 below it, and a note in slot -4. Neither counts.
+   * A table's number in this slot, or in any below, says that it has had rows. An earlier version
+   * may have left a 2 below it, and a note in slot -4. Neither counts.
    */
   private static final int HAD_ROWS = -16;
+
+  private static final long OF_FENCE = 1;
+  private static final long OF_EVENTS = 3;
+
+  /** One of the tables without whose rows an update could take effect again. */
+  record TokenTable(FenceTable table, long number) {
+    boolean hadRows(Map<Integer, Long> slots) {
+      return slots.entrySet().stream()
+          .anyMatch(it -> it.getKey() <= HAD_ROWS && it.getValue() == number);
+    }
+
+    boolean hasRows(Connection connection) throws SQLException {
+      return table.isReadable(connection) && !Sql.text(connection, anyRow()).isEmpty();
+    }
+
+    boolean takesAnyOf(List<Write> writes) {
+      return number == OF_FENCE || writes.stream().anyMatch(LockedTokens::goesBesideValue);
+    }
+
+    String anyRow() {
+      return "SELECT 1 FROM " + table.name() + " LIMIT 1";
+    }
+  }
 
   private final Dialect dialect;
   private final WriteStrategy strategy;
   private final Shape shape;
+  private final List<TokenTable> tokenTables = new ArrayList<>();
   private final Optional<FenceStamp> own;
   private final String select;
   private final String insert;
   private final String update;
   private volatile long passedPause;
 
-  StampTable(Dialect dialect, WriteStrategy strategy, String fence, Optional<FenceStamp> own) {
+  StampTable(
+      Dialect dialect, WriteStrategy strategy, JdbcOptions options, Optional<FenceStamp> own) {
     this.dialect = dialect;
     this.strategy = strategy;
     this.own = own;
-    shape = dialect.stampTable(fence);
+    tokenTables.add(new TokenTable(strategy.fence(), OF_FENCE));
+    if (options.getEventsCount() > 0) {
+      strategy.givenUpTokens().ifPresent(it -> tokenTables.add(new TokenTable(it, OF_EVENTS)));
+    }
+    shape = dialect.stampTable(DatabaseSpec.fenceTable(options));
     String name = shape.table().name();
     select = "SELECT slot, %s FROM %s WHERE slot < 0".formatted(shape.column(), name);
     insert = "INSERT INTO %s (%s, slot) VALUES (?, ?)".formatted(name, shape.column());
@@ -78,21 +109,24 @@ final class StampTable {
   /**
    * The same for one that writes. Having read the fence keeps others from replacing it meanwhile.
    *
-   * @return whether the transaction must end with {@link #noteRows}
+   * @return what the transaction must give to {@link #noteRows} at its end
    */
-  boolean holdFor(Connection connection, List<Write> writes) throws SQLException {
+  List<TokenTable> holdFor(Connection connection, List<Write> writes) throws SQLException {
     if (own.isEmpty()) {
-      return false;
+      return List.of();
     }
     Map<Integer, Long> slots = readOwn(connection, /* locking= */ true);
     if (StampedTarget.hasUpdates(writes) && pauseOf(slots) != passedPause) {
       throw new NotStamped();
     }
-    if (StampedTarget.hasUpdates(writes) && hadRows(slots)) {
-      Sql.queue(
-          connection, Step.of(anyRow()).then((rows, rowsMet) -> requireAny(requireNonNull(rows))));
+    for (TokenTable table : tokenTables) {
+      if (table.hadRows(slots) && StampedTarget.hasUpdates(writes)) {
+        Sql.queue(
+            connection,
+            Step.of(table.anyRow()).then((rows, rowsMet) -> requireAny(requireNonNull(rows))));
+      }
     }
-    return !hadRows(slots);
+    return tokenTables.stream().filter(it -> !it.hadRows(slots) && it.takesAnyOf(writes)).toList();
   }
 
   /** The same for one that writes only marks. */
@@ -107,10 +141,12 @@ final class StampTable {
   }
 
   /** In a slot of its own, so that a fence's first transactions do not wait for one another. */
-  void noteRows(Connection connection) throws SQLException {
-    if (hasRows(connection)) {
-      int slot = ThreadLocalRandom.current().nextInt(Integer.MIN_VALUE, HAD_ROWS);
-      Sql.update(connection, insert, List.of(1L, slot));
+  void noteRows(Connection connection, List<TokenTable> unnoted) throws SQLException {
+    for (TokenTable table : unnoted) {
+      if (table.hasRows(connection)) {
+        int slot = ThreadLocalRandom.current().nextInt(Integer.MIN_VALUE, HAD_ROWS);
+        Sql.update(connection, insert, List.of(table.number(), slot));
+      }
     }
   }
 
@@ -131,11 +167,12 @@ final class StampTable {
     Map<Integer, Long> slots = slots(connection);
     FenceState.Builder state = FenceState.newBuilder().setHasTokens(hasTokens);
     stampOf(slots).ifPresent(state::setStamp);
-    return state
-        .setPause(pauseOf(slots))
-        .setEmptied(
-            hadRows(slots) && !(strategy.fence().isReadable(connection) && hasRows(connection)))
-        .build();
+    for (TokenTable table : tokenTables) {
+      if (table.hadRows(slots) && !table.hasRows(connection)) {
+        state.setEmptied(true);
+      }
+    }
+    return state.setPause(pauseOf(slots)).build();
   }
 
   /** Empty if the table is missing. */
@@ -149,6 +186,31 @@ final class StampTable {
     if (!shape.table().isReadable(connection)) {
       create(connection, words);
     }
+    return replaceStamp(connection, seen, slots -> noteRowsAnew(connection, slots, seen));
+  }
+
+  /** The same, but the notes of rows stay as they are. */
+  boolean inherit(Connection connection, FenceState seen) throws SQLException {
+    return replaceStamp(connection, seen, slots -> {});
+  }
+
+  private void noteRowsAnew(Connection connection, Map<Integer, Long> slots, FenceState seen)
+      throws SQLException {
+    for (int slot : slots.keySet()) {
+      if (slot <= HAD_ROWS) {
+        put(connection, slots, slot, 0);
+      }
+    }
+    int slot = HAD_ROWS;
+    for (TokenTable table : tokenTables) {
+      if (seen.getHasTokens() && table.hasRows(connection)) {
+        put(connection, slots, slot--, table.number());
+      }
+    }
+  }
+
+  private boolean replaceStamp(Connection connection, FenceState seen, Change further)
+      throws SQLException {
     // One who comes late has no need to hold the deliveries up.
     if (!state(connection).equals(seen)) {
       return true;
@@ -162,13 +224,7 @@ final class StampTable {
           }
           put(connection, slots, DATABASE, stamp.getDatabase());
           put(connection, slots, FOUNDING, stamp.getFounding());
-          for (int slot : slots.keySet()) {
-            if (slot < HAD_ROWS) {
-              put(connection, slots, slot, 0);
-            }
-          }
-          boolean hasRows = strategy.fence().isReadable(connection) && hasRows(connection);
-          put(connection, slots, HAD_ROWS, seen.getHasTokens() && hasRows ? 1 : 0);
+          further.make(slots);
         });
   }
 
@@ -290,14 +346,6 @@ final class StampTable {
     return slots;
   }
 
-  private boolean hasRows(Connection connection) throws SQLException {
-    return !Sql.text(connection, anyRow()).isEmpty();
-  }
-
-  private String anyRow() {
-    return "SELECT 1 FROM " + strategy.fence().name() + " LIMIT 1";
-  }
-
   private static void requireAny(ResultSet rowsOfFence) throws SQLException {
     if (!rowsOfFence.next()) {
       throw new NotStamped();
@@ -316,10 +364,6 @@ final class StampTable {
 
   private static long pauseOf(Map<Integer, Long> slots) {
     return slots.getOrDefault(PAUSE, 0L);
-  }
-
-  private static boolean hadRows(Map<Integer, Long> slots) {
-    return slots.entrySet().stream().anyMatch(it -> it.getKey() <= HAD_ROWS && it.getValue() == 1);
   }
 
   private static boolean hasTokens(Connection connection, FenceTable fence) throws SQLException {
