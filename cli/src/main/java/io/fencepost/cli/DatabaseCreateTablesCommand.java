@@ -1,7 +1,9 @@
 package io.fencepost.cli;
 
+import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.DatabaseCheckRequest;
+import io.fencepost.protocol.QueueControl;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -43,9 +45,18 @@ final class DatabaseCreateTablesCommand implements Callable<Integer> {
             .setDatabase(DatabaseList.named(name, charter))
             .setCreateTables(true)
             .build();
+    boolean keepsDoubts = Formats.reachedBy(charter) >= Formats.UNDECIDED;
     question.confirm(
-        "With an empty fence table, %s counts as never having had any update. One that it took but never confirmed may take effect again."
-            .formatted(name));
+        "With an empty fence table, %s counts as never having had any update. One that it took but never confirmed %s."
+            .formatted(
+                name,
+                keepsDoubts
+                    ? "will wait for your decision"
+                    : "may take effect again, unless you finish the cluster's upgrade first"));
+    if (keepsDoubts) {
+      QueueControls.send(
+          endpoints, name, shard -> QueueControl.newBuilder().setFenceWentBack(true));
+    }
     if (!checks.pass(charter, request)) {
       throw new IllegalStateException("The check of " + name + " found a problem.");
     }

@@ -97,6 +97,11 @@ final class DatabaseParkedCommand implements Callable<Integer> {
           "To see a row that someone else changed, and decide, run `fencepost database reconcile %1$s ENTITY`. To keep whole columns, run `fencepost database set %1$s --adopt-columns A,B`.%n",
           name);
     }
+    if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.UNDECIDED)) {
+      System.err.printf(
+          "Look in the database for the effect of each undecided update. If it is there, keep it from running again with `fencepost database give-up %1$s ENTITY`. If not, run `fencepost database retry %1$s ENTITY --undecided`.%n",
+          name);
+    }
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.CONFLICT)) {
       System.err.printf(
           "A conflict is tried again every few seconds, and passes once the other row has changed. To write those entities' newest parts instead, run `fencepost database reconcile %s --all --keep part --reason conflict`.%n",

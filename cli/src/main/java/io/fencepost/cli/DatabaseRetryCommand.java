@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -28,14 +29,25 @@ final class DatabaseRetryCommand implements Callable<Integer> {
   @Parameters(index = "1", arity = "0..1", paramLabel = "ENTITY", description = "Default: all.")
   private @Nullable String entity;
 
+  @Option(
+      names = "--undecided",
+      description =
+          "Also runs updates that may have arrived before the fence lost tokens, whether or not they"
+              + " are parked yet. Give those that the database has up first, or they take effect twice.")
+  private boolean undecided;
+
   @Override
   public Integer call() throws InterruptedException {
     if (entity == null) {
-      QueueControls.send(endpoints, name, shard -> QueueControl.newBuilder().setRetryParked(true));
+      QueueControls.send(
+          endpoints,
+          name,
+          shard -> QueueControl.newBuilder().setRetryParked(true).setRunUndecided(undecided));
       System.err.println("The parked updates of " + name + " are offered again.");
     } else {
       try (ParkingCalls calls = new ParkingCalls(endpoints, name)) {
-        calls.tellOwner(entity, QueueControl.newBuilder().setRetryEntity(entity));
+        calls.tellOwner(
+            entity, QueueControl.newBuilder().setRetryEntity(entity).setRunUndecided(undecided));
       }
       System.err.printf("Whatever was parked of %s is offered to %s again.%n", entity, name);
     }

@@ -65,6 +65,9 @@ final class Verification {
     try (ComparisonCalls calls = connect();
         Sweep sweep = new Sweep(calls, name, mostPerSecond)) {
       calls.requireRepairable(name);
+      if (choices.getOnlyFenceLost()) {
+        calls.control(name, QueueControl.newBuilder().setFenceWentBack(true).build());
+      }
       Tally restoring = new Tally(mostExamples);
       sweep.records(choices.setRestore(true).build(), restoring);
       retryParked(calls);

@@ -1,6 +1,8 @@
 package io.fencepost.targets;
 
 import io.fencepost.protocol.FenceStamp;
+import io.fencepost.protocol.Witness;
+import java.util.List;
 import java.util.Optional;
 
 /** The cluster, as the target of one of its databases sees it. */
@@ -20,6 +22,14 @@ public interface FenceOwner {
   /** Whether a leader that is known not to be deposed says that it is not paused. It may wait. */
   default boolean isResumed() {
     return true;
+  }
+
+  /**
+   * Writes that the database has confirmed, from every shard that answers. Empty if none does. It
+   * may wait.
+   */
+  default Optional<List<Witness>> witnesses() {
+    return Optional.of(List.of());
   }
 
   /** The fence table was still missing after {@link #usage} had said that it was made. */

@@ -1,6 +1,7 @@
 package io.fencepost.targets;
 
 import io.fencepost.protocol.FenceStamp;
+import io.fencepost.protocol.Witness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -8,10 +9,12 @@ import java.util.Optional;
 /** A cluster's word on one of its databases, which is new unless a test says otherwise. */
 public final class Owner implements FenceOwner {
   public final List<String> alarms = new ArrayList<>();
+  public final List<Witness> witnesses = new ArrayList<>();
   public Usage usage = Usage.NEW;
   public boolean predatesStamps;
   public boolean adoptsTokens;
   public boolean paused;
+  public boolean isRestored;
   public boolean onlyImported;
   public int removed;
   private final FenceStamp stamp;
@@ -53,6 +56,16 @@ public final class Owner implements FenceOwner {
   @Override
   public boolean adoptsTokens() {
     return adoptsTokens;
+  }
+
+  @Override
+  public boolean succeeds(FenceStamp other) {
+    return isRestored;
+  }
+
+  @Override
+  public Optional<List<Witness>> witnesses() {
+    return Optional.of(witnesses);
   }
 
   @Override

@@ -290,6 +290,7 @@ public final class Courier {
         .setDatabaseId(queue.database().getId())
         .setUsed(confirmed > 0 || queue.hasBeenUsed())
         .setOffered(confirmed > 0 || queue.mayHaveBeenOffered())
+        .addAllWitnesses(queue.witnesses().toReport())
         .setState(state())
         .setPending(pending)
         .setPendingBytes(deliveryProgress.pendingBytes() - splitTrimmer.bytes())

@@ -83,9 +83,13 @@ final class DeliveryProgress {
 
   void confirmed(Chain chain, QueueEntry entry, Answer answer) {
     answered(entry, answer);
-    if (queue.givenUp().isTokenOnly(entry)
-        && !tookBareToken.remove(entry.entity())
-        && log.mayLog(Formats.FATES)) {
+    if (!queue.givenUp().isTokenOnly(entry)) {
+      queue
+          .earlierOffers()
+          .giveUpBehind(entry, answer, queue.database())
+          .filter(it -> log.mayLog(Formats.FATES))
+          .ifPresent(it -> draft.addEarlierGiveUps(it.setAtMs(entry.wallMicros() / 1_000)));
+    } else if (!tookBareToken.remove(entry.entity()) && log.mayLog(Formats.FATES)) {
       draft.addUnsureGiveUpsBuilder().setEntity(entry.entity()).setToken(entry.token());
     }
     if (entry.position() >= shelvedBelow) {
@@ -117,6 +121,16 @@ final class DeliveryProgress {
   /** Until every replica reads that format, and so knows the reason, it is parked as rejected. */
   void park(Chain chain, QueueEntry entry, ParkedChain.Reason reason, int format, Answer answer) {
     park(chain, entry, log.mayLog(format) ? reason : ParkedChain.Reason.REJECTED, answer);
+  }
+
+  /**
+   * The doubt outlasts a repair of the tokens that showed it, and covers the chain's later updates.
+   */
+  void parkAsUndecided(Chain chain, QueueEntry entry, Answer answer) {
+    park(chain, entry, ParkedChain.Reason.UNDECIDED, Formats.UNDECIDED, answer);
+    if (log.mayLog(Formats.UNDECIDED)) {
+      draft.setDoubtedThrough(queue.earlierOffers().queuedThrough());
+    }
   }
 
   /** The chain stays parked until that is replayed. */

@@ -88,6 +88,7 @@ final class Verdicts {
       case ROW_CHANGED ->
           deliveryProgress.park(chain, entry, Reason.ROW_CHANGED, Formats.CHANGED_ROWS, answer);
       case UNADOPTED -> deliveryProgress.park(chain, entry, Reason.UNADOPTED_ROW, answer);
+      case UNDECIDED -> deliveryProgress.parkAsUndecided(chain, entry, answer);
       case FAILED -> retries.take(chain, entry, answer);
       default -> {
         if (answer.getMessage().isEmpty()) {

@@ -97,7 +97,7 @@ final class Controls {
       resume(withImportBegunAnew(control, queue), done);
     } else {
       couriers.apply(queue).repairs(control.getLossesList());
-      propose(control, () -> done.accept(Optional.empty()), done);
+      propose(withItsReach(control, queue), () -> done.accept(Optional.empty()), done);
     }
   }
 
@@ -112,6 +112,12 @@ final class Controls {
             .build();
     boolean wasInterrupted = queue.isPaused() && queue.database().getImporting();
     return wasInterrupted && context.proposals().mayLog(Formats.neededBy(both)) ? both : resumption;
+  }
+
+  private static QueueControl withItsReach(QueueControl control, ApplyQueue queue) {
+    return control.getFenceWentBack() || control.getRunUndecided()
+        ? control.toBuilder().setQueuedThrough(queue.earlierOffers().queuedThrough()).build()
+        : control;
   }
 
   private void resume(QueueControl control, Consumer<Optional<Failure>> done) {
@@ -163,7 +169,10 @@ final class Controls {
         .rejection(wish.getEntity(), wish.getToken())
         .map(
             chain ->
-                wish.toBuilder().clearUnsure().setAtMs(nowMillis).setMessage(chain.getMessage()))
+                wish.toBuilder()
+                    .setUnsure(chain.getReason() == ParkedChain.Reason.UNDECIDED)
+                    .setAtMs(nowMillis)
+                    .setMessage(chain.getMessage()))
         .map(it -> it.setKeepsRow(queue.meetsRow(wish.getEntity(), wish.getToken())))
         .map(it -> it.setNotesLoss(context.proposals().mayLog(Formats.WAITING)))
         .ifPresent(control::setGiveUp);

@@ -42,6 +42,7 @@ public final class ApplyQueue {
   private final GivenUp givenUp;
   private final RepairNotes repairNotes;
   private final Fates fates;
+  private final EarlierOffers earlierOffers;
   private Database database;
   private volatile long remappedAtToken;
   private long backlogBytes;
@@ -70,6 +71,7 @@ public final class ApplyQueue {
     givenUp = new GivenUp(storage, image);
     repairNotes = new RepairNotes(storage, database.getId());
     fates = new Fates(storage, this, image.getHasLinks());
+    earlierOffers = new EarlierOffers(backlog, image);
     backlogBytes = image.getBacklogBytes();
     parked = image.getParked();
     sweptTo = image.getSweptTo();
@@ -150,7 +152,7 @@ public final class ApplyQueue {
 
   /** What a courier offers for that entry. Only own statements treat a decision otherwise. */
   public Write toWrite(QueueEntry entry) {
-    Write write = givenUp.toWrite(entry);
+    Write write = earlierOffers.addedTo(givenUp.toWrite(entry));
     Decision decision =
         database.getJdbc().hasStatements() ? repairNotes.decisionOf(entry).orElse(null) : null;
     if (decision == null) {
@@ -160,6 +162,10 @@ public final class ApplyQueue {
     boolean meetsWhatWasSeen =
         decision.hasSeen() && decision.getSeen().getToken() == entry.previous();
     return (meetsWhatWasSeen ? decided.setSeen(decision.getSeen()) : decided).build();
+  }
+
+  public EarlierOffers earlierOffers() {
+    return earlierOffers;
   }
 
   public Fates fates() {
@@ -221,6 +227,7 @@ public final class ApplyQueue {
   public static boolean mayBeGivenUp(ParkedChain chain) {
     return chain.getReason() == ParkedChain.Reason.REJECTED
         || chain.getReason() == ParkedChain.Reason.CONFLICT
+        || chain.getReason() == ParkedChain.Reason.UNDECIDED
         || chain.getReason() == ParkedChain.Reason.FAILING;
   }
 
@@ -287,10 +294,12 @@ public final class ApplyQueue {
             part.getEventsList(),
             part.getKeepsValue());
     fates.queueing(entry);
+    earlierOffers.queued(token);
     line.add(entry);
   }
 
   void replay(Progress progress) {
+    progress.getEarlierGiveUpsList().forEach(fates::gaveUpEarlier);
     for (int i = 0; i < progress.getConfirmedRangesCount(); i += 2) {
       long last = progress.getConfirmedRanges(i + 1);
       for (long position = progress.getConfirmedRanges(i); position <= last; position++) {
@@ -310,6 +319,7 @@ public final class ApplyQueue {
     witnesses.replay(progress);
     progress.getUnsureGiveUpsList().forEach(fates::doubt);
     fenceMade |= progress.getFenceMade();
+    earlierOffers.replay(progress, count() == 0);
   }
 
   void replay(QueueControl control) {
@@ -335,6 +345,7 @@ public final class ApplyQueue {
     }
     witnesses.clearAlarm(control.getClearAlarmsList());
     fates.replay(control);
+    earlierOffers.replay(control);
     control.getDecisionsList().forEach(repairNotes::add);
   }
 
@@ -433,6 +444,7 @@ public final class ApplyQueue {
     }
     witnesses.addTo(image);
     givenUp.addTo(image);
+    earlierOffers.addTo(image);
     List<QueueEntry> entries = line.between(0, line.end());
     return () -> image.addAllLine(entries.stream().map(QueueEntry::toStored).toList()).build();
   }

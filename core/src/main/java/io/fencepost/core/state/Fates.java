@@ -157,6 +157,12 @@ public final class Fates {
     new Linker().link(loss);
   }
 
+  /** The database has its token already. */
+  void gaveUpEarlier(GiveUp giveUp) {
+    giveUp(giveUp);
+    givenUp.trimmed(giveUp.getEntity(), giveUp.getToken());
+  }
+
   /** Its data may have arrived all the same. */
   void doubt(GiveUp giveUp) {
     givenUp

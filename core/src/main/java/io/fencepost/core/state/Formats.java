@@ -108,6 +108,9 @@ public final class Formats {
   /** A database whose entities are declared independent. An older node would drop that. */
   public static final int DECLARATIONS = 8;
 
+  /** Updates that may have arrived before their fence went back. An older leader would run them. */
+  public static final int UNDECIDED = 8;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 8;
 
@@ -159,6 +162,9 @@ public final class Formats {
   }
 
   public static int neededBy(QueueControl control) {
+    if (control.getFenceWentBack() || control.getRunUndecided()) {
+      return UNDECIDED;
+    }
     if (control.getAcceptedLossesCount() + control.getWithdrawnLossesCount() > 0
         || control.getLossesList().stream().anyMatch(Loss::getUnsure)) {
       return FATES;
@@ -227,7 +233,10 @@ public final class Formats {
   }
 
   private static int neededBy(Progress progress) {
-    if (progress.getUnsureGiveUpsCount() > 0) {
+    if (progress.getDoubtedThrough() > 0) {
+      return UNDECIDED;
+    }
+    if (progress.getUnsureGiveUpsCount() + progress.getEarlierGiveUpsCount() > 0) {
       return FATES;
     }
     if (progress.getParkedList().stream()

@@ -310,6 +310,7 @@ public final class ShardState {
       receipts.doubtBelow(firstTokenOfReign);
     }
     lineage.beganReign(queues.all(), firstTokenOfReign);
+    queues.all().forEach(it -> it.earlierOffers().beganReign(firstTokenOfReign, wasWaiting));
     reserve(begin.getReserveTokens());
   }
 

@@ -8,6 +8,7 @@ import io.fencepost.protocol.Witness;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Witnesses {
   /** Reached only if the database takes writes but fails every read. */
   private static final int MAX_WITNESSES = 1_024;
+
+  private static final int REPORTED = 8;
 
   private final TreeMap<Long, Witness> bySlot = new TreeMap<>();
   private @Nullable RestoreAlarm alarm;
@@ -34,6 +37,18 @@ public final class Witnesses {
 
   public List<Witness> oldestFirst() {
     return List.copyOf(bySlot.values());
+  }
+
+  /**
+   * With the one that the alarm is about, if the database has lost that. The most telling is last.
+   */
+  public List<Witness> toReport() {
+    Stream<Witness> lost =
+        alarm().filter(it -> it.getDatabaseToken() < it.getLost().getToken()).stream()
+            .map(RestoreAlarm::getLost)
+            .filter(it -> !it.getEntity().isEmpty());
+    return Stream.concat(bySlot.values().stream().skip(Math.max(0, count() - REPORTED)), lost)
+        .toList();
   }
 
   public int count() {

@@ -10,6 +10,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.QueueReport;
+import io.fencepost.protocol.Witness;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.Usage;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -95,9 +97,16 @@ public final class FenceOwners {
   /** Only a listed database has an id. */
   private final class Owner implements FenceOwner {
     private final Database database;
+    private final GatheredWitnesses witnesses;
 
     Owner(Database database) {
       this.database = database;
+      witnesses = new GatheredWitnesses(() -> answeringQueuesOf(database), System::nanoTime);
+    }
+
+    @Override
+    public Optional<List<Witness>> witnesses() {
+      return witnesses.get();
     }
 
     @Override
@@ -203,6 +212,16 @@ public final class FenceOwners {
       Uninterruptibles.sleepUninterruptibly(PAUSE);
     }
     return Optional.empty();
+  }
+
+  private CompletableFuture<List<QueueReport>> answeringQueuesOf(Database database) {
+    Router now = router.get().orElse(null);
+    if (now == null) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    Charter known = now.charter();
+    return StatusGatherer.reports(now, known)
+        .thenApply(answers -> queuesOf(database, new ShardReports(known, answers)));
   }
 
   private static List<QueueReport> queuesOf(Database database, ShardReports shards) {

@@ -339,6 +339,12 @@ final class StatusAdvice {
               .formatted(
                   database.name(), firstNames(database, ParkedChain.Reason.ROW_CHANGED), advice));
     }
+    if (hasChain(database, ParkedChain.Reason.UNDECIDED)) {
+      alarms.add(
+          "%s may have taken updates whose tokens its fence has lost, such as those of %s. They are parked, so that none takes effect twice.%s"
+              .formatted(
+                  database.name(), firstNames(database, ParkedChain.Reason.UNDECIDED), advice));
+    }
     if (hasChain(database, ParkedChain.Reason.REJECTED)) {
       warnings.add(
           "%s rejected updates, and their entities are parked, such as %s.%s"

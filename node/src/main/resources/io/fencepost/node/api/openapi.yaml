@@ -328,7 +328,7 @@ components:
           state: { enum: [applied, parked, given_up, lost, timed_out] }
           reason: { $ref: "#/components/schemas/ParkedReason" }
           parked_token: { $ref: "#/components/schemas/Token", description: The update that holds the entity's others back. }
-    ParkedReason: { enum: [REJECTED, DATABASE_BEHIND, DATABASE_AHEAD, FAILING, UNADOPTED_ROW, ROW_CHANGED, CONFLICT] }
+    ParkedReason: { enum: [REJECTED, DATABASE_BEHIND, DATABASE_AHEAD, FAILING, UNADOPTED_ROW, ROW_CHANGED, CONFLICT, UNDECIDED] }
     Lock:
       type: object
       additionalProperties: false

@@ -47,6 +47,11 @@ const REASONS = {
     "row changed",
     "The update would replace what someone else wrote. See `fencepost database reconcile --help`.",
   ],
+  UNDECIDED: [
+    "alarm",
+    "may have arrived",
+    "The fence has lost tokens, and the update may have taken effect. `fencepost database parked NAME` says what to do.",
+  ],
   UNADOPTED_ROW: [
     "alarm",
     "row not adopted",

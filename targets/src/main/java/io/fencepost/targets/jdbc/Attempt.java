@@ -38,6 +38,7 @@ final class Attempt {
   private final WriteStrategy strategy;
   private final EventStatements events;
   private final StampTable stamps;
+  private final RepeatGuard repeatGuard;
   private final Atomicity atomicity;
   private final List<Write> writes;
   private final LockedTokens tokens;
@@ -49,12 +50,14 @@ final class Attempt {
       WriteStrategy strategy,
       EventStatements events,
       StampTable stamps,
+      RepeatGuard repeatGuard,
       Atomicity atomicity,
       List<Write> writes,
       Manner manner) {
     this.manner = manner;
     this.events = events;
     this.stamps = stamps;
+    this.repeatGuard = repeatGuard;
     this.atomicity = atomicity;
     this.strategy = strategy;
     this.writes = writes;
@@ -78,6 +81,7 @@ final class Attempt {
     tokens.requireNonePassedOver(connection);
     RowChanges rows = strategy.changes(connection, tokens, writes);
     Restores restores = new Restores(strategy, connection, writes);
+    RepeatGuard.Look repeats = repeatGuard.look(connection, tokens);
     Map<String, Long> advanced = new HashMap<>();
     List<Answer> answers = new ArrayList<>(writes.size());
     SideEffects sideEffects =
@@ -101,13 +105,17 @@ final class Attempt {
       if (answer.getVerdict() == Verdict.APPLIED && !isTaken) {
         answer = restores.refusal(write, held).or(() -> rows.refusal(write, held)).orElse(answer);
       }
-      answers.add(answer);
+      if (answer.getVerdict() == Verdict.APPLIED) {
+        answer = repeats.refusal(write, held).orElse(answer);
+      }
+      answers.add(withDataToken(answer, write));
       if (answer.getVerdict() == Verdict.APPLIED) {
         advanced.put(write.getEntity(), write.getToken());
         // A resync may find that another has given the entity a token, and so a row.
         Write passing =
             write.getFirst() && held > 0 ? write.toBuilder().clearFirst().build() : write;
         boolean isNeeded = restores.pass(write, held) || tokens.areWithValues();
+        isNeeded &= !repeats.hasArrived(write);
         succession.addPassed(passing, isNeeded && write.getKind() != Write.Kind.TOKEN_ONLY);
       } else if (BY_THE_ROW.contains(answer.getVerdict())) {
         succession.addRefused(write);
@@ -157,6 +165,14 @@ final class Attempt {
 
   long tokenBefore(Write write) {
     return tokens.of(write.getEntity());
+  }
+
+  private Answer withDataToken(Answer answer, Write write) {
+    Applied applied =
+        answer.getVerdict() == Verdict.STALE ? tokens.applied(write.getEntity()) : null;
+    return applied == null || applied.token() != answer.getToken()
+        ? answer
+        : answer.toBuilder().setDataToken(applied.dataToken()).build();
   }
 
   private void anticipateCommit(SideEffects sideEffects, RowChanges rows) throws SQLException {

@@ -76,6 +76,7 @@ final class Delivery {
       Function<Throwable, String> words) {}
 
   private final Shared shared;
+  private final RepeatGuard repeats;
   private final Dialect dialect;
   private final List<Write> batch;
   private final BooleanSupplier mayLead;
@@ -111,8 +112,9 @@ final class Delivery {
   private int conflicts;
   private int failuresInARow;
 
-  Delivery(Shared shared, List<Write> batch, BooleanSupplier mayLead) {
+  Delivery(Shared shared, RepeatGuard repeats, List<Write> batch, BooleanSupplier mayLead) {
     this.shared = shared;
+    this.repeats = repeats;
     this.batch = batch;
     this.mayLead = mayLead;
     dialect = shared.dialect();
@@ -211,7 +213,13 @@ final class Delivery {
     Atomicity atomicity = isTesting ? new Rehearsal(shared.atomicity()) : shared.atomicity();
     Attempt attempt =
         new Attempt(
-            shared.strategy(), shared.events(), shared.stamps(), atomicity, writes, manner());
+            shared.strategy(),
+            shared.events(),
+            shared.stamps(),
+            repeats,
+            atomicity,
+            writes,
+            manner());
     long sentNanos = System.nanoTime();
     try {
       Restores.isolate(connection, dialect, shared.strategy(), writes);

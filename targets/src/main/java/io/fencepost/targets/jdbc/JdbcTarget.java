@@ -101,6 +101,7 @@ public final class JdbcTarget implements StampedTarget {
     }
   }
 
+  private final JdbcOptions options;
   private final Dialect dialect;
   private final WriteStrategy strategy;
   private final OwnTables tables;
@@ -126,6 +127,7 @@ public final class JdbcTarget implements StampedTarget {
 
   /** For tests, which put faults into the way of writing. */
   JdbcTarget(Database database, FenceOwner owner, UnaryOperator<WriteStrategy> altered) {
+    options = database.getJdbc();
     dialect = dialectOf(database.getAddress());
     strategy = altered.apply(wayOf(dialect, database));
     stamps = new StampTable(dialect, strategy, database.getJdbc(), owner.stamp());
@@ -188,8 +190,10 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   private CompletableFuture<List<Answer>> deliver(List<Write> writes, BooleanSupplier mayLead) {
-    Delivery delivery = new Delivery(deliveries, writes, mayLead);
+    RepeatGuard repeatGuard = new RepeatGuard(strategy, options, deliveries.unanswered());
+    Delivery delivery = new Delivery(deliveries, repeatGuard, writes, mayLead);
     return call(connection -> {
+          repeatGuard.prepareFor(writes, tables.owner());
           if (writes.stream().anyMatch(JdbcTarget::meetsDeletedKeys)) {
             alterations.make(connection);
           }

@@ -96,6 +96,11 @@ final class LockedTokens {
         inFence.getOrDefault(entity, NONE).token(), inGivenUp.getOrDefault(entity, NONE).token());
   }
 
+  /** A table beside the fence may still have it when the fence has gone back. */
+  long ofLastNote(String entity) {
+    return inApplied.getOrDefault(entity, NONE).token();
+  }
+
   /** Null if the fence has no value for it. */
   @Nullable String hashOfValue(String entity) {
     return inFence.getOrDefault(entity, NONE).detail();

@@ -15,25 +15,31 @@ import java.util.List;
 final class UnansweredWrites {
   private static final int MAX_WRITES = 65_536;
 
-  private final Cache<HashCode, Boolean> known =
+  private record Key(String entity, long token) {}
+
+  private final Cache<Key, HashCode> known =
       CacheBuilder.newBuilder().maximumSize(MAX_WRITES).build();
 
   void add(List<Write> writes) {
-    writes.forEach(write -> known.put(hashOf(write), true));
+    writes.forEach(write -> known.put(keyOf(write), hashOf(write)));
+  }
+
+  boolean contains(Write write) {
+    HashCode value = known.size() == 0 ? null : known.getIfPresent(keyOf(write));
+    return value != null && value.equals(hashOf(write));
   }
 
   Answer explain(Write write, Answer answer) {
-    return answer.getHoldsOther() && known.getIfPresent(hashOf(write)) != null
+    return answer.getHoldsOther() && contains(write)
         ? answer.toBuilder().clearHoldsOther().build()
         : answer;
   }
 
+  private static Key keyOf(Write write) {
+    return new Key(write.getEntity(), write.getToken());
+  }
+
   private static HashCode hashOf(Write write) {
-    return Hashing.sha256()
-        .newHasher()
-        .putUnencodedChars(write.getEntity())
-        .putLong(write.getToken())
-        .putBytes(write.getValue().asReadOnlyByteBuffer())
-        .hash();
+    return Hashing.sha256().hashBytes(write.getValue().asReadOnlyByteBuffer());
   }
 }

@@ -56,16 +56,19 @@ class EventStatementsTest extends OnEachServer {
     }
   }
 
+  static final List<String> TABLES =
+      List.of(
+          "CREATE TABLE wards (id varchar(8) PRIMARY KEY, bed int)",
+          "CREATE TABLE moves (n SERIAL, id varchar(8), bed int)",
+          "CREATE TABLE charges (n SERIAL, id varchar(8), token bigint, place int, kind text, cents int CHECK (cents > 0), bed text)");
+
   EventStatementsTest(Server server) {
     super(server);
   }
 
   @BeforeEach
   void createTables() {
-    server.execute(
-        "CREATE TABLE wards (id varchar(8) PRIMARY KEY, bed int)",
-        "CREATE TABLE moves (n SERIAL, id varchar(8), bed int)",
-        "CREATE TABLE charges (n SERIAL, id varchar(8), token bigint, place int, kind text, cents int CHECK (cents > 0), bed text)");
+    server.execute(TABLES.toArray(String[]::new));
   }
 
   @Test
@@ -270,7 +273,7 @@ class EventStatementsTest extends OnEachServer {
         entity);
   }
 
-  private static Write withPart(
+  static Write withPart(
       String entity, long token, long previous, String part, QueuedEvent... events) {
     return Write.newBuilder()
         .setEntity(entity)
@@ -282,7 +285,7 @@ class EventStatementsTest extends OnEachServer {
         .build();
   }
 
-  private static Write onlyEvents(String entity, long token, long previous, QueuedEvent... events) {
+  static Write onlyEvents(String entity, long token, long previous, QueuedEvent... events) {
     return withPart(entity, token, previous, "", events).toBuilder()
         .setKind(Write.Kind.TOKEN_ONLY)
         .build();
@@ -292,7 +295,7 @@ class EventStatementsTest extends OnEachServer {
     return write.toBuilder().setKind(Write.Kind.RESTORE).build();
   }
 
-  private static QueuedEvent charge(int cents) {
+  static QueuedEvent charge(int cents) {
     return event("charge", cents);
   }
 
