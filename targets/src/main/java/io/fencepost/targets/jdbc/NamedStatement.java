@@ -11,6 +11,7 @@ import io.fencepost.protocol.Write;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -125,9 +126,13 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
   /** For an event, the write has that event's value, and the index is its place in its update. */
   List<JsonNode> arguments(Write write, int index) throws SQLException {
     requireUsable();
-    String json = write.getValue().toStringUtf8();
-    boolean needsFields = parameters.stream().anyMatch(name -> name.startsWith(FIELD));
-    JsonNode part = needsFields ? Fields.parse(json) : NullNode.getInstance();
+    String json = parameters.contains("value") ? write.getValue().toStringUtf8() : "";
+    List<JsonPointer> named =
+        parameters.stream()
+            .filter(it -> it.startsWith(FIELD))
+            .map(NamedStatement::pointerOf)
+            .toList();
+    Iterator<JsonNode> fields = FlatFields.of(write.getValue(), named).iterator();
     List<JsonNode> arguments = new ArrayList<>();
     for (String name : parameters) {
       arguments.add(
@@ -137,7 +142,7 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
             case "index" -> LongNode.valueOf(index);
             case "previous" -> LongNode.valueOf(write.getPrevious());
             case "value" -> json.isEmpty() ? NullNode.getInstance() : TextNode.valueOf(json);
-            default -> Fields.at(part, pointerOf(name));
+            default -> fields.next();
           });
     }
     return arguments;
