@@ -101,6 +101,23 @@ class ParkedBudgetTest {
   }
 
   @Test
+  void busyEntitiesThatGetStuckInTurnLeaveTheOthersTheirRoom() {
+    shard.reject("busy");
+    writeUntilRefused("busy", "records");
+    shard.allowBacklogs(BUDGET_BYTES / 2);
+
+    for (int n = 0; n < 4; n++) {
+      shard.reject("next/" + n);
+      shard.holdAnswers();
+      writeUntilRefused("next/" + n, "records");
+      shard.releaseAnswers();
+      shard.pass(Duration.ofSeconds(5));
+    }
+
+    assertOthersGoOn("records");
+  }
+
+  @Test
   void whatIsParkedAfterThatMakesNoMoreRoom() {
     shard.reject("busy");
     writeUntilRefused("busy", "records");

@@ -4,6 +4,7 @@ import io.fencepost.core.base.Failures;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.ApplyQueues;
+import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import java.util.HashMap;
@@ -20,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  * each has a share of its own, and draws on the pool beyond that.
  *
  * <p>A parked chain only grows, however well its database is. So parked entities are refused before
- * the budget is full: first those that have much waiting, and then all.
+ * the budget is full: first those that have much waiting, and then all. Where they have filled it
+ * all the same, the others get some extra room, of which each may take only a little, since it may
+ * be the next to be parked.
  */
 final class Budgets {
   private static final double POOLED = 0.8;
   private static final double FOR_LONG_PARKED_CHAINS = 0.5;
   private static final double FOR_PARKED_CHAINS = 0.75;
+  private static final int ENTITIES_IN_EXTRA_ROOM = 16;
   private static final int LONG_CHAIN_ENTRIES = 32;
   private static final int LONG_CHAIN_BYTES = 1 << 20;
 
@@ -65,7 +69,9 @@ final class Budgets {
       excesses.remove(queue);
     }
     if (used >= budget * FOR_LONG_PARKED_CHAINS && queue.isParked(entity)) {
-      return used >= budget * FOR_PARKED_CHAINS || isLong(queue, entity) ? parked(queue) : null;
+      return used >= budget * FOR_PARKED_CHAINS || isLong(startOfChain(queue, entity))
+          ? parked(queue)
+          : null;
     }
     if (used < budget) {
       return null;
@@ -85,10 +91,24 @@ final class Budgets {
     long parkedBytes =
         excesses.computeIfAbsent(queue, it -> new ParkedExcess(it.backlog(), ports)).bytes(used);
     double most = Math.max(budget + ownBytes / 2, parkedBytes + budget * (1 - FOR_PARKED_CHAINS));
-    return used >= most ? full(queue) : null;
+    double share = budget * (1 - FOR_PARKED_CHAINS) / ENTITIES_IN_EXTRA_ROOM;
+    return used >= most || hasQueued(queue, entity, share) ? full(queue) : null;
   }
 
-  private static boolean isLong(ApplyQueue queue, String entity) {
+  /** Or a long chain in the backlog, which is not read to its end. */
+  private static boolean hasQueued(ApplyQueue queue, String entity, double bytes) {
+    LongSummaryStatistics shelved = startOfChain(queue, entity);
+    long inLine =
+        shelved.getSum() + queue.line().bytes() < bytes
+            ? 0
+            : queue.line().between(0, queue.line().end()).stream()
+                .filter(it -> it.entity().equals(entity))
+                .mapToLong(QueueEntry::bytes)
+                .sum();
+    return isLong(shelved) || shelved.getSum() + inLine >= bytes;
+  }
+
+  private static LongSummaryStatistics startOfChain(ApplyQueue queue, String entity) {
     LongSummaryStatistics seen = new LongSummaryStatistics();
     queue
         .backlog()
@@ -99,7 +119,7 @@ final class Budgets {
               seen.accept(entry.bytes());
               return !isLong(seen);
             });
-    return isLong(seen);
+    return seen;
   }
 
   private static boolean isLong(LongSummaryStatistics entries) {
