@@ -51,6 +51,17 @@ class Outcomes(ScriptedTest):
         first, repeat, second = self.keys[0], self.keys[1], self.keys[2]
         self.assertTrue(first and first == repeat != second)
 
+    def test_made_up_keys_are_dated_once_a_node_has_told_the_time(self) -> None:
+        outdated = 400, {"outcome": "refused", "code": "TOO_OLD", "log_time_ms": 9_000_000}
+        self.script["patch"] = [(200, {"version": 1, "parts": {}, "log_time_ms": 5_000_000}), outdated, saved(2)]
+        self.client.patch("k", VISIT)
+        self.assertEqual(self.client.patch("k", VISIT).version, 2)
+        self.assertEqual([str(key)[:10] for key in self.keys], ["write-id::", "write-id:5", "write-id:9"])
+
+        self.script["patch"] = [HANG_UP, outdated, self.too_late(outdated)]
+        self.assertRaises(UnknownOutcomeError, self.client.patch, "k", VISIT)
+        self.assertEqual(len(set(self.keys[3:])), 1, "A patch in doubt took another key")
+
     def test_a_patch_without_a_key_is_not_repeated_once_it_may_have_arrived(self) -> None:
         self.script["patch"] = [refused("BUSY"), HANG_UP, saved(1)]
         self.assertRaises(UnknownOutcomeError, self.client.patch, "k", VISIT, idempotency_key=False)

@@ -8,7 +8,7 @@ import {
   type PatchOptions,
   type UpdateOptions,
 } from "./options.js";
-import { patchRequest, type Patch, type PatchResult } from "./patch.js";
+import { patchRequest, sendPatch, type Patch, type PatchResult } from "./patch.js";
 import { EntityRecord, recordIn, type AnyParts } from "./record.js";
 import { Router } from "./router.js";
 import { Scope } from "./scope.js";
@@ -98,9 +98,9 @@ export class Fencepost<Parts extends object = AnyParts> {
     patch: Patch<Parts>,
     options: PatchOptions = {},
   ): Promise<PatchResult<Parts>> {
-    const request = patchRequest(pathOf(key), patch, options);
+    const request = patchRequest(pathOf(key), patch, this.#router.keys, options);
     try {
-      return await this.#call(options, (call) => this.#router.send(request, call));
+      return await this.#call(options, (call) => sendPatch(this.#router, request, call));
     } catch (error) {
       // A key makes one write of all the calls that carry it, in any process.
       if (options.idempotencyKey && WITHOUT_RECEIPT.some((code) => isRefusal(error, code))) {

@@ -1,7 +1,10 @@
+import { isRefusal } from "./errors.js";
 import { stringify, type Json, type JsonNumber } from "./json.js";
+import type { MadeUpKeys } from "./keys.js";
 import { wholeNumber, type PatchOptions } from "./options.js";
 import { recordIn, type AnyParts } from "./record.js";
-import type { Request } from "./router.js";
+import type { Request, Router } from "./router.js";
+import type { Scope } from "./scope.js";
 
 /**
  * An operation of JSON Patch (RFC 6902), or `increment`, which counts from 0. Paths are JSON
@@ -25,12 +28,22 @@ export interface PatchResult<Parts extends object = AnyParts> {
   readonly parts: { [Name in keyof Parts]?: Parts[Name] | null };
 }
 
+/** A refusal of a key's date tells the log's time, so the second is nearly always right. */
+const MAX_IDENTITIES = 4;
+
+interface PatchRequest<T> extends Request<T> {
+  /** False if the key is the caller's. */
+  takeNewKey(): boolean;
+}
+
 /** @internal */
 export function patchRequest<Parts extends object>(
   path: string,
   patch: Patch<Parts>,
-  { events, ifVersion, idempotencyKey = crypto.randomUUID() }: PatchOptions,
-): Request<PatchResult<Parts>> {
+  keys: MadeUpKeys,
+  options: PatchOptions,
+): PatchRequest<PatchResult<Parts>> {
+  const { events, ifVersion, idempotencyKey = keys.next() } = options;
   const headers: Record<string, string> = {};
   if (ifVersion !== undefined) {
     headers["if-match"] = `"${wholeNumber("ifVersion", ifVersion, 0, Number.MAX_SAFE_INTEGER)}"`;
@@ -50,5 +63,28 @@ export function patchRequest<Parts extends object>(
       const record = recordIn<Parts>(answer);
       return record && { version: record.version, parts: record.knownParts() };
     },
+    takeNewKey() {
+      if (options.idempotencyKey === undefined) {
+        headers["idempotency-key"] = keys.next();
+      }
+      return options.idempotencyKey === undefined;
+    },
   };
+}
+
+/** @internal */
+export async function sendPatch<T>(
+  router: Router,
+  request: PatchRequest<T>,
+  scope: Scope,
+): Promise<T> {
+  for (let identities = 1; ; identities++) {
+    try {
+      return await router.send(request, scope);
+    } catch (error) {
+      if (!isRefusal(error, "TOO_OLD") || identities === MAX_IDENTITIES || !request.takeNewKey()) {
+        throw error;
+      }
+    }
+  }
 }

@@ -1,4 +1,5 @@
 import { RefusedError, UnknownOutcomeError } from "./errors.js";
+import { MadeUpKeys } from "./keys.js";
 import { Link, type Fate, type HttpRequest } from "./link.js";
 import { Backoff, type Scope } from "./scope.js";
 
@@ -22,6 +23,7 @@ export class Router {
   readonly #links: readonly Link[];
   #turn: number;
   readonly patienceMs: number;
+  readonly keys = new MadeUpKeys();
 
   constructor(origins: readonly string[], silenceMs: number, dispatcher?: object) {
     this.#links = origins.map((origin) => new Link(origin, silenceMs, dispatcher));
@@ -53,6 +55,9 @@ export class Router {
       const patience = mayWait ? Infinity : PATIENCE_IN_SILENCES * silences;
       const fate = await link.send(request.nextCopy(), scope, silences, patience);
 
+      if (fate.kind === "answered") {
+        this.keys.hear(fate.body);
+      }
       const result = fate.kind === "answered" && fate.status === 200 && request.read(fate.body);
       if (result !== false && result !== undefined) {
         return result;

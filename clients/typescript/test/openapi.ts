@@ -161,6 +161,8 @@ describe("the OpenAPI document", () => {
         return commit(key, token, { body: { token, parts: { billing: 2 } } });
       }),
     );
+    const misdated = { "Idempotency-Key": `write-id:${10 ** 15}:${"0".repeat(32)}` };
+    await expect("TOO_OLD", () => ask("patch", { key: newKey(), body: patch, headers: misdated }));
     const keyed = { key: newKey(), headers: { "Idempotency-Key": "twice" } };
     await expect(200, () => ask("patch", { ...keyed, body: patch }));
     await expect(422, () =>

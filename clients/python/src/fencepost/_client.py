@@ -2,7 +2,6 @@
 
 import re
 import ssl
-import uuid
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Literal
@@ -25,6 +24,9 @@ _MAX_TIMEOUT_MS = 600_000
 
 # The leader answers a little before the call gives up, and so says how each database stands.
 _SHARE_OF_TIMEOUT_TO_WAIT = 0.9
+
+# A refusal of a key's date tells the log's time, so the second is nearly always right.
+_FURTHER_IDENTITIES = 3
 
 
 class Fencepost:
@@ -102,17 +104,28 @@ class Fencepost:
         headers = {}
         if if_version is not None:
             headers["If-Match"] = f'"{_whole_number("if_version", if_version, 0, 2**63 - 1)}"'
-        if idempotency_key is not False:
-            headers["Idempotency-Key"] = str(uuid.uuid4()) if idempotency_key is None else idempotency_key
+        if idempotency_key is not None and idempotency_key is not False:
             # A header loses the spaces at its ends, which would make one key of two.
-            if not re.fullmatch("[!-~]+", headers["Idempotency-Key"]):
+            if not re.fullmatch("[!-~]+", idempotency_key):
                 raise ValueError("An idempotency key is printable ASCII without spaces.")
+            headers["Idempotency-Key"] = idempotency_key
         body = encode({**write_body(operations, events), "allow_unknown_parts": True})
-        copy, deadline = Copy("PATCH", _path_of(key), body, headers), self._deadline(timeout_ms)
+        path, deadline = _path_of(key), self._deadline(timeout_ms)
         kind: Kind = "bare patch" if idempotency_key is False else "patch"
+
+        def send(identities_left: int) -> EntityRecord:
+            made_up = {"Idempotency-Key": self._router.keys.next()} if idempotency_key is None else {}
+            copy = Copy("PATCH", path, body, headers | made_up)
+            try:
+                return self._background.run(self._router.send(kind, lambda: copy, record_in, deadline))
+            except RefusedError as refusal:
+                if not (made_up and refusal.code == "TOO_OLD" and identities_left):
+                    raise
+            return send(identities_left - 1)
+
         try:
             with self._background.call():
-                record = self._background.run(self._router.send(kind, lambda: copy, record_in, deadline))
+                record = send(_FURTHER_IDENTITIES)
         except RefusedError as refusal:
             if idempotency_key and refusal.code in PASSING:
                 raise UnknownOutcomeError(

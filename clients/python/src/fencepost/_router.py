@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from typing import Literal, TypeVar
 
 from ._errors import RefusedError, UnknownOutcomeError
+from ._keys import MadeUpKeys
 from ._link import Answer, Copy, Link, NoAnswer
 from ._timing import Deadline, backoff
 from ._values import Body
@@ -32,6 +33,7 @@ class Router:
     def __init__(self, links: Sequence[Link], silence_seconds: float) -> None:
         self._links = links
         self._turn = random.randrange(len(links))
+        self.keys = MadeUpKeys()
         self.patience_seconds = _PATIENCE_IN_SILENCES * silence_seconds
 
     async def send(
@@ -56,6 +58,8 @@ class Router:
             patience = math.inf if kind in ("lock", "await") else _PATIENCE_IN_SILENCES * silences
             fate = await link.send(next_copy(), deadline, silences, patience)
 
+            if isinstance(fate, Answer):
+                self.keys.hear(fate.body)
             if isinstance(fate, Answer) and fate.status == 200 and (result := read(fate.body)) is not None:
                 return result
             refusal = _refusal_in(fate)

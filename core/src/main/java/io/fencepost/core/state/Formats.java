@@ -99,6 +99,9 @@ public final class Formats {
   /** Waiting for delivery, and so the note of a loss for each update that is given up. */
   public static final int WAITING = 7;
 
+  /** Write ids over HTTP. An older node would file their receipts as those of keys. */
+  public static final int DATED_KEYS = 8;
+
   /** Repairs that hold only for the row that was looked at. An older node would drop the terms. */
   public static final int CONDITIONAL_REPAIRS = 8;
 

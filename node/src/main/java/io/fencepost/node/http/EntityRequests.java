@@ -174,7 +174,7 @@ public final class EntityRequests {
             .setReturnParts(true);
     header(headers, "Idempotency-Key")
         .map(EntityRequests::checkedKey)
-        .ifPresent(patch::setIdempotencyKey);
+        .ifPresent(key -> MadeUpKeys.identify(patch, key));
     header(headers, "If-Match").map(EntityRequests::version).ifPresent(patch::setIfVersion);
     return patch.build();
   }

@@ -1,7 +1,9 @@
 package io.fencepost.node.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.base.Ascii;
@@ -12,13 +14,16 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import io.fencepost.protocol.Code;
 import io.fencepost.protocol.DatabaseDelivery;
 import io.fencepost.protocol.DeliveryReport;
+import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import java.util.List;
+import java.util.Map;
 
 /** Turns the protocol's response into HTTP's. */
 public final class EntityResponses {
@@ -29,15 +34,24 @@ public final class EntityResponses {
    */
   public static AggregatedHttpResponse render(
       Request request, Response response, DeliveryReport deliveries) {
+    Map<String, JsonNode> time =
+        response.hasLogTimeMs() && MadeUpKeys.isOn(request.getPatch())
+            ? Map.of("log_time_ms", LongNode.valueOf(response.getLogTimeMs()))
+            : Map.of();
     if (response.hasFailure()) {
-      return Problem.of(response.getFailure()).toResponse();
+      Failure failure = response.getFailure();
+      Problem problem =
+          failure.getCode() == Code.TOO_OLD && request.getPatch().hasWriteId()
+              ? new Problem(HttpStatus.BAD_REQUEST, Code.TOO_OLD.name(), failure.getDetail())
+              : Problem.of(failure);
+      return problem.toResponse(time);
     }
     List<String> unknownParts = unknownPartsOf(response);
     if (response.hasRecord() && response.getRecord().getVersion() == 0 && unknownParts.isEmpty()) {
       return new Problem(HttpStatus.NOT_FOUND, "NOT_FOUND", "The entity was never written.")
           .toResponse();
     }
-    ObjectNode body = bodyOf(request, response);
+    ObjectNode body = bodyOf(request, response).setAll(time);
     if (deliveries.getDatabasesCount() > 0) {
       putDeliveries(body, deliveries.getDatabasesList());
     }

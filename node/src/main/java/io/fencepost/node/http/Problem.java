@@ -1,5 +1,6 @@
 package io.fencepost.node.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpData;
@@ -11,6 +12,7 @@ import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Limits;
+import java.util.Map;
 
 /** An error that is answered with an RFC 9457 problem document. It never quotes a part's value. */
 public final class Problem extends RuntimeException {
@@ -82,6 +84,10 @@ public final class Problem extends RuntimeException {
   }
 
   AggregatedHttpResponse toResponse() {
+    return toResponse(Map.of());
+  }
+
+  AggregatedHttpResponse toResponse(Map<String, JsonNode> moreFields) {
     ResponseHeadersBuilder headers = ResponseHeaders.builder(status).contentType(PROBLEM_JSON);
     if (status == HttpStatus.TOO_MANY_REQUESTS.code()) {
       headers.addInt(HttpHeaderNames.RETRY_AFTER, 1);
@@ -97,6 +103,7 @@ public final class Problem extends RuntimeException {
             .put("code", code)
             .put("detail", getMessage())
             .put("outcome", code.equals(Code.OUTCOME_UNKNOWN.name()) ? "unknown" : "refused")
+            .setAll(moreFields)
             .toString();
     return AggregatedHttpResponse.of(headers.build(), HttpData.ofUtf8(document + "\n"));
   }

@@ -76,7 +76,7 @@ final class Copies {
         lost();
         yield Optional.empty();
       }
-      case TOO_OLD -> tooOld();
+      case TOO_OLD -> tooOld(response);
       default -> failure.getSettled() ? Optional.of(response) : refusedThisCopy(response);
     };
   }
@@ -95,7 +95,11 @@ final class Copies {
             : "The write may or may not be saved. Send the same request again to find out.");
   }
 
-  private Optional<Response> tooOld() {
+  private Optional<Response> tooOld(Response response) {
+    if (request.getPatch().hasWriteId() && !identityIsOurs && !unknown) {
+      // Only the caller knows whether it has sent an earlier copy.
+      return Optional.of(response);
+    }
     if (identityIsOurs && !unknown) {
       takeNewIdentity();
       return Optional.empty();

@@ -37,7 +37,7 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: Makes the patch take effect once. A key also keeps a 409, a 412 or `BACKLOG_FULL`, so after those use a new one.
+          description: Makes the patch take effect once. A key also keeps a 409, a 412 or `BACKLOG_FULL`, so after those use a new one. Keys that begin with `write-id:` are for libraries, as docs/http-api.md describes.
           schema: { type: string, minLength: 1, maxLength: 256, pattern: '^[\t -~]+$' }
         - name: If-Match
           in: header
@@ -251,8 +251,8 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Record" } } }
     Text: { description: Plain text., content: { text/plain: { schema: { type: string } } } }
     Invalid:
-      description: Bad input.
-      content: { application/problem+json: { schema: { allOf: [$ref: "#/components/schemas/Problem"], properties: { code: { enum: [INVALID, UNKNOWN_DATABASE] } } } } }
+      description: Bad input. `TOO_OLD` is only for a dated `write-id:` key.
+      content: { application/problem+json: { schema: { allOf: [$ref: "#/components/schemas/Problem"], properties: { code: { enum: [INVALID, UNKNOWN_DATABASE, TOO_OLD] } } } } }
     Forbidden:
       description: A browser sent it from a page that is not this node's console, or `Host` is not one of this node's names.
       content: { application/problem+json: { schema: { allOf: [$ref: "#/components/schemas/Problem"], properties: { code: { enum: [FORBIDDEN] } } } } }
@@ -307,6 +307,8 @@ components:
         unknown_parts: { $ref: "#/components/schemas/UnknownParts" }
         delivered: { $ref: "#/components/schemas/Delivered" }
         deliveries: { $ref: "#/components/schemas/Deliveries" }
+        log_time_ms: { $ref: "#/components/schemas/LogTime" }
+    LogTime: { type: integer, format: int64, minimum: 0, description: "Only for a patch with a `write-id:` key, to date the next one by." }
     WaitFor: { type: array, minItems: 1, maxItems: 128, items: { type: string } }
     WaitMs: { type: integer, minimum: 0, maximum: 600000, default: 30000 }
     Await:
@@ -406,6 +408,7 @@ components:
         code: { type: string, description: Stable from version to version. }
         detail: { type: string, description: "What went wrong, and what to do." }
         outcome: { enum: [refused, unknown], description: "`refused` means that this request wrote nothing, and never will." }
+        log_time_ms: { $ref: "#/components/schemas/LogTime" }
     ClusterStatus:
       type: object
       required: [cluster_id, format, complete, unanswered, alarms, warnings, nodes, shards, placement, databases, busiest, traffic, backup_age_ms]
