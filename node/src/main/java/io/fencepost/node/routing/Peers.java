@@ -256,6 +256,7 @@ public final class Peers implements AutoCloseable {
                 .tlsCustomizer(
                     it -> it.keyManager(own.keyManager()).trustManager(own.trustManager())));
     return pool.workerGroup(loops, /* shutdownOnClose= */ false)
+        .addressResolverGroupFactory(unused -> new JvmNames())
         .connectTimeout(CONNECT_TIMEOUT)
         .channelOption(ChannelOption.SO_LINGER, 0)
         .build();
