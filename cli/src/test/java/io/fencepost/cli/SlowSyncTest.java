@@ -60,4 +60,20 @@ class SlowSyncTest {
       }
     }
   }
+
+  @Test
+  void aSuccessorIsElectedThoughItsVotesTakeLongerThanAnElectionUsuallyMay(@TempDir Path folder)
+      throws Exception {
+    try (RiggedCluster rig = new RiggedCluster(folder, any -> Set.of(Rigging.DISK), any -> 100);
+        LocalCluster cluster = start(folder, rig);
+        Fencepost client = connect(cluster)) {
+      long before = client.update(PATIENT, record -> Change.put("pharmacy", "1")).version();
+      String leader = cluster.leaderOf(PATIENT);
+      cluster.nodes().forEach(node -> rig.machine(node.name()).slowSyncs(300));
+
+      cluster.kill(leader);
+
+      assertThat(client.get(PATIENT).version()).isEqualTo(before);
+    }
+  }
 }

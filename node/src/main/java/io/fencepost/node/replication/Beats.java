@@ -22,4 +22,9 @@ interface Beats {
 
   /** Takes the other end's. If it says no, nothing more may be sent or handled on that wire. */
   boolean accept(ReplicaMark beat);
+
+  /** False if the address has led to some other node, as a name does that has just moved. */
+  default boolean mayBeFrom(String address, ReplicaMark beat) {
+    return true;
+  }
 }

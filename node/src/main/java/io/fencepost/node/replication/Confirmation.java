@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It takes none of JRaft's locks on either side, and travels apart from entries.
  */
 final class Confirmation {
-  private static final int TIMEOUT_MS = Engine.ELECTION_TIMEOUT_MS / 2;
+  /** A late answer proves as much as a prompt one. */
+  private static final int TIMEOUT_MS = Engine.STEP_DOWN_MS;
 
   private final List<List<String>> sets;
   private final Consumer<Boolean> ended;

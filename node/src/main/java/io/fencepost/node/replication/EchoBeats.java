@@ -33,6 +33,11 @@ final class EchoBeats implements Beats {
             .orElse(Echo.getDefaultInstance()));
   }
 
+  @Override
+  public boolean mayBeFrom(String address, ReplicaMark beat) {
+    return beat.getSender() == 0 || beat.getSender() == roster.fingerprintOf(address);
+  }
+
   private boolean isPeer(long node) {
     return node != self
         && roster.addresses().stream().anyMatch(address -> roster.fingerprintOf(address) == node);

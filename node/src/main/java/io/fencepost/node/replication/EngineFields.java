@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** What is needed of JRaft's private fields. Its version is pinned. */
 final class EngineFields {
   private static final Field ELECTION_TIMER = field("electionTimer");
+  private static final Field VOTE_TIMER = field("voteTimer");
   private static final Field CONFIGURATION = field("conf");
   private static final Field LOG = field("logManager");
   private static final Field SNAPSHOTS = field("snapshotExecutor");
@@ -116,6 +117,11 @@ final class EngineFields {
     } catch (IllegalAccessException e) {
       throw otherVersion(e);
     }
+  }
+
+  /** For the present candidacy, and all later ones. */
+  static void waitForVotes(NodeImpl node, int timeoutMs) {
+    ((RepeatedTimer) read(VOTE_TIMER, node)).reset(timeoutMs);
   }
 
   /** What the election timer does: a follower without a leader asks for pre-votes. */

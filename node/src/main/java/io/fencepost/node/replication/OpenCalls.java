@@ -3,6 +3,7 @@ package io.fencepost.node.replication;
 import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.fencepost.protocol.ReplicaMark;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * makes it, which may hold a lock.
  */
 final class OpenCalls implements Wire.Receiver {
-  private record Call(InvokeCallback callback, boolean answerInline, long deadlineNanos) {}
+  private record Call(
+      InvokeCallback callback, boolean answerInline, long madeNanos, long deadlineNanos) {}
 
   private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -30,7 +33,14 @@ final class OpenCalls implements Wire.Receiver {
 
   private static final Duration UNANSWERED = Duration.ofSeconds(6);
 
+  /** A jumbo frame. */
+  private static final ByteString PADDING = ByteString.copyFrom(new byte[9_000]);
+
+  private static final Duration OVERDUE = Duration.ofSeconds(1);
+
   final Wire wire;
+  private final String peer;
+  private final BooleanSupplier doubtsLargePackets;
   private final Beats beats;
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final AtomicLong numbers = new AtomicLong();
@@ -38,7 +48,12 @@ final class OpenCalls implements Wire.Receiver {
   private long answeredNanos = System.nanoTime();
   private long sweptNanos = System.nanoTime();
 
-  OpenCalls(Wire wire, Beats beats) {
+  /**
+   * @param doubtsLargePackets while it says so, each beat is padded, as the first always is
+   */
+  OpenCalls(Wire wire, String peer, Beats beats, BooleanSupplier doubtsLargePackets) {
+    this.peer = peer;
+    this.doubtsLargePackets = doubtsLargePackets;
     this.beats = beats;
     this.wire = wire;
   }
@@ -53,14 +68,20 @@ final class OpenCalls implements Wire.Receiver {
     return beat;
   }
 
+  boolean hasOverdueCall() {
+    long nowNanos = System.nanoTime();
+    return calls.values().stream().anyMatch(it -> nowNanos - it.madeNanos() > OVERDUE.toNanos());
+  }
+
   /**
    * @param answerInline whether an answer is taken on the wire's thread, not the callback's own
    */
   void make(Message request, InvokeCallback callback, boolean answerInline, long timeoutMs)
       throws RemotingException {
     long number = numbers.incrementAndGet();
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    calls.put(number, new Call(callback, answerInline, deadlineNanos));
+    long nowNanos = System.nanoTime();
+    long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    calls.put(number, new Call(callback, answerInline, nowNanos, deadlineNanos));
     if (!wire.send(number, request) && calls.remove(number) != null) {
       throw new RemotingException("The connection is closed or full");
     }
@@ -83,12 +104,14 @@ final class OpenCalls implements Wire.Receiver {
 
   /** Both ends so check a beat before the first call. */
   private void hear(ReplicaMark latest) {
-    if (!beats.accept(latest)) {
+    if (!beats.mayBeFrom(peer, latest) || !beats.accept(latest)) {
       wire.close();
       return;
     }
     if (latest.getSender() != 0) {
-      wire.send(PeerServer.BEAT, beats.own());
+      ReplicaMark own = beats.own();
+      boolean padded = beat == null || doubtsLargePackets.getAsBoolean();
+      wire.send(PeerServer.BEAT, padded ? own.toBuilder().setPadding(PADDING).build() : own);
     }
     beat = latest;
   }

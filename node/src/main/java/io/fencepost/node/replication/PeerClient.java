@@ -265,7 +265,12 @@ class PeerClient implements RpcClient {
       if (Boolean.FALSE.equals(reached.put(peer, true))) {
         LOG.info("The replication connection to {} is back", peer);
       }
-      OpenCalls calls = new OpenCalls(new Wire(socket, seal), beats);
+      OpenCalls calls =
+          new OpenCalls(
+              new Wire(socket, seal),
+              peer.toString(),
+              beats,
+              () -> !route.bulk() && areEntriesStuck(peer));
       serve(route, calls);
       return calls.hasHeard() ? Ending.LOST : Ending.TURNED_AWAY;
     } catch (IOException e) {
@@ -274,6 +279,15 @@ class PeerClient implements RpcClient {
       }
       return e instanceof ConnectException ? Ending.TURNED_AWAY : Ending.UNREACHED;
     }
+  }
+
+  /**
+   * A link may lose only its large packets. Heartbeats would then keep a leader in office that can
+   * save nothing, so their wire is made to carry large packets too, and shares the entries' fate.
+   */
+  private boolean areEntriesStuck(Endpoint peer) {
+    OpenCalls entries = connected.get(new Route(peer, true));
+    return entries != null && entries.hasOverdueCall();
   }
 
   private Seal shakeHands(SocketChannel socket, Endpoint peer, Tls own) throws IOException {
@@ -355,7 +369,19 @@ class PeerClient implements RpcClient {
       sendingSnapshot.accept(install.getMeta().getLastIncludedIndex());
     }
     // The answer to a heartbeat takes the stream's lock, which is held while old entries are read.
-    calls.make((Message) request, callback, stream || request instanceof ReplicaCall, timeoutMs);
+    calls.make(
+        (Message) request,
+        callback,
+        stream || request instanceof ReplicaCall,
+        Math.max(timeoutMs, leastTimeoutMs(request)));
+  }
+
+  /** JRaft would drop answers that a slow disk or link has delayed, though they are as good. */
+  private static long leastTimeoutMs(Object request) {
+    if (request instanceof RequestVoteRequest vote) {
+      return vote.getPreVote() ? Engine.STEP_DOWN_MS : Candidacy.VOTE_TIMEOUT_MS;
+    }
+    return request instanceof AppendEntriesRequest ? Engine.STEP_DOWN_MS : 0;
   }
 
   private void fetch(Endpoint peer, GetFileRequest part, InvokeCallback engine, long timeoutMs)

@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.impl.core.DefaultRaftClientService;
 import com.alipay.sofa.jraft.storage.snapshot.remote.RemoteFileCopier;
 import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.ByteString;
 import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.DeadeningProxy;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.targets.AllowedHosts;
+import io.fencepost.protocol.ReplicaMark;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,7 +27,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -160,6 +168,112 @@ class PeerClientTest {
         await().until(() -> connect(leader) && new RemoteFileCopier().init(uri, null, options));
       }
     }
+  }
+
+  @Test
+  void aWireThatHasLedToAnotherNodeIsGivenUp() {
+    Queue<Endpoint> turnedAway = new ConcurrentLinkedQueue<>();
+    client.whenTurnedAway(turnedAway::add);
+    client.exchange(new NamedBeats(1, 2));
+    try (ClaimedPorts ports = new ClaimedPorts()) {
+      Endpoint peer = new Endpoint("127.0.0.1", ports.get(0));
+      try (PeerServer unused = serve(peer, new NamedBeats(3, 1), group -> {})) {
+        await().until(() -> connect(peer) || turnedAway.contains(peer));
+        assertThat(connect(peer)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void whileEntriesAreStuckTheHeartbeatsWireCarriesLargePacketsToo() throws Exception {
+    NamedBeats follower = new NamedBeats(2, 1);
+    CompletableFuture<?> stuck = new CompletableFuture<>();
+    client.exchange(new NamedBeats(1, 2));
+    try (ClaimedPorts ports = new ClaimedPorts()) {
+      Endpoint peer = new Endpoint("127.0.0.1", ports.get(0));
+      try (PeerServer unused = serve(peer, follower, group -> stuck.join())) {
+        await().until(() -> connect(peer) && follower.largeOnes.get() >= 2);
+
+        AppendEntriesRequest entries = heartbeat().setData(ByteString.EMPTY).build();
+        client.invokeAsync(peer, entries, null, (answer, failure) -> {}, 600_000);
+
+        await().until(() -> connect(peer) && follower.largeOnes.get() >= 6);
+      } finally {
+        stuck.complete(null);
+      }
+    }
+  }
+
+  @Test
+  void theAnswerToAHeartbeatIsAwaitedForAsLongAsItCouldKeepTheLeader() throws Exception {
+    CompletableFuture<Long> endedNanos = new CompletableFuture<>();
+    try (ClaimedPorts ports = new ClaimedPorts()) {
+      Endpoint peer = new Endpoint("127.0.0.1", ports.get(0));
+      try (PeerServer unused = serve(peer, Beats.EMPTY, group -> endedNanos.join())) {
+        await().until(() -> connect(peer));
+        InvokeCallback ended =
+            new InvokeCallback() {
+              @Override
+              public void complete(Object answer, Throwable failure) {
+                endedNanos.complete(System.nanoTime());
+              }
+
+              @Override
+              public Executor executor() {
+                return Runnable::run;
+              }
+            };
+        long sentNanos = System.nanoTime();
+
+        client.invokeAsync(peer, heartbeat().build(), null, ended, Engine.ELECTION_TIMEOUT_MS / 2);
+
+        assertThat(Duration.ofNanos(endedNanos.join() - sentNanos))
+            .isGreaterThanOrEqualTo(Duration.ofMillis(Engine.STEP_DOWN_MS));
+      }
+    }
+  }
+
+  private static final class NamedBeats implements Beats {
+    final AtomicInteger largeOnes = new AtomicInteger();
+    private final long self;
+    private final long peer;
+
+    NamedBeats(long self, long peer) {
+      this.self = self;
+      this.peer = peer;
+    }
+
+    @Override
+    public ReplicaMark own() {
+      return ReplicaMark.newBuilder().setSender(self).build();
+    }
+
+    @Override
+    public boolean accept(ReplicaMark beat) {
+      largeOnes.addAndGet(beat.getSerializedSize() >= 9_000 ? 1 : 0);
+      return true;
+    }
+
+    @Override
+    public boolean mayBeFrom(String address, ReplicaMark beat) {
+      return beat.getSender() == peer;
+    }
+  }
+
+  private static PeerServer serve(Endpoint address, Beats beats, Consumer<String> leaderHeard) {
+    return new PeerServer(
+        address, "127.0.0.1", Optional.empty(), call -> Optional.empty(), leaderHeard, beats);
+  }
+
+  private static AppendEntriesRequest.Builder heartbeat() {
+    return AppendEntriesRequest.newBuilder()
+        .setGroupId("group")
+        .setServerId("leader:1")
+        .setPeerId("follower:1")
+        .setTerm(1)
+        .setPrevLogTerm(1)
+        .setPrevLogIndex(1)
+        .setCommittedIndex(1);
   }
 
   private boolean connect(Endpoint peer) {
