@@ -198,6 +198,11 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public LoginTurn loginTurn() {
+    return fence.loginTurn();
+  }
+
+  @Override
   public String whyOrdered() {
     return fence.whyOrdered();
   }

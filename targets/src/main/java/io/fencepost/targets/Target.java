@@ -118,6 +118,11 @@ public interface Target extends RowSource, AutoCloseable {
     return CompletableFuture.completedFuture("");
   }
 
+  /** Only a target that logs in with a password makes use of it. */
+  default LoginTurn loginTurn() {
+    return new LoginTurn();
+  }
+
   /** Why it last asked for its updates in the order of their commits, or else "". */
   default String whyOrdered() {
     return "";

@@ -1,8 +1,13 @@
 package io.fencepost.node.fitness;
 
+import com.google.common.collect.Maps;
 import io.fencepost.protocol.Figures;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Where the rest of a node meets its {@link Checkup}. Any thread may call it. */
 public final class Condition {
@@ -11,6 +16,8 @@ public final class Condition {
   private volatile Consumer<Figures.Builder> databases = figures -> {};
   private volatile Finding finding = Finding.NONE;
   private volatile Map<String, String> slownessByPeer = Map.of();
+  private volatile Map<String, Figures> databasesByPeer = Map.of();
+  private volatile @Nullable CutWatch cuts;
   private volatile long roundNanos;
   private volatile boolean copes = true;
 
@@ -25,6 +32,37 @@ public final class Condition {
   /** The source adds the databases that are missed and those that answer. It must not block. */
   public void hearOfDatabasesFrom(Consumer<Figures.Builder> source) {
     databases = source;
+  }
+
+  /** For an engine that runs no {@link Checkup}. */
+  public void watchOnlyForCuts() {
+    cuts = new CutWatch(System.nanoTime());
+  }
+
+  /**
+   * One thread calls it, with how the peers fare with their databases. Returns how this node does.
+   */
+  public Figures compareDatabases(Map<String, Figures> byPeer, long nowNanos) {
+    databasesByPeer = byPeer;
+    Figures own = withDatabases(Figures.newBuilder());
+    Optional.ofNullable(cuts)
+        .flatMap(it -> it.look(own, List.copyOf(byPeer.values()), nowNanos))
+        .ifPresent(found -> finding = found);
+    return own;
+  }
+
+  public boolean isMissedByAPeer(String database) {
+    return databasesByPeer.values().stream().anyMatch(it -> it.containsMissedMs(database));
+  }
+
+  /** Those whose password that database refuses. */
+  public Set<String> peersRefusedBy(String database) {
+    return Maps.filterValues(databasesByPeer, it -> it.getRefusedByList().contains(database))
+        .keySet();
+  }
+
+  public boolean isCutFromADatabase() {
+    return finding.handicap() == Finding.Handicap.DATABASE;
   }
 
   public Finding finding() {

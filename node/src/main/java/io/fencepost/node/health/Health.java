@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.fitness.Condition;
@@ -174,6 +175,11 @@ public final class Health implements AutoCloseable {
     return node.equals(self) ? Optional.of(own) : Optional.ofNullable(peers.get(node));
   }
 
+  /** Of the nodes whose password a database refuses, the first by name tries again for all. */
+  public boolean hasPeerThatRetriesLoginsAt(String database) {
+    return condition.peersRefusedBy(database).stream().anyMatch(peer -> peer.compareTo(self) < 0);
+  }
+
   public Room room() {
     return room;
   }
@@ -245,6 +251,10 @@ public final class Health implements AutoCloseable {
             .setShortOfDisk(room.isShort())
             .setSpareBytes(room.spareBytes())
             .addAllReaches(new TreeSet<>(peers.keySet()))
+            .setDatabases(
+                condition.compareDatabases(
+                    Maps.transformValues(peers, NodeHealth::getDatabases), nowNanos))
+            .setCutFromDatabase(condition.isCutFromADatabase())
             .setBacklogBudgetBytes(backlogBudgetBytes);
     // Before the news is read, so that none passes for newer than it is.
     Set<String> witnesses = witnesses();

@@ -50,6 +50,7 @@ final class Replica implements ReplicatedLog {
   private final Answers answers;
   private final Inquiry inquiry;
   private final Upkeep upkeep;
+  private final Abdication abdication;
   private final Mover mover;
   private final boolean startedRebuilding;
   private final Participation participation;
@@ -127,7 +128,8 @@ final class Replica implements ReplicatedLog {
     followers = new Followers(group, node, storage.configurations());
     snapshotter = new Snapshotter(group.shard(), node, followers, storage, machine, pace);
     inquiry = new Inquiry(group, node, guard, answers);
-    upkeep = new Upkeep(group, node, guard, folder, storage, machine, inquiry);
+    upkeep = new Upkeep(group, node, guard, folder, storage, machine, inquiry, health.condition());
+    abdication = new Abdication(group, followers, storage, health);
     mover = new Mover(group, node, leadership, quorums, followers, storage, steps);
     client.callOnlyIf(group::mayCall);
     client.standOnlyIf(upkeep::mayStand);
@@ -272,6 +274,7 @@ final class Replica implements ReplicatedLog {
           client.closeUnwanted(nowNanos);
           if (node.isLeader(false)) {
             leadership.resume(storage.term());
+            abdication.tick(nowNanos);
           }
           keepDiskOnceFilled();
         });

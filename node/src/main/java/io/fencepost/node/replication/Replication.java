@@ -95,6 +95,7 @@ public final class Replication implements Logs {
       Optional<Path> noteFolder) {
     this.policy = policy;
     this.health = health;
+    health.condition().watchOnlyForCuts();
     this.roster = new Roster(charter);
     this.self = self;
     notes = Notes.open(noteFolder, roster.fingerprintOf(Roster.addressOf(self)));

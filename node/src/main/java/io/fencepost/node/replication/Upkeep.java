@@ -1,6 +1,7 @@
 package io.fencepost.node.replication;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import io.fencepost.node.fitness.Condition;
 import io.fencepost.node.replication.GuardedNode.Heard;
 import io.fencepost.protocol.ReplicaCall.Purpose;
 import io.fencepost.protocol.ReplicaReport;
@@ -19,8 +20,10 @@ final class Upkeep {
   private final ReplicaFolder folder;
   private final ReplicaStorage storage;
   private final ListenerMachine machine;
+  private final Condition condition;
   private final Calls calls;
   private final Inquiry inquiry;
+  private final Candidacy candidacy = new Candidacy();
   private final Progress progress = new Progress(System.nanoTime());
   private volatile long lastWaitingNanos = System.nanoTime();
   private volatile boolean leaving;
@@ -34,7 +37,9 @@ final class Upkeep {
       ReplicaFolder folder,
       ReplicaStorage storage,
       ListenerMachine machine,
-      Inquiry inquiry) {
+      Inquiry inquiry,
+      Condition condition) {
+    this.condition = condition;
     this.group = group;
     this.node = node;
     this.guard = guard;
@@ -55,9 +60,14 @@ final class Upkeep {
         !group.shouldLead()
             && !node.hasEverFollowed()
             && System.nanoTime() - lastWaitingNanos < HEAD_START.toNanos();
-    return !node.standsAside()
-        && node.guardLetsStand(own)
-        && !(own.getPreVote() && (yields || leaving || node.bearsWithLeader()));
+    boolean stands =
+        !node.standsAside()
+            && node.guardLetsStand(own)
+            && !(own.getPreVote() && (yields || leaving || node.bearsWithLeader()));
+    if (stands && !own.getPreVote()) {
+      EngineFields.waitForVotes(node, candidacy.patienceMs(own.getTerm(), own.getLastLogTerm()));
+    }
+    return stands;
   }
 
   /** Called by one thread. */
@@ -119,6 +129,7 @@ final class Upkeep {
     Lineup lineup = storage.configurations().latest();
     return group.shouldLead()
         && !leaving
+        && !condition.isCutFromADatabase()
         && lineup.voters().contains(group.self())
         && lineup.learners().isEmpty()
         && lineup.voters().stream()

@@ -28,6 +28,9 @@ final class DatabaseProbes {
   /** After an outage, one node's calls may hang for this much longer than another's. */
   static final long STRAGGLING_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** What a probe gives that has left the database in peace. It shows no peer to be cut off. */
+  static final Object NOT_ASKED = new Object();
+
   private final class Contact {
     private final String name;
     private long answeredNanos = nanoClock.getAsLong();
@@ -65,10 +68,12 @@ final class DatabaseProbes {
       return due;
     }
 
-    synchronized void endProbe(long sentNanos, @Nullable Throwable failure) {
+    synchronized void endProbe(
+        long sentNanos, @Nullable Object answer, @Nullable Throwable failure) {
       probing = false;
       if (failure == null) {
         answered();
+        hasAnswered = !NOT_ASKED.equals(answer);
       } else if (answeredNanos - sentNanos < 0) {
         long sinceNanos = failingSinceNanos == null ? sentNanos : failingSinceNanos;
         failingSinceNanos = sinceNanos;
@@ -132,7 +137,9 @@ final class DatabaseProbes {
           contacts.computeIfAbsent(database.getId(), id -> new Contact(database.getName()));
       if (contact.beginProbe()) {
         long sentNanos = nanoClock.getAsLong();
-        probe.apply(database).whenComplete((none, failure) -> contact.endProbe(sentNanos, failure));
+        probe
+            .apply(database)
+            .whenComplete((answer, failure) -> contact.endProbe(sentNanos, answer, failure));
       }
     }
   }

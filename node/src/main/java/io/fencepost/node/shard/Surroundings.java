@@ -7,7 +7,6 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Commons;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.base.Fatal;
-import io.fencepost.node.fitness.Finding;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Watchdog;
@@ -18,9 +17,11 @@ import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.ConnectionPolicy;
 import io.fencepost.targets.FenceOwner;
+import io.fencepost.targets.LoginTurn;
 import io.fencepost.targets.Target;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -101,6 +102,7 @@ final class Surroundings implements AutoCloseable {
   private final Multiset<Integer> openCalls = ConcurrentHashMultiset.create();
   private final Watchdog.Watch workersWatch;
   private volatile long bytesForBacklogs;
+  private volatile List<String> refusedBy = List.of();
 
   Surroundings(
       String nodeName,
@@ -125,7 +127,13 @@ final class Surroundings implements AutoCloseable {
         new ThreadPoolExecutor(
             1, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("fetcher"));
     fetchers.allowCoreThreadTimeOut(true);
-    health.condition().hearOfDatabasesFrom(probes::addTo);
+    health
+        .condition()
+        .hearOfDatabasesFrom(
+            figures -> {
+              probes.addTo(figures);
+              figures.addAllRefusedBy(refusedBy);
+            });
     workersWatch = health.watchdog().watchThread("the reading of records", workers::step);
   }
 
@@ -207,11 +215,30 @@ final class Surroundings implements AutoCloseable {
 
   /**
    * One thread calls it, every second or so. A node that misses a database goes on asking after it
-   * has handed its shards over, to learn when it may have them back.
+   * has handed its shards over, to learn when it may have them back. It also asks those that a peer
+   * misses, to show whether that one alone is cut off.
    */
   void probeQuietDatabases(List<Database> listed) {
-    Stream<Database> missed = listed.stream().filter(probes::misses);
+    Stream<Database> missed =
+        listed.stream().filter(it -> probes.misses(it) || isMissedByAPeer(it));
     probes.probeQuiet(Stream.concat(databasesOfLeaders(), missed).toList(), this::probe);
+    shareRefusals(listed.stream().filter(connections::has).toList());
+  }
+
+  private void shareRefusals(List<Database> databases) {
+    List<String> refusing = new ArrayList<>();
+    for (Database database : databases) {
+      LoginTurn turn = connections.to(database).loginTurn();
+      turn.leaveToPeer(health.hasPeerThatRetriesLoginsAt(database.getName()));
+      if (turn.isRefused()) {
+        refusing.add(database.getName());
+      }
+    }
+    refusedBy = refusing;
+  }
+
+  private boolean isMissedByAPeer(Database database) {
+    return health.condition().isMissedByAPeer(database.getName());
   }
 
   ReplicaReport withDatabaseNotes(ReplicaReport report) {
@@ -220,13 +247,14 @@ final class Surroundings implements AutoCloseable {
 
   /** A paused database may be in the middle of a restore, and is left in peace. */
   private CompletableFuture<?> probe(Database database) {
-    boolean isCut = health.condition().finding().handicap() == Finding.Handicap.DATABASE;
-    return (isCut ? any(it -> it.askIfUnpaused(database)) : isAnyReplicaDeliveringTo(database))
+    boolean inDoubt = health.condition().isCutFromADatabase() || isMissedByAPeer(database);
+    return (inDoubt ? any(it -> it.askIfUnpaused(database)) : isAnyReplicaDeliveringTo(database))
         .thenCompose(
             delivering ->
                 delivering
                     ? call(database, target -> target.apply(List.of()))
-                    : CompletableFuture.completedFuture(null));
+                        .thenApply(Object.class::cast)
+                    : CompletableFuture.completedFuture(DatabaseProbes.NOT_ASKED));
   }
 
   CompletableFuture<Boolean> isAnyReplicaDeliveringTo(Database database) {

@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.LoginTurn;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -110,6 +111,10 @@ final class ConnectionPool implements AutoCloseable {
   void distrust() {
     trustedSinceNanos.set(System.nanoTime());
     pool.clear();
+  }
+
+  LoginTurn loginTurn() {
+    return logins.turn;
   }
 
   String withoutPassword(String message) {

@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.protocol.Database;
+import io.fencepost.targets.LoginTurn;
 import io.fencepost.targets.NotStamped;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
@@ -96,6 +97,10 @@ final class DatabaseCalls implements AutoCloseable {
     String line = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
     line = dialect.withoutData(sql, line);
     return connections.withoutPassword(line.replaceFirst("^\\(conn=\\d+\\) ", ""));
+  }
+
+  LoginTurn loginTurn() {
+    return connections.loginTurn();
   }
 
   /** Does not wait. The calls that are left fail. */

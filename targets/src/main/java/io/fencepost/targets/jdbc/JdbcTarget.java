@@ -17,6 +17,7 @@ import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceInUse;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.Findings;
+import io.fencepost.targets.LoginTurn;
 import io.fencepost.targets.RowSource;
 import io.fencepost.targets.StampedTarget;
 import io.fencepost.targets.Usage;
@@ -322,6 +323,11 @@ public final class JdbcTarget implements StampedTarget {
   @Override
   public CompletableFuture<String> placeOfRows() {
     return calls.submit(strategy::placeOfRows);
+  }
+
+  @Override
+  public LoginTurn loginTurn() {
+    return calls.loginTurn();
   }
 
   @Override

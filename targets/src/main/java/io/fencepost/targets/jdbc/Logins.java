@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import com.google.common.base.Ticker;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.LoginTurn;
 import java.io.File;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -27,6 +28,7 @@ final class Logins {
 
   private record Refusal(Password password, SQLException words, long atNanos, long restNanos) {}
 
+  final LoginTurn turn = new LoginTurn();
   private final Dialect dialect;
   private final JdbcOptions options;
   private final Hosts hosts;
@@ -72,7 +74,7 @@ final class Logins {
 
   private Session logIn(Password password) throws SQLException {
     Refusal before = refusal != null && refusal.password().equals(password) ? refusal : null;
-    if (before != null && clock.read() - before.atNanos() < before.restNanos()) {
+    if (before != null && clock.read() - before.atNanos() < restNanosAfter(before)) {
       throw before.words();
     }
     Connection connection;
@@ -84,6 +86,7 @@ final class Logins {
           : failure;
     }
     refusal = null;
+    turn.noteRefused(false);
     try {
       return dialect.sessionOn(connection);
     } catch (SQLException | RuntimeException failure) {
@@ -105,7 +108,13 @@ final class Logins {
                 options.hasPasswordFile() ? ", or when its file is saved again" : "");
     SQLException told = new SQLException(words, failure.getSQLState(), failure.getErrorCode());
     refusal = new Refusal(password, told, clock.read(), restNanos);
+    turn.noteRefused(true);
     return told;
+  }
+
+  /** The peer's password may be another, and stay wrong, so this one still gets a rare try. */
+  private long restNanosAfter(Refusal last) {
+    return turn.isLeftToPeer() ? LONGEST_REST.toNanos() : last.restNanos();
   }
 
   private Password readPassword() throws SQLException {

@@ -58,16 +58,7 @@ class LoginsTest extends OnEachServer {
 
   @Test
   void aRefusedPasswordRestsLongerEachTimeUnlessItsFileIsSavedAgain() throws Exception {
-    Logins logins =
-        new Logins(
-            dialect(),
-            options(),
-            new Ticker() {
-              @Override
-              public long read() {
-                return nanos.get();
-              }
-            });
+    Logins logins = newLogins();
     setOnServer("second");
     assertThatThrownBy(logins::next).hasMessageContaining("next try 30 s after");
     nanos.addAndGet(Logins.FIRST_REST.toNanos());
@@ -79,6 +70,36 @@ class LoginsTest extends OnEachServer {
 
     Files.setLastModifiedTime(file, FileTime.fromMillis(0));
     logins.next().connection().close();
+  }
+
+  @Test
+  void aRefusedPasswordGetsNoFurtherTryWhileAPeerMakesThose() throws Exception {
+    Logins logins = newLogins();
+    setOnServer("second");
+    assertThatThrownBy(logins::next).hasMessageContaining("next try");
+    assertThat(logins.turn.isRefused()).isTrue();
+
+    setOnServer("first");
+    logins.turn.leaveToPeer(true);
+    nanos.addAndGet(10 * Logins.FIRST_REST.toNanos());
+    assertThatThrownBy(logins::next, "A try that would now succeed")
+        .hasMessageContaining("next try");
+
+    logins.turn.leaveToPeer(false);
+    logins.next().connection().close();
+    assertThat(logins.turn.isRefused()).isFalse();
+  }
+
+  private Logins newLogins() {
+    return new Logins(
+        dialect(),
+        options(),
+        new Ticker() {
+          @Override
+          public long read() {
+            return nanos.get();
+          }
+        });
   }
 
   @Test
