@@ -8,9 +8,12 @@ import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueControl;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Delivery to a table whose unique and foreign keys tie entities together. */
 final class CommitOrderTest {
@@ -37,6 +40,78 @@ final class CommitOrderTest {
           wards.awaitAllDelivered(30_000);
           assertThat(wards.table.conflicts).isZero();
         });
+  }
+
+  @Test
+  void aValidHistoryArrivesWholeAndNothingIsParkedWhateverPassingFaultsItMeets() {
+    forEachSeed(
+        seed -> {
+          Wards wards = new Wards(seed, 1 + seed % 4, 0);
+          IntStream.range(0, 3).forEach(ward -> wards.run("w" + ward, 500));
+          for (int i = 0; i < 10; i++) {
+            wards.world.within(4_000, () -> passingFault(wards));
+          }
+          for (int second = 0; second < 20; second++) {
+            wards.world.pass(1_000);
+            assertThat(wards.parked()).isEmpty();
+          }
+          wards.awaitAllDelivered(30_000);
+          assertThat(wards.table.conflicts).isZero();
+        });
+  }
+
+  @Test
+  void aLockOfAMinuteIsNamedAndHoldsBackOnlyWhatMayBeTiedToIt() {
+    Wards wards = new Wards(1, 3, 0);
+    wards.table.locked.add("x");
+    wards.move("x", BED + 1);
+    wards.move("x", NOWHERE);
+    wards.move("y", BED + 1);
+    IntStream.range(0, 20).forEach(ward -> wards.run("w" + ward + "-", 500));
+    wards.world.pass(60_000);
+    wards.move("visitor", NOWHERE);
+    wards.world.pass(8_000);
+    assertThat(wards.table.places).containsKey("visitor").doesNotContainKeys("x", "y");
+    assertThat(wards.parked()).isEmpty();
+    assertThat(wards.lastErrors()).allMatch(it -> it.endsWith("x: It is locked"));
+    wards.table.locked.clear();
+    wards.awaitAllDelivered(20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 3_000})
+  void anEntityThatAlwaysFailsIsParkedHoweverManyUpdatesItHas(int updates) {
+    Wards wards = new Wards(updates, 1 + updates % 3, 0);
+    wards.run("before", 5);
+    wards.awaitAllDelivered(10_000);
+    wards.table.failing.add("busy");
+    IntStream.range(0, updates).forEach(i -> wards.move("busy", BED + 1));
+    wards.move("other", BED + 2);
+    wards.world.pass(10_000);
+    assertThat(wards.table.places).containsKey("other");
+    assertThat(wards.parked()).extracting(ParkedChain::getEntity).containsExactly("busy");
+  }
+
+  @Test
+  void anUpdateThatIsTiedToNothingPassesASlowBacklog() {
+    for (int shards = 1; shards <= 4; shards++) {
+      Wards wards = new Wards(shards, shards, 0);
+      wards.table.down = true;
+      IntStream.range(0, 10).forEach(ward -> wards.run("w" + ward, 600));
+      wards.awaitClerks();
+      wards.world.pass(3_000);
+      wards.table.down = false;
+      wards.table.mostPerBatch = 20;
+      wards.world.pass(8_000);
+      List<String> visitors = IntStream.range(0, 10).mapToObj(i -> "visitor" + i).toList();
+      visitors.forEach(visitor -> wards.move(visitor, NOWHERE));
+      wards.move("admitted", BED + "free");
+      wards.world.pass(8_000);
+      assertThat(wards.table.places.keySet()).containsAll(visitors).doesNotContain("admitted");
+      wards.table.mostPerBatch = Integer.MAX_VALUE;
+      wards.awaitAllDelivered(30_000);
+      assertThat(wards.table.conflicts).isZero();
+    }
   }
 
   /** The order is lost here, so it is only once the keys are dropped that all must arrive. */
@@ -229,18 +304,24 @@ final class CommitOrderTest {
   }
 
   private static void mischief(Wards wards) {
+    Random random = wards.world.random;
+    switch (random.nextInt(8)) {
+      case 0 -> wards.table.tied = !wards.table.tied;
+      case 1 -> wards.control(QueueControl.newBuilder().setRetryParked(true));
+      case 2 -> wards.control(QueueControl.newBuilder().setCatchUpCap(300 * random.nextInt(2)));
+      default -> passingFault(wards);
+    }
+  }
+
+  private static void passingFault(Wards wards) {
     SeededShards world = wards.world;
     String patient = "w" + world.random.nextInt(3) + "/" + world.random.nextInt(4);
     long shard = world.leaderOf(patient).range().getFrom();
-    switch (world.random.nextInt(8)) {
+    switch (world.random.nextInt(5)) {
       case 0 -> outage(wards);
       case 1 -> world.electSomewhere();
       case 2 -> world.splitSomewhere();
-      case 3 -> wards.table.tied = !wards.table.tied;
-      case 4 -> wards.control(QueueControl.newBuilder().setRetryParked(true));
-      case 5 ->
-          wards.control(QueueControl.newBuilder().setCatchUpCap(300 * world.random.nextInt(2)));
-      case 6 -> {
+      case 3 -> {
         wards.table.locked.add(patient);
         world.within(15_000, () -> wards.table.locked.remove(patient));
       }

@@ -27,6 +27,13 @@ final class TiedTable implements Databases {
   final Map<String, List<String>> places = new HashMap<>();
 
   final Set<String> locked = new HashSet<>();
+
+  /** Their updates always fail, which is believed only beside another patient's. */
+  final Set<String> failing = new HashSet<>();
+
+  /** If so, a batch takes up to a second for this many writes, and does not reach the others. */
+  int mostPerBatch = Integer.MAX_VALUE;
+
   boolean tied = true;
   boolean down;
 
@@ -54,7 +61,7 @@ final class TiedTable implements Databases {
       Database database, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
     offers++;
     world.within(
-        world.random.nextInt(50) == 0 ? 3_000 : 10,
+        world.random.nextInt(50) == 0 ? 3_000 : writes.size() > mostPerBatch ? 1_000 : 10,
         () -> {
           if (losesAnswers) {
             answers(writes.subList(0, 1 + world.random.nextInt(writes.size())));
@@ -88,32 +95,51 @@ final class TiedTable implements Databases {
   }
 
   private List<Answer> answers(List<Write> writes) {
-    boolean needsOrder = tied && writes.get(0).getCouldBeOrdered();
+    boolean tiedOnesWait = writes.get(0).getOutOfTurn();
+    boolean needsOrder = tied && writes.get(0).getCouldBeOrdered() && !tiedOnesWait;
+    boolean inOrder = tiedOnesWait || writes.get(0).getCommittedUs() != 0;
+    boolean othersPass = writes.stream().anyMatch(it -> !failing.contains(it.getEntity()));
     Set<String> stopped = new HashSet<>();
+    Set<String> waiting = new HashSet<>();
     List<Answer> answers = new ArrayList<>();
     for (Write write : writes) {
-      Verdict verdict =
-          needsOrder || stopped.contains(write.getEntity())
-              ? Verdict.VERDICT_UNSPECIFIED
-              : apply(write);
-      if (verdict == Verdict.CONFLICT || verdict == Verdict.FAILED) {
-        stopped.add(write.getEntity());
+      String patient = write.getEntity();
+      boolean isTied =
+          tied
+              && write.getToken() > tokens.getOrDefault(patient, 0L)
+              && !placeIn(write).equals(placeOf(patient));
+      Answer.Builder answer = Answer.newBuilder().setNeedsOrder(needsOrder);
+      if (needsOrder || stopped.contains(patient) || answers.size() >= mostPerBatch) {
+        answer.clearVerdict();
+      } else if (!othersPass) {
+        answer.setMessage("It fails");
+      } else if (write.getOnlyRehearsed() || waiting.contains(patient) || tiedOnesWait && isTied) {
+        answer.setWaits(true);
+      } else if (inOrder && locked.contains(patient)) {
+        answer.setWaits(true).setMessage("It is locked");
+      } else {
+        answer.setVerdict(apply(write));
+      }
+      if (answer.getWaits()) {
+        waiting.add(patient);
+        tiedOnesWait |= isTied;
+      } else if (answer.getVerdict() == Verdict.CONFLICT || answer.getVerdict() == Verdict.FAILED) {
+        stopped.add(patient);
       }
       answers.add(
-          Answer.newBuilder()
-              .setVerdict(verdict)
-              .setToken(tokens.getOrDefault(write.getEntity(), 0L))
-              .setNeedsOrder(needsOrder)
-              .setUntied(!tied && write.getCommittedUs() != 0)
-              .build());
+          answer.setToken(tokens.getOrDefault(patient, 0L)).setUntied(!tied && inOrder).build());
     }
     return answers;
+  }
+
+  private static String placeIn(Write write) {
+    return write.getValue().toStringUtf8().replaceAll(".*:\"|\"}", "");
   }
 
   private Verdict apply(Write write) {
     String patient = write.getEntity();
     long held = tokens.getOrDefault(patient, 0L);
-    if (locked.contains(patient)) {
+    if (locked.contains(patient) || failing.contains(patient)) {
       return Verdict.FAILED;
     } else if (write.getToken() <= held) {
       return Verdict.STALE;
@@ -121,7 +147,7 @@ final class TiedTable implements Databases {
       return Verdict.GAP;
     }
     if (write.getKind() == Write.Kind.UPDATE) {
-      String place = write.getValue().toStringUtf8().replaceAll(".*:\"|\"}", "");
+      String place = placeIn(write);
       if (tied && !mayGo(patient, place)) {
         conflicts++;
         return Verdict.CONFLICT;

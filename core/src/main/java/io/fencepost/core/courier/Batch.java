@@ -17,7 +17,9 @@ final class Batch {
     /** Of chains whose last offer got no verdict. */
     REPEAT,
     /** Of updates that have failed. See {@link Retries}. */
-    RETRY
+    RETRY,
+    /** Of live updates, beside those that go in the order of commits. See {@link FastLane}. */
+    OUT_OF_TURN
   }
 
   record Item(Chain chain, QueueEntry entry) {}

@@ -81,7 +81,10 @@ final class CatchUp {
     }
   }
 
-  void fetchIfDue(long nowNanos, boolean mayBeDown) {
+  /**
+   * @param onlyLive whether the rest of the backlog is left to the {@link CommitOrder}
+   */
+  void fetchIfDue(long nowNanos, boolean mayBeDown, boolean onlyLive) {
     if (chains.isFetching() || chains.fetchedEntries() >= MAX_ENTRIES_IN_HAND) {
       return;
     }
@@ -90,7 +93,8 @@ final class CatchUp {
       return;
     }
     boolean wantsBacklog =
-        chains.fetchedEntries() < MAX_ENTRIES_IN_HAND_TO_SWEEP
+        !onlyLive
+            && chains.fetchedEntries() < MAX_ENTRIES_IN_HAND_TO_SWEEP
             && chains.readyForUsual() < shareOfBatch()
             && chains.ready() < MAX_READY_TO_SWEEP;
     int allowance = wantsBacklog ? pace.allowance() : 0;

@@ -53,6 +53,9 @@ final class Chain {
   /** If so, whether that is only because the database ran out of time over other updates. */
   boolean unreached;
 
+  /** Whether the database has said that its oldest update may not go out of turn. */
+  boolean awaitsTurn;
+
   /** The token of its last live update, wherever that is kept by now. */
   long liveThrough;
 

@@ -47,6 +47,9 @@ final class Chains {
   /** Set while {@link CommitOrder} chooses what is read and sent. It hears of what is shelved. */
   private @Nullable Consumer<QueueEntry> agenda;
 
+  /** Whether live chains are listed all the same, for the {@link FastLane}. */
+  private boolean listsLive;
+
   private long releases;
   private long nextPosition;
   private int held;
@@ -112,12 +115,8 @@ final class Chains {
   /** No read may be under way. From now on a chain is kept only while it has something in hand. */
   void stopListing(Consumer<QueueEntry> onShelved) {
     agenda = onShelved;
-    forgetMissed();
-
     for (Chain chain : List.copyOf(byEntity.values())) {
-      while (!chain.fetched.isEmpty()) {
-        dropLastFetched(chain);
-      }
+      dropAllFetched(chain);
       file(chain);
     }
   }
@@ -125,6 +124,31 @@ final class Chains {
   void resumeListing() {
     agenda = null;
     List.copyOf(byEntity.values()).forEach(this::file);
+  }
+
+  void listLive(boolean wanted) {
+    if (listsLive != wanted) {
+      listsLive = wanted;
+      List.copyOf(byEntity.values()).forEach(this::file);
+    }
+  }
+
+  /** It is in flight until the loan ends. */
+  void lend(Chain chain, QueueEntry entry, Loan loan) {
+    turns.remove(chain);
+    loan.add(chain, entry);
+  }
+
+  /** It must then be told of the read, by {@link #fetched}. */
+  void holdForRead(Chain chain) {
+    turns.remove(chain);
+    chain.awaitsRead = true;
+  }
+
+  /** It is not listed again until its oldest update has been confirmed. */
+  void leaveToOrder(Chain chain) {
+    chain.awaitsTurn = true;
+    dropAllFetched(chain);
   }
 
   /** Takes up what replay has added to the line since the last call. */
@@ -162,7 +186,7 @@ final class Chains {
 
   /** Its chains are in no other batch until they are filed again. It may be empty. */
   Batch nextBatch(Batch.Kind kind, boolean withBacklog) {
-    return kind == Batch.Kind.REPEAT ? turns.nextRepeat() : turns.nextUsual(withBacklog);
+    return kind == Batch.Kind.REPEAT ? turns.nextRepeat() : turns.next(kind, withBacklog);
   }
 
   /** The first that wait for such a read. Each must then be told of it, by {@link #fetched}. */
@@ -179,7 +203,8 @@ final class Chains {
     if (chain.inFlight || chain.awaitsRead) {
       return;
     }
-    if (agenda == null && !chain.isHeld() && (chain.canSend() || chain.behind)) {
+    boolean isListed = agenda == null || listsLive && isLive(chain) && !chain.awaitsTurn;
+    if (isListed && !chain.isHeld() && (chain.canSend() || chain.behind)) {
       turns.list(chain, waitOf(chain));
       return;
     }
@@ -194,6 +219,7 @@ final class Chains {
 
   void confirm(Chain chain, QueueEntry entry) {
     chain.confirmed = entry.token();
+    chain.awaitsTurn = false;
     chain.unanswered = false;
     dropFetchedThrough(chain, entry.token());
     if (!chain.fresh.isEmpty() && chain.fresh.getFirst().token() == entry.token()) {
@@ -384,7 +410,7 @@ final class Chains {
       boolean onlyAsks = queue.catchUpCap() > 0 && !chain.lookedUp && !chain.fresh.isEmpty();
       return onlyAsks ? Wait.LOOK : isLive ? Wait.LIVE_READ : Wait.BACKLOG_READ;
     }
-    if (chain.unanswered) {
+    if (chain.unanswered && agenda == null) {
       return isLive && chain.unreached ? Wait.PASSED_OVER : Wait.REPEAT;
     }
     return isLive ? Wait.LIVE_BATCH : Wait.BACKLOG_BATCH;
@@ -405,6 +431,12 @@ final class Chains {
       }
 
       countAsHeld(chain, false);
+    }
+  }
+
+  private void dropAllFetched(Chain chain) {
+    while (!chain.fetched.isEmpty()) {
+      dropLastFetched(chain);
     }
   }
 

@@ -16,23 +16,35 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.LoanOutcome;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a courier's updates while its database needs them in the order of commits: first the
  * backlog's, as the {@link Agenda} names them, and then the line's. It passes over the chains that
- * are parked or set aside. A {@link Merger} delivers them.
+ * are parked, which a lock never brings about. A {@link Merger} delivers them.
  *
  * <p>A chain's own order never rests on this, since updates are only ever taken from its front.
  */
 final class CommitOrder implements Lender.Source {
   /** Under an operator's cap, a loan has this share of a second's updates. */
   private static final int LOANS_A_SECOND = 10;
+
+  /** Once its oldest update has waited this long, live ones may go out of turn. */
+  private static final long BEHIND_MILLIS = 1_000;
+
+  /** A merger asks again well within this time. */
+  private static final long KEPT_READ_MILLIS = 200;
+
+  private static final int FURTHER_ENTITIES = 8;
+  private static final int FURTHEST_STEP = 20_000;
 
   private static final String LACKS_A_SHARD =
       "Its keys need all shards' updates in order, so all wait for one shard. That shard has no leader, is still reading its backlog, or its leader cannot reach the database or the other nodes.";
@@ -46,8 +58,11 @@ final class CommitOrder implements Lender.Source {
 
     void failed(Batch batch, String why, long sentNanos);
 
-    /** The database answers, but is offered nothing. */
+    /** The database answers, but updates wait. */
     void heldUp(String why);
+
+    /** One loan may follow another at once, so this is when their chains can go out of turn. */
+    void beforeLending();
   }
 
   private final ApplyQueue queue;
@@ -63,6 +78,13 @@ final class CommitOrder implements Lender.Source {
 
   private long releasesSeen;
   private long reachedMicros;
+
+  /**
+   * By the queue's time, when the oldest update was committed that the last loan had or left out.
+   */
+  private long oldestMillis = Long.MAX_VALUE;
+
+  private long wantsToReadUntilMillis;
 
   CommitOrder(
       ApplyQueue queue,
@@ -88,6 +110,30 @@ final class CommitOrder implements Lender.Source {
     needed = true;
   }
 
+  boolean isBehind() {
+    MemoryQueue line = queue.line();
+    QueueEntry first = line.count() == 0 ? null : line.get(line.start());
+    long oldest = first == null ? oldestMillis : Math.min(oldestMillis, first.timeMillis());
+    return agenda != null && oldest < times.log().queueTimeMillis() - BEHIND_MILLIS;
+  }
+
+  /** Whether a loan had to wait for another's read. No further one may begin before it. */
+  boolean wantsToRead() {
+    return times.log().queueTimeMillis() < wantsToReadUntilMillis;
+  }
+
+  /** Returns how many of the batch's updates have been confirmed. */
+  int strikeConfirmed(Batch batch) {
+    int count = 0;
+    for (Batch.Item item : batch.items) {
+      if (agenda != null && item.entry().token() <= item.chain().confirmed) {
+        agenda.remove(item.entry());
+        count++;
+      }
+    }
+    return count;
+  }
+
   /** Whether that update would overtake no other, if it were offered out of turn. */
   boolean hasReached(QueueEntry entry) {
     return !needed || times.micros(entry) <= reachedMicros;
@@ -105,10 +151,17 @@ final class CommitOrder implements Lender.Source {
   @Override
   public boolean prepare() {
     needed = true;
-    if (!owner.mayLend() || chains.isFetching()) {
+    if (!owner.mayLend()) {
+      return false;
+    }
+    owner.beforeLending();
+    wantsToReadUntilMillis =
+        chains.isFetching() ? times.log().queueTimeMillis() + KEPT_READ_MILLIS : 0;
+    if (chains.isFetching()) {
       return false;
     }
     if (agenda == null) {
+      oldestMillis = queue.oldestMillis().orElse(Long.MAX_VALUE);
       agenda = new Agenda(queue, fetchers);
       chains.stopListing(agenda::shelved);
     }
@@ -119,6 +172,7 @@ final class CommitOrder implements Lender.Source {
   @Override
   public void gather(int most, Consumer<Loan> gathered) {
     List<Step> steps = nextSteps(most, /* takesUpLine= */ true);
+    oldestMillis = steps.isEmpty() ? Long.MAX_VALUE : steps.get(0).timeMillis();
     Fetch fetch = fetchFor(steps.subList(0, fitting(steps, most)));
     if (fetch.named.isEmpty()) {
       gathered.accept(loanOf(steps, most));
@@ -141,6 +195,28 @@ final class CommitOrder implements Lender.Source {
   }
 
   @Override
+  public List<QueueEntry> further(Loan loan) {
+    List<QueueEntry> found = new ArrayList<>();
+    Set<String> met = new HashSet<>();
+    loan.items.forEach(item -> met.add(item.chain().entity));
+    long bytes = 0;
+    for (Step step : nextSteps(FURTHEST_STEP, /* takesUpLine= */ false)) {
+      if (found.size() < FURTHER_ENTITIES && bytes < Batch.FULL_BYTES && met.add(step.entity())) {
+        entryOf(step).ifPresent(found::add);
+        bytes += step.bytes();
+      }
+    }
+    return found;
+  }
+
+  private Optional<QueueEntry> entryOf(Step step) {
+    return Optional.ofNullable(chains.inHand(step.entity()))
+        .map(chain -> chain.fresh.peekFirst())
+        .filter(entry -> entry.token() == step.token())
+        .or(() -> Optional.ofNullable(queue.backlog().entry(step.entity(), step.token())));
+  }
+
+  @Override
   public void judge(Loan loan, LoanOutcome outcome, long lentNanos) {
     Batch batch = loan.asBatch(outcome.getOffered());
     if (outcome.hasFailure() && !loan.items.isEmpty()) {
@@ -148,14 +224,12 @@ final class CommitOrder implements Lender.Source {
     } else if (outcome.getAnswersList().stream().anyMatch(Merger::hasVerdict)) {
       owner.answered(batch, loan.asInBatch(outcome.getAnswersList()), lentNanos);
     }
-    for (Batch.Item item : batch.items) {
-      if (item.entry().token() <= item.chain().confirmed) {
-        requireNonNull(agenda).remove(item.entry());
-        pace.spend(queue.catchUpCap() > 0 && queue.backlogCount() > 0 ? 1 : 0);
-      }
-    }
+    int confirmed = strikeConfirmed(batch);
+    pace.spend(queue.catchUpCap() > 0 && queue.backlogCount() > 0 ? confirmed : 0);
     if (outcome.getLacksAShard()) {
       owner.heldUp(LACKS_A_SHARD);
+    } else if (!outcome.getHeldUpBy().isEmpty()) {
+      owner.heldUp(outcome.getHeldUpBy());
     }
     reachedMicros = outcome.getReachedUs() > 0 ? outcome.getReachedUs() : reachedMicros;
     if (outcome.getUntied()) {
@@ -250,7 +324,7 @@ final class CommitOrder implements Lender.Source {
     for (String entity : lacking.elementSet()) {
       chains.adopt(entity);
       Chain chain = requireNonNull(chains.inHand(entity));
-      chain.awaitsRead = true;
+      chains.holdForRead(chain);
       fetch.named.add(new Fetch.Found(chain.entity, lastRead(chain), lacking.count(entity)));
     }
     return fetch;
@@ -287,7 +361,7 @@ final class CommitOrder implements Lender.Source {
         hands.computeIfAbsent(chain, it -> Iterators.peekingIterator(it.sendable()));
     while (hand.hasNext() && requireNonNull(hand.peek()).token() <= step.token()) {
       QueueEntry entry = requireNonNull(hand.next());
-      loan.add(chain, entry);
+      chains.lend(chain, entry, loan);
       if (entry.token() == step.token()) {
         return true;
       }

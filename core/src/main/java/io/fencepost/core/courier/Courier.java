@@ -73,6 +73,7 @@ public final class Courier {
   private final CatchUpRate pace;
   private final CatchUp catchUp;
   private final CommitOrder order;
+  private final FastLane fastLane;
   private final Conflicts conflicts;
   private final Merger orderMerger;
   private final Merger conflictMerger;
@@ -114,7 +115,7 @@ public final class Courier {
     deliveryProgress = new DeliveryProgress(queue, chains, log, restoreDetector);
     health = new DatabaseHealth(ports.nanoClock());
     fenceSetup = new FenceSetup(queue, ports, log, health);
-    retries = new Retries(queue, chains, deliveryProgress, health, ports, log);
+    retries = new Retries(queue, chains, deliveryProgress, health, ports, log, this::isOrdered);
     verdicts = new Verdicts(queue, chains, sentTokens, deliveryProgress, retries, restoreDetector);
     givingUp = new GivingUp(queue, chains, retries);
     share = fetchBudget.share();
@@ -123,6 +124,7 @@ public final class Courier {
     fetchBudget.add(catchUp);
     CommitTimes times = new CommitTimes(ports.otherShards(), log);
     order = new CommitOrder(queue, chains, pace, times, ports.fetchers(), new OrderOwner());
+    fastLane = new FastLane(chains, order);
     conflicts = new Conflicts(queue, chains, order, deliveryProgress, ports);
     Function<Lender.Source, Lender> lender =
         source -> new Lender(source, queue, chains, times, range, firstTokenOfReign, ports);
@@ -159,6 +161,10 @@ public final class Courier {
     return !queue.isPaused() && !health.isDown();
   }
 
+  private boolean isOrdered() {
+    return order.isNeeded();
+  }
+
   /** What the queue is known to hold for this shard, while it may hold another's entries too. */
   public long ownBytes() {
     return splitTrimmer.isCounting() ? queue.line().bytes() : queue.bytes() - splitTrimmer.bytes();
@@ -185,6 +191,14 @@ public final class Courier {
    */
   public void betweenTries(String entity, Consumer<Runnable> action) {
     givingUp.betweenTries(entity, action);
+  }
+
+  /** Runs the action once all that the database has confirmed so far has been trimmed. */
+  public void afterProgress(Runnable then) {
+    if (deliveryProgress.hasNews()) {
+      logProgress(ports.nanoClock().getAsLong());
+    }
+    deliveryProgress.afterReplay(then);
   }
 
   /** While a caller waits for a delivery, what the database has answered is logged at once. */
@@ -268,7 +282,7 @@ public final class Courier {
       retries.fetchIfDue(nowNanos);
       conflicts.lookIfDue(nowNanos);
       if (order.isNeeded()) {
-        send(/* mostRepeats= */ 0, /* mostUsual= */ 0);
+        deliverOutOfTurn(nowNanos);
       } else if (!health.isDown()) {
         deliver(nowNanos);
       } else {
@@ -339,7 +353,14 @@ public final class Courier {
       chains.takeUpLine();
       sendIfUp();
     }
-    catchUp.fetchIfDue(nowNanos, mayBeDown());
+    catchUp.fetchIfDue(nowNanos, mayBeDown(), /* onlyLive= */ false);
+  }
+
+  private void deliverOutOfTurn(long nowNanos) {
+    if (fastLane.advance(nowNanos, isDelivering()) && !order.wantsToRead()) {
+      catchUp.fetchIfDue(nowNanos, mayBeDown(), /* onlyLive= */ true);
+    }
+    send(/* mostRepeats= */ 0, /* mostUsual= */ 0);
   }
 
   private boolean isQuiet() {
@@ -356,7 +377,7 @@ public final class Courier {
       nextDeliveryNanos = nowNanos + PROBE_NANOS;
       if (chains.ready() < LEAST_CHAINS_TO_PROBE_WITH || health.failsEachUpdate()) {
         chains.takeUpLine();
-        catchUp.fetchIfDue(nowNanos, mayBeDown());
+        catchUp.fetchIfDue(nowNanos, mayBeDown(), /* onlyLive= */ false);
       }
       send(1, 1);
     }
@@ -389,13 +410,14 @@ public final class Courier {
     }
     send(Batch.Kind.REPEAT, mostRepeats);
     send(Batch.Kind.USUAL, mostUsual);
+    send(Batch.Kind.OUT_OF_TURN, fastLane.maySend(ports.nanoClock().getAsLong()) ? 1 : 0);
   }
 
   private void send(Batch.Kind kind, int most) {
-    while (!order.isNeeded()
+    while (order.isNeeded() == (kind == Batch.Kind.OUT_OF_TURN)
         && inFlight.size() < MAX_BATCHES_IN_FLIGHT
         && inFlight.count(kind) < most) {
-      Batch batch = chains.nextBatch(kind, hasPlaceForBacklog());
+      Batch batch = chains.nextBatch(kind, !order.isNeeded() && hasPlaceForBacklog());
       if (batch.items.isEmpty()) {
         return;
       }
@@ -419,7 +441,12 @@ public final class Courier {
     withBacklog += batch.hasBacklog ? 1 : 0;
     List<Write> writes = new ArrayList<>(batch.writes(queue));
     if (batch.kind != Batch.Kind.RETRY && log.mayLog(Formats.CONFLICTS)) {
-      writes.set(0, writes.get(0).toBuilder().setCouldBeOrdered(true).build());
+      writes.set(
+          0,
+          writes.get(0).toBuilder()
+              .setCouldBeOrdered(true)
+              .setOutOfTurn(batch.kind == Batch.Kind.OUT_OF_TURN)
+              .build());
     }
     Consumer<List<Answer>> answered = answers -> answered(batch, answers, sentNanos);
     Consumer<String> failed = why -> failed(batch, why, sentNanos);
@@ -434,6 +461,10 @@ public final class Courier {
     if (answers.size() != batch.items.size()) {
       String why = "The database answered " + answers.size() + " of " + batch.items.size();
       failed(batch, why, sentNanos);
+      return;
+    }
+    if (batch.kind == Batch.Kind.OUT_OF_TURN) {
+      endOutOfTurn(batch, answers);
       return;
     }
     if (answers.get(0).getNeedsOrder()) {
@@ -469,7 +500,18 @@ public final class Courier {
     }
   }
 
+  /** Whether the database is well is left to the batches in order. */
+  private void endOutOfTurn(Batch batch, List<Answer> answers) {
+    confirmed += verdicts.judge(batch, answers);
+    fastLane.ended(batch, answers, ports.nanoClock().getAsLong());
+    finish(batch);
+  }
+
   private void failed(Batch batch, String why, long sentNanos) {
+    if (batch.kind == Batch.Kind.OUT_OF_TURN) {
+      endOutOfTurn(batch, List.of());
+      return;
+    }
     // One failure may be a slow database's time-out. Only a failed probe shows that it is away.
     if (health.wasDownAt(sentNanos)) {
       chains.forgetMissed();
@@ -519,7 +561,8 @@ public final class Courier {
     @Override
     public boolean mayLend() {
       return (fenceSetup.isOver() || queue.count() == 0)
-          && inFlight.size() == inFlight.count(Batch.Kind.RETRY);
+          && !inFlight.contains(Batch.Kind.USUAL)
+          && !inFlight.contains(Batch.Kind.REPEAT);
     }
 
     @Override
@@ -535,6 +578,11 @@ public final class Courier {
     @Override
     public void heldUp(String why) {
       health.heldUp(why);
+    }
+
+    @Override
+    public void beforeLending() {
+      deliverOutOfTurn(ports.nanoClock().getAsLong());
     }
   }
 }

@@ -9,6 +9,7 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -35,6 +36,9 @@ final class DeliveryProgress {
 
   /** Entities whose given-up update the database took without its data, until that is confirmed. */
   private final Set<String> tookBareToken = new HashSet<>();
+
+  /** For each record that is on its way through the log. */
+  private final ArrayDeque<List<Runnable>> afterReplays = new ArrayDeque<>();
 
   private Progress.Builder draft = Progress.newBuilder();
   private List<Chain> named = new ArrayList<>();
@@ -67,6 +71,15 @@ final class DeliveryProgress {
   /** Whether something was confirmed or parked since the last flush. */
   boolean hasNews() {
     return draftEntries > 0 || !named.isEmpty();
+  }
+
+  /** Runs the action once all that has been flushed is replayed. */
+  void afterReplay(Runnable action) {
+    if (afterReplays.isEmpty()) {
+      action.run();
+    } else {
+      afterReplays.getLast().add(action);
+    }
   }
 
   /** How much a replica will have to delete from disk for the draft. */
@@ -167,6 +180,7 @@ final class DeliveryProgress {
     List<Chain> kept = named;
     long entries = draftEntries;
     long bytes = draftBytes;
+    afterReplays.add(new ArrayList<>());
     log.add(
         draft.setDatabase(queue.database().getId()).build(),
         () -> replayed(kept, shelving, entries, bytes));
@@ -185,6 +199,7 @@ final class DeliveryProgress {
       chain.unreplayed--;
       chains.file(chain);
     }
+    afterReplays.removeFirst().forEach(Runnable::run);
   }
 
   private void keepUntilReplayed(Chain chain) {

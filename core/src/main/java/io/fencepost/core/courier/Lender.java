@@ -3,11 +3,13 @@ package io.fencepost.core.courier;
 import io.fencepost.core.port.OtherShards;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.LoanId;
 import io.fencepost.protocol.LoanOutcome;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,11 @@ final class Lender {
     boolean prepare();
 
     void gather(int most, Consumer<Loan> gathered);
+
+    /** The oldest updates of a few entities that the loan had no room for. They are not lent. */
+    default List<QueueEntry> further(Loan loan) {
+      return List.of();
+    }
 
     /** The database has answered the loan's first updates, or has failed to. */
     void judge(Loan loan, LoanOutcome outcome, long lentNanos);
@@ -125,11 +132,12 @@ final class Lender {
       merger = call.getMerger();
       gathering = true;
       source.gather(
-          Math.min(call.getBorrow(), Batch.MAX_ENTRIES), it -> reply.accept(handOver(it, answer)));
+          Math.min(call.getBorrow(), Batch.MAX_ENTRIES),
+          it -> reply.accept(handOver(it, call, answer)));
     }
   }
 
-  private MergeReply handOver(Loan gathered, MergeReply.Builder answer) {
+  private MergeReply handOver(Loan gathered, MergeCall call, MergeReply.Builder answer) {
     gathering = false;
     loan = gathered;
     id = id.toBuilder().setNumber(id.getNumber() + 1).build();
@@ -138,6 +146,11 @@ final class Lender {
     for (Batch.Item item : gathered.items) {
       answer.addWrites(
           queue.toWrite(item.entry()).toBuilder().setCommittedUs(times.micros(item.entry())));
+    }
+    if (call.getWantsFurther()) {
+      for (QueueEntry entry : source.further(gathered)) {
+        answer.addFurther(queue.toWrite(entry).toBuilder().setOnlyRehearsed(true));
+      }
     }
     gathered.moreFromMicros.ifPresent(answer::setMoreFromUs);
     return answer.setState(MergeReply.State.LENT).setLoan(id).build();

@@ -1,18 +1,26 @@
 package io.fencepost.core.courier;
 
+import com.google.common.collect.Lists;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Several shards' loans as one batch, in the order of commits. Each loan keeps its own order,
  * whatever the clocks say. The batch ends before any update that one outside it might precede.
  */
 final class MergedBatch {
+  private static final int MAX_FURTHER = 16;
+
   final List<Write> writes = new ArrayList<>();
 
   /** For each loan, where its writes stand in the batch. */
@@ -54,6 +62,28 @@ final class MergedBatch {
 
   List<Answer> answersOf(int loan, List<Answer> all) {
     return places.get(loan).stream().map(all::get).toList();
+  }
+
+  /**
+   * The oldest updates of a few other entities, from beyond its end. They may only be rehearsed.
+   */
+  List<Write> further() {
+    Set<String> met = new HashSet<>(Lists.transform(writes, Write::getEntity));
+    return loans.stream()
+        .flatMap(
+            lent -> Stream.concat(lent.getWritesList().stream(), lent.getFurtherList().stream()))
+        .filter(write -> met.add(write.getEntity()))
+        .limit(MAX_FURTHER)
+        .map(write -> write.toBuilder().setOnlyRehearsed(true).build())
+        .toList();
+  }
+
+  /** The entity and the trouble of the first update that was tried, and got no verdict. */
+  Optional<String> firstStuck(List<Answer> answers) {
+    return IntStream.range(0, answers.size())
+        .filter(i -> !Merger.hasVerdict(answers.get(i)) && !answers.get(i).getMessage().isEmpty())
+        .mapToObj(i -> writes.get(i).getEntity() + ": " + answers.get(i).getMessage())
+        .findFirst();
   }
 
   private void lineUp(int loan, PriorityQueue<Integer> next) {

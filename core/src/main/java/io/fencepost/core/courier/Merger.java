@@ -9,9 +9,11 @@ import io.fencepost.protocol.LoanOutcome;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,6 +45,8 @@ final class Merger {
   private static final long REST_NANOS = 250_000_000;
 
   private static final int ENTRIES_AFTER_FAILURE = 64;
+
+  private static final String HELD_UP = "All that may be tied to it waits for the update of ";
 
   /** It takes the way of any write, but none that follows its own token can be applied. */
   private static final Write PROBE =
@@ -94,6 +98,9 @@ final class Merger {
   private long nextRoundNanos;
   private boolean goesOn;
   private boolean hasFailed;
+
+  /** Whether the last answers left an update locked or failing. */
+  private boolean isHeldUp;
 
   /** So that a clock which is ahead of this one holds its updates back for one round at most. */
   private long latestLentMicros;
@@ -169,9 +176,12 @@ final class Merger {
         && (askedNanos == null || nowNanos - askedNanos >= ASK_AGAIN_NANOS)) {
       current.askedNanos.put(shard, nowNanos);
       int share = hasFailed ? 0 : 2 * Batch.MAX_ENTRIES / current.shards.size();
+      // What waits takes up room, and what need not wait may lie behind it.
+      int most =
+          isHeldUp && !hasFailed ? Batch.MAX_ENTRIES : Math.max(ENTRIES_AFTER_FAILURE, share);
       send(
           shard,
-          call().setBorrow(Math.max(ENTRIES_AFTER_FAILURE, share)),
+          call().setBorrow(most).setWantsFurther(isHeldUp || hasFailed),
           reply -> replied(shard, current, reply));
     }
   }
@@ -241,33 +251,45 @@ final class Merger {
       answered(current, batch, List.of());
       return;
     }
+    List<Write> writes = new ArrayList<>(batch.writes);
+    if (isHeldUp || hasFailed) {
+      writes.addAll(batch.further());
+    }
     ports
         .databases()
         .offer(
             queue.database(),
-            batch.writes,
-            answers -> answered(current, batch, answers),
+            writes,
+            answers -> {
+              if (answers.size() == writes.size()) {
+                answered(current, batch, answers.subList(0, batch.writes.size()));
+              } else {
+                String why = "The database answered " + answers.size() + " of " + writes.size();
+                failed(current, batch::offeredOf, why);
+              }
+            },
             why -> failed(current, batch::offeredOf, why));
   }
 
   private void answered(Round current, MergedBatch batch, List<Answer> answers) {
-    if (answers.size() != batch.writes.size()) {
-      String why = "The database answered " + answers.size() + " of " + batch.writes.size();
-      failed(current, batch::offeredOf, why);
-      return;
-    }
-    if (!answers.isEmpty() && answers.stream().noneMatch(Merger::hasVerdict)) {
-      failed(current, batch::offeredOf, answers.get(0).getMessage());
+    Optional<String> stuck = batch.firstStuck(answers);
+    boolean someWait = answers.stream().anyMatch(Answer::getWaits);
+    boolean gotNowhere = !answers.isEmpty() && answers.stream().noneMatch(Merger::hasVerdict);
+    isHeldUp = stuck.isPresent();
+    if (gotNowhere && !someWait) {
+      failed(current, batch::offeredOf, stuck.orElse(""));
       return;
     }
     hasFailed &= answers.isEmpty();
     boolean isBehind = !answers.isEmpty() && batch.reachedMicros() < current.horizonMicros;
+    long restNanos = gotNowhere ? REST_NANOS : isBehind ? 0 : periodNanos;
     boolean anyWaited =
         current.loans.values().stream()
             .anyMatch(it -> it.getWritesCount() > 0 || it.hasMoreFromUs());
     boolean untied = !answers.isEmpty() && answers.get(0).getUntied();
     LoanOutcome.Builder outcome =
-        end(anyWaited && !untied, isBehind ? 0 : current.beganNanos + periodNanos)
+        end(anyWaited && !untied, current.beganNanos + restNanos)
+            .setHeldUpBy(stuck.filter(it -> someWait).map(HELD_UP::concat).orElse(""))
             .setReachedUs(answers.stream().allMatch(Merger::hasVerdict) ? batch.reachedMicros() : 0)
             .setUntied(untied);
     giveAllBack(

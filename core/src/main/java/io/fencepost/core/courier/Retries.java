@@ -13,6 +13,7 @@ import io.fencepost.protocol.ParkedChain;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class Retries {
   private final DatabaseHealth health;
   private final Ports ports;
   private final ProgressLog log;
+  private final BooleanSupplier isOrdered;
 
   /** The one that was tried longest ago comes first. */
   private final Set<Chain> setAside = new LinkedHashSet<>();
@@ -53,7 +55,9 @@ final class Retries {
       DeliveryProgress deliveryProgress,
       DatabaseHealth health,
       Ports ports,
-      ProgressLog log) {
+      ProgressLog log,
+      BooleanSupplier isOrdered) {
+    this.isOrdered = isOrdered;
     this.queue = queue;
     this.chains = chains;
     this.deliveryProgress = deliveryProgress;
@@ -62,9 +66,9 @@ final class Retries {
     this.log = log;
   }
 
-  /** The entry has failed in an ordinary batch. */
+  /** The entry has failed in an ordinary batch. An ordered database has had patience already. */
   void take(Chain chain, QueueEntry entry, Answer answer) {
-    if (setAside.size() < MAX_SET_ASIDE) {
+    if (setAside.size() < MAX_SET_ASIDE && !(isOrdered.getAsBoolean() && mayPark())) {
       chains.setAside(chain, new Chain.Setback(entry.token(), nowNanos()));
       setAside.add(chain);
       restNanos = LEAST_REST_NANOS;

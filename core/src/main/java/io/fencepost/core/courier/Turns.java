@@ -101,11 +101,11 @@ final class Turns {
   }
 
   /** It has only long chains or none, as the chain is whose turn it is. */
-  Batch nextUsual(boolean withBacklog) {
+  Batch next(Batch.Kind kind, boolean withBacklog) {
     Iterable<Chain> live = Iterables.concat(listOf(Wait.PASSED_OVER), listOf(Wait.LIVE_BATCH));
     Iterable<Chain> backlog = withBacklog ? listOf(Wait.BACKLOG_BATCH) : List.of();
     Chain first = Iterables.getFirst(Iterables.concat(live, backlog), null);
-    Batch batch = new Batch(Batch.Kind.USUAL);
+    Batch batch = new Batch(kind);
     if (first != null) {
       shareOut(batch, firstOf(live, isLong(first)));
       for (Chain chain : firstOf(backlog, isLong(first))) {

@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * alone. A failure that looks like an outage makes {@link Suspects} of them instead. Writes that a
  * key refuses get {@link SecondTries}, and those that are {@link Entangled} are run further apart.
  *
- * <p>A batch in the order of commits takes effect in that order, but for the entities that fail.
+ * <p>A batch in the order of commits takes effect in that order. A write that is locked or failing
+ * keeps its {@link Precedence}, until it is refused or there is proof against it.
  */
 final class Delivery {
   /** Well within MariaDB's and MySQL's default packet. */
@@ -57,6 +59,8 @@ final class Delivery {
    */
   private static final int MAX_FAILURES_IN_A_ROW = 256;
 
+  private static final int MAX_FAILED_REHEARSALS = 4;
+
   /**
    * What all the deliveries to one database have in common.
    *
@@ -73,7 +77,13 @@ final class Delivery {
       LockWaits lockWaits,
       KnownTies ties,
       UnansweredWrites unanswered,
-      Function<Throwable, String> words) {}
+      Function<Throwable, String> words) {
+    Attempt attempt(
+        List<Write> writes, RepeatGuard repeats, Attempt.Manner manner, boolean isRehearsal) {
+      Atomicity commits = isRehearsal ? new Rehearsal(atomicity) : atomicity;
+      return new Attempt(strategy, events, stamps, repeats, commits, writes, manner);
+    }
+  }
 
   private final Shared shared;
   private final RepeatGuard repeats;
@@ -90,18 +100,25 @@ final class Delivery {
   private final Set<Integer> threwOnce = new HashSet<>();
 
   private final SecondTries secondTries;
+  private final Precedence precedence;
   private final boolean inOrder;
 
   /** Null until the first connection. */
   private @Nullable Ties ties;
 
-  /**
-   * Whether writes of a batch in order have been passed over, for what may be an outage. The others
-   * must not overtake them, so one is only rehearsed, to show that it is none.
-   */
-  private boolean isTesting;
+  /** Whether a write of a batch in order is stuck for what may be an outage. */
+  private boolean mayBeOutage;
 
-  private boolean hasTested;
+  /** Whether it has gone on to rehearse the writes that wait for that one, to find out. */
+  private boolean isRehearsing;
+
+  private boolean othersPass;
+
+  /**
+   * The place of the write that is being tried, if running out of time would be proof against it.
+   */
+  private volatile int onLastTry = -1;
+
   private List<Answer> withdrawn = List.of();
   private final long startNanos = System.nanoTime();
   private boolean waitsForLocks;
@@ -120,12 +137,12 @@ final class Delivery {
     dialect = shared.dialect();
     answers = new BatchAnswers(batch);
     secondTries = new SecondTries(batch, answers);
-    inOrder = batch.get(0).getCommittedUs() != 0;
+    precedence = new Precedence(shared, batch);
+    inOrder = batch.get(0).getCommittedUs() != 0 || precedence.isOutOfTurn();
     turns = new ArrayDeque<>(shared.suspects().turnsFor(batch, inOrder, answers::failed));
-    isTesting =
-        inOrder
-            && turns.stream().mapToInt(turn -> answers.stillOpen(turn.places()).size()).sum()
-                < answers.stillOpen(IntStream.range(0, batch.size()).boxed().toList()).size();
+    if (inOrder) {
+      holdThoseThatRest();
+    }
     waitsForLocks = shared.lockWaits().shouldWait();
     beginTurn();
   }
@@ -136,9 +153,12 @@ final class Delivery {
     if (ties == null) {
       ties = shared.ties().forBatch(connection, batch.size());
     }
-    if (ties.needOrder() && batch.get(0).getCouldBeOrdered()) {
+    if (ties.needOrder()
+        && batch.get(0).getCouldBeOrdered()
+        && !(precedence.isOutOfTurn() && shared.ties().tyingFields(ties).isPresent())) {
       return withFirst(answers.all(), first -> first.setNeedsOrder(true));
     }
+    askStandInIfAlone(connection);
     while (!turns.isEmpty()) {
       while (!pieces.isEmpty() && !shouldReport()) {
         if (!mayLead.getAsBoolean()) {
@@ -153,16 +173,64 @@ final class Delivery {
       }
       turns.removeFirst();
       if (turns.isEmpty() && !shouldReport()) {
-        secondTries.next(!ties.deferrable().isEmpty()).ifPresent(turns::add);
+        furtherTurn(ties).ifPresent(turns::add);
       }
       beginTurn();
     }
     if (!waitsForLocks) {
       dialect.waitForLocks(connection, true);
     }
-    return inOrder && !ties.needOrder()
-        ? withFirst(answers.all(), first -> first.setUntied(true))
-        : answers.all();
+    if (!inOrder) {
+      return answers.all();
+    }
+    boolean isWell = !mayBeOutage || othersPass || precedence.isOutOfTurn();
+    List<Answer> all = isWell ? precedence.mark(answers.all()) : answers.all();
+    return ties.needOrder() ? all : withFirst(all, first -> first.setUntied(true));
+  }
+
+  private void holdThoseThatRest() {
+    Set<Integer> inTurns = new HashSet<>();
+    turns.forEach(turn -> inTurns.addAll(turn.places()));
+    for (int place : answers.stillOpen(IntStream.range(0, batch.size()).boxed().toList())) {
+      if (!inTurns.contains(place)) {
+        hold(place, shared.suspects().wordsOf(batch.get(place)));
+        mayBeOutage = true;
+      }
+    }
+  }
+
+  private void hold(int place, String words) {
+    answers.leftOpen(List.of(place), words);
+    precedence.noteStuck(place);
+  }
+
+  /** It runs no events. Where order matters, several entities that all fail are an outage. */
+  private void askStandInIfAlone(Connection connection) throws SQLException {
+    if (shared.suspects().wantStandIn(batch)
+        && batch.stream().allMatch(write -> write.getEventsCount() == 0)
+        && (!inOrder || batch.stream().map(Write::getEntity).distinct().count() == 1)
+        && new StandIn(shared, repeats).passesFor(batch, connection)) {
+      shared.suspects().othersPass(/* waited= */ false);
+      othersPass = true;
+    }
+  }
+
+  private Optional<Suspects.Turn> furtherTurn(Ties known) {
+    if (!precedence.holdsAny()) {
+      return secondTries.next(!known.deferrable().isEmpty());
+    }
+    if (!mayBeOutage || isRehearsing || precedence.isOutOfTurn()) {
+      return Optional.empty();
+    }
+    List<Integer> waiting = new ArrayList<>(precedence.firstsThatWait());
+    if (waiting.isEmpty() && othersPass) {
+      shared.suspects().othersPass(/* waited= */ false);
+    }
+    waiting.sort(Comparator.comparing(it -> shared.suspects().hasFailedAlone(batch.get(it))));
+    isRehearsing = true;
+    othersPass &= waiting.isEmpty();
+    failuresInARow = 0;
+    return Optional.of(new Suspects.Turn(waiting, false, Suspects.Split.ONE_BY_ONE));
   }
 
   /**
@@ -194,6 +262,10 @@ final class Delivery {
   /** What was settled before the call failed, if anything was. Any thread may ask. */
   Optional<List<Answer>> salvage(String why) {
     shared.ties().forget();
+    int proven = onLastTry;
+    if (proven >= 0) {
+      answers.failed(proven, why);
+    }
     return answers.salvage(why);
   }
 
@@ -205,21 +277,17 @@ final class Delivery {
   }
 
   private void settleNext(Connection connection) throws SQLException {
-    List<Integer> piece = nextPiece();
+    List<Integer> piece = nextPiece(connection);
     if (piece.isEmpty()) {
       return;
     }
     List<Write> writes = writesOf(piece);
-    Atomicity atomicity = isTesting ? new Rehearsal(shared.atomicity()) : shared.atomicity();
-    Attempt attempt =
-        new Attempt(
-            shared.strategy(),
-            shared.events(),
-            shared.stamps(),
-            repeats,
-            atomicity,
-            writes,
-            manner());
+    Attempt attempt = shared.attempt(writes, repeats, manner(), isRehearsing);
+    if (piece.size() == 1
+        && !isRehearsing
+        && shared.suspects().isOnLastTry(writes.get(0), inOrder)) {
+      onLastTry = piece.get(0);
+    }
     long sentNanos = System.nanoTime();
     try {
       Restores.isolate(connection, dialect, shared.strategy(), writes);
@@ -229,13 +297,20 @@ final class Delivery {
       withdrawn = answers.withdraw(piece);
       requireNonNull(ties).defer(connection);
       List<Answer> given = shared.batchSizer().time(piece.size(), attempt::commit, connection);
+      if (isRehearsing) {
+        return; // It wrote nothing, and so shows nothing.
+      }
       answers.committed(
           piece,
           Streams.zip(writes.stream(), given.stream(), shared.unanswered()::explain).toList());
-      shared.suspects().acquit(writes);
+      if (inOrder) {
+        shared.suspects().forget(writes);
+        othersPass |= mayBeOutage && !attempt.begun().isEmpty();
+      } else {
+        shared.suspects().acquit(writes);
+      }
       shared.lockWaits().committed();
       hasCommitted = true;
-      hasTested = isTesting;
       failuresInARow = 0;
       conflicts = 0;
     } catch (NotStamped notAboutTheWrites) {
@@ -248,6 +323,7 @@ final class Delivery {
     } catch (RuntimeException | Error thrown) {
       recoverFromUnchecked(piece, attempt, thrown);
     } finally {
+      onLastTry = -1;
       if (attempt.isInDoubt()) {
         answers.mayHaveCommitted(piece);
         shared.unanswered().add(attempt.begun());
@@ -265,10 +341,21 @@ final class Delivery {
   }
 
   /** As much as one transaction may take, without the entities that can go no further. */
-  private List<Integer> nextPiece() {
-    List<Integer> open = answers.stillOpen(pieces.removeFirst());
+  private List<Integer> nextPiece(Connection connection) throws SQLException {
+    List<Integer> open = answers.stillOpen(pieces.getFirst());
+    if (!isRehearsing) {
+      open = precedence.free(open, requireNonNull(ties), connection);
+    }
+    pieces.removeFirst();
+    if (isRehearsing && othersPass) {
+      // The others that fail are still looked for, so that they need not wait one after another.
+      open =
+          open.stream()
+              .dropWhile(it -> shared.suspects().hasPassedRehearsal(batch.get(it)))
+              .toList();
+    }
     int most =
-        switch (isTesting ? Suspects.Split.ONE_BY_ONE : turns.getFirst().split()) {
+        switch (turns.getFirst().split()) {
           case AS_NEEDED -> Math.min(open.size(), shared.batchSizer().writes());
           case ONE_BY_ONE -> Math.min(open.size(), 1);
           case NEVER -> open.size();
@@ -309,10 +396,15 @@ final class Delivery {
       connection.rollback();
       return;
     }
-    if (failure instanceof Rehearsal.Passed) {
+    boolean isRefused = trouble == FailureKind.REJECTION || trouble == FailureKind.DUPLICATE;
+    if (failure instanceof Rehearsal.Passed
+        || isRehearsing && (isRefused || trouble == FailureKind.LOCK_TIMEOUT)) {
       connection.rollback();
-      shared.suspects().acquit(writesOf(piece));
-      hasTested = true;
+      // A key may refuse it just because it is early, which shows a database that works.
+      if (failure instanceof Rehearsal.Passed || shared.ties().noteIfConflict(failure)) {
+        shared.suspects().passedRehearsal(batch.get(piece.get(0)));
+        othersPass = true;
+      }
       return;
     }
     if (Set.of(FailureKind.OUTAGE, FailureKind.LOST_CONNECTION, FailureKind.MISSING_TABLE)
@@ -322,7 +414,13 @@ final class Delivery {
         pieces.addFirst(piece);
         throw failure;
       }
-      suspect(piece, failure);
+      try {
+        suspect(piece, failure);
+      } finally {
+        if (attempt.isInDoubt()) {
+          shared.suspects().failedInCommit();
+        }
+      }
       throw new DatabaseCalls.Reconnect();
     }
     try {
@@ -398,10 +496,13 @@ final class Delivery {
     if (dialect.isTableLocked(connection, failure, nanos)) {
       dialect.waitForLocks(connection, true);
       waitsForLocks = true;
-      if (isLate() || turns.getFirst().isSuspect()) {
+      if (!inOrder && (isLate() || turns.getFirst().isSuspect())) {
         suspect(piece, failure);
-      } else {
-        pieces.addFirst(piece);
+        return;
+      }
+      pieces.addFirst(piece);
+      if (isLate()) {
+        throw failure;
       }
       return;
     }
@@ -416,7 +517,9 @@ final class Delivery {
       shared.lockWaits().timedOut();
       waitsForLocks = false;
     }
-    if (piece.size() == 1) {
+    if (piece.size() == 1 && inOrder) {
+      hold(piece.get(0), "A row that it needs is locked: " + shared.words().apply(failure));
+    } else if (piece.size() == 1) {
       fail(piece.get(0), shared.words().apply(failure));
     } else {
       // An entity's first write is nearly always the one that meets its locked row.
@@ -424,11 +527,13 @@ final class Delivery {
     }
   }
 
-  private void recoverFromConflict(List<Integer> piece, SQLException failure) {
+  private void recoverFromConflict(List<Integer> piece, SQLException failure) throws SQLException {
     if (++conflicts <= MAX_CONFLICTS) {
       // Under a strict isolation, rivals that began again together would meet again.
       LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(conflicts * CONFLICT_PAUSE_NANOS));
       pieces.addFirst(piece);
+    } else if (piece.size() == 1 && inOrder) {
+      suspect(piece, failure);
     } else if (piece.size() == 1) {
       fail(piece.get(0), shared.words().apply(failure));
     } else {
@@ -447,7 +552,7 @@ final class Delivery {
     shared.atomicity().interrupted(attempt.begun());
     if (piece.size() == 1 && threwOnce.add(piece.get(0))) {
       pieces.addFirst(piece);
-    } else {
+    } else if (!isRehearsing) {
       reject(piece, attempt, "Fencepost cannot write this update: " + shared.words().apply(thrown));
     }
     throw new DatabaseCalls.Reconnect();
@@ -458,15 +563,20 @@ final class Delivery {
     String words = shared.words().apply(failure);
     long wastedNanos = Math.min(System.nanoTime() - startNanos, 2 * PATIENCE_NANOS);
     boolean hasFailedAlone = shared.suspects().hasFailedAlone(batch.get(piece.get(0)));
-    Suspects.Evidence evidence = shared.suspects().blame(writesOf(piece), words, wastedNanos);
-    if (evidence == Suspects.Evidence.PROOF) {
+    Suspects.Evidence evidence =
+        shared.suspects().blame(writesOf(piece), words, wastedNanos, inOrder);
+    if (isRehearsing) {
+      failuresInARow++; // It gets no verdict before its turn, in which it may pass.
+    } else if (evidence == Suspects.Evidence.PROOF) {
       fail(piece.get(0), words);
-    } else if (inOrder
-        ? hasFailedAlone && piece.size() == 1
-        : evidence == Suspects.Evidence.OTHERS_PASS
-            || hasCommitted && turns.getFirst().isSuspect()) {
+    } else if (inOrder && hasFailedAlone && piece.size() == 1) {
+      hold(piece.get(0), words);
+      mayBeOutage = true;
+      failuresInARow++;
+    } else if (!inOrder
+        && (evidence == Suspects.Evidence.OTHERS_PASS
+            || hasCommitted && turns.getFirst().isSuspect())) {
       answers.leftOpen(piece, words);
-      isTesting = inOrder;
       failuresInARow++;
     } else {
       pieces.addFirst(piece);
@@ -524,7 +634,9 @@ final class Delivery {
 
   /** Once true it stays true, so the answers never skip a write. */
   private boolean shouldReport() {
-    return isLate() && answers.hasAny() || failuresInARow >= MAX_FAILURES_IN_A_ROW || hasTested;
+    return isLate() && answers.hasAny()
+        || failuresInARow >= MAX_FAILURES_IN_A_ROW
+        || isRehearsing && (isLate() || !othersPass && failuresInARow >= MAX_FAILED_REHEARSALS);
   }
 
   private boolean isLate() {

@@ -22,6 +22,8 @@ interface KeyCatalogue {
    * @param drawn those of its columns for which the server draws a new value, unless one is given
    * @param cascades whether a change of the parent's row changes or deletes this table's
    * @param deferrable its name for {@code SET CONSTRAINTS}, or empty if it cannot be deferred
+   * @param reads all the columns that decide it, those of its expressions and its condition too. It
+   *     has {@link #ANY_ROW} if even a row of nulls can be in another's way
    */
   record Key(
       Name table,
@@ -31,7 +33,11 @@ interface KeyCatalogue {
       List<String> parentColumns,
       List<String> drawn,
       boolean cascades,
-      String deferrable) {}
+      String deferrable,
+      List<String> reads) {
+    /** PostgreSQL's name for a row's address, which no other column can have there. */
+    static final String ANY_ROW = "ctid";
+  }
 
   /**
    * @param columns in lower case, and in the order in which an insert takes them

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class KnownTies {
   private final KeyCatalogue catalogue;
   private final List<SqlSketch.Written> own = new ArrayList<>();
   private final List<String> statements;
-  private final boolean isDeclaredIndependent;
+  private final JdbcOptions options;
   private volatile @Nullable Known known;
   private volatile long busyNanos = System.nanoTime();
   private volatile String whyOrdered = "";
@@ -47,7 +48,7 @@ final class KnownTies {
                 Stream.of(options.getStatements().getWrite(), options.getStatements().getDelete()),
                 options.getEventsMap().values().stream())
             .toList();
-    isDeclaredIndependent = options.getIndependentEntities();
+    this.options = options;
   }
 
   /** As of the last search, which a delivery made. Empty if the database is not ordered. */
@@ -85,13 +86,20 @@ final class KnownTies {
   Ties search(Connection connection) throws SQLException {
     try {
       Ties found = new TieSearch(catalogue, connection).run(own, statements);
-      return isDeclaredIndependent ? found.withoutDoubts() : found;
+      return options.getIndependentEntities() ? found.withoutDoubts() : found;
     } catch (SQLException failure) {
       if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {
         throw failure;
       }
       return Ties.UNKNOWN;
     }
+  }
+
+  /** Empty if any update may be tied to any other. */
+  Optional<TyingFields> tyingFields(Ties ties) {
+    return ties.tying()
+        .filter(columns -> ties.doubts().isEmpty() && !options.hasStatements())
+        .flatMap(columns -> TyingFields.of(columns, options.getColumns()));
   }
 
   /** The tables may be others by the time that the database is back. */

@@ -97,7 +97,8 @@ final class MariaDbKeys implements KeyCatalogue {
                     List.of(),
                     listAt(row, 2).stream().filter(generated::contains).toList(),
                     /* cascades= */ false,
-                    "")));
+                    "",
+                    listAt(row, 2))));
     keys.addAll(
         Sql.query(
             connection,
@@ -112,7 +113,8 @@ final class MariaDbKeys implements KeyCatalogue {
                     listAt(row, 5),
                     List.of(),
                     !restricting.contains(row.getString(1)),
-                    "")));
+                    "",
+                    listAt(row, 2))));
     return List.of(
         new Table(
             name,

@@ -68,12 +68,16 @@ final class PostgresKeys implements KeyCatalogue {
   private static final String UNIQUE =
       """
       %s, indexes AS (
-        SELECT indexrelid, indrelid, (indkey::int2[])[0:indnkeyatts - 1] AS places
+        SELECT indexrelid, indrelid, (indkey::int2[])[0:indnkeyatts - 1] AS places,
+          concat(indexprs, indpred) AS terms,
+          indexprs IS NOT NULL OR pg_get_indexdef(indexrelid) ~ 'NULLS NOT DISTINCT' AS counts_nulls
         FROM pg_index JOIN tree ON indrelid = member WHERE indisunique OR indisexclusion)
       SELECT relname, %s, %s, ARRAY(
           SELECT lower(attname) FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
           WHERE attrelid = indrelid AND attnum = ANY (places)
-            AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '^(nextval|\\w*uuid\\w*)[(]'))
+            AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '^(nextval|\\w*uuid\\w*)[(]')),
+        ARRAY(SELECT lower(attname) FROM pg_attribute WHERE attrelid = indrelid AND (attnum = ANY (places)
+          OR terms ~ (':varattno (0|' || attnum || ') ') OR counts_nulls AND attname = 'ctid'))
       FROM indexes JOIN pg_class ON pg_class.oid = indexrelid
         LEFT JOIN pg_constraint k ON conindid = indexrelid AND contype <> 'f'
       WHERE NOT relispartition OR indrelid = ?::int8::oid ORDER BY 1"""
@@ -147,7 +151,8 @@ final class PostgresKeys implements KeyCatalogue {
                     List.of(),
                     listAt(row, 4),
                     /* cascades= */ false,
-                    row.getString(3))));
+                    row.getString(3),
+                    listAt(row, 5))));
     keys.addAll(
         Sql.query(
             connection,
@@ -162,7 +167,8 @@ final class PostgresKeys implements KeyCatalogue {
                     listAt(row, 4),
                     List.of(),
                     row.getBoolean(9),
-                    row.getString(3))));
+                    row.getString(3),
+                    listAt(row, 2))));
     return keys;
   }
 

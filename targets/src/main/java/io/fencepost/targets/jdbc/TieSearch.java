@@ -1,5 +1,9 @@
 package io.fencepost.targets.jdbc;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.fencepost.targets.jdbc.KeyCatalogue.Key;
 import io.fencepost.targets.jdbc.KeyCatalogue.Name;
 import io.fencepost.targets.jdbc.KeyCatalogue.Routine;
@@ -17,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -32,6 +37,7 @@ final class TieSearch {
   private final Connection connection;
   private final Map<List<Object>, List<Table>> tables = new HashMap<>();
   private final Map<Name, Use> uses = new LinkedHashMap<>();
+  private final Multiset<Name> writers = HashMultiset.create();
   private final Set<Source> sources = new LinkedHashSet<>();
   private final Set<List<Object>> followed = new HashSet<>();
   private final Set<String> doubts = new LinkedHashSet<>();
@@ -42,7 +48,8 @@ final class TieSearch {
   }
 
   /**
-   * @param own what Fencepost writes itself. While such a table is missing, nothing is delivered
+   * @param own what Fencepost writes itself. While such a table is missing, nothing is delivered.
+   *     The last takes the parts, unless statements do
    */
   Ties run(List<Written> own, List<String> statements) throws SQLException {
     for (Written written : own) {
@@ -50,6 +57,7 @@ final class TieSearch {
         follow(table, written);
       }
     }
+    boolean partsReachFurther = uses.size() > own.size();
     for (String sql : statements) {
       follow(new Name("", "a statement"), sql, Set.of(":entity"));
     }
@@ -71,7 +79,33 @@ final class TieSearch {
         between,
         keys.stream().filter(this::leadsOutside).toList(),
         List.copyOf(doubts),
-        keys.stream().map(Key::deferrable).filter(it -> !it.isEmpty()).toList());
+        keys.stream().map(Key::deferrable).filter(it -> !it.isEmpty()).toList(),
+        tyingColumns(own.get(own.size() - 1), between, partsReachFurther));
+  }
+
+  /** Empty unless nothing but the part decides the values that those keys see of it. */
+  private Optional<Set<String>> tyingColumns(
+      Written ofParts, List<Key> between, boolean partsReachFurther) throws SQLException {
+    List<Table> found = tablesNamed(ofParts.table(), "");
+    if (found.size() != 1 || found.get(0).view().isPresent()) {
+      return Optional.empty();
+    }
+    Name table = found.get(0).name();
+    Set<String> columns = new HashSet<>();
+    for (Key key : between) {
+      boolean isChild = key.table().equals(table);
+      boolean isParent = table.equals(key.parent());
+      if (partsReachFurther && !(isChild && (isParent || key.parent() == null))) {
+        return Optional.empty();
+      }
+      columns.addAll(isChild ? key.reads() : List.of());
+      columns.addAll(isParent ? key.parentColumns() : List.of());
+    }
+    boolean othersWrite =
+        requireNonNull(uses.get(table)).writes.stream()
+            .skip(1)
+            .anyMatch(write -> columns.stream().anyMatch(write::mayGive));
+    return othersWrite || writers.count(table) > 1 ? Optional.empty() : Optional.of(columns);
   }
 
   private boolean ties(Key key) throws SQLException {
@@ -187,6 +221,7 @@ final class TieSearch {
     }
     Use use = uses.computeIfAbsent(table.name(), name -> new Use(table, new ArrayList<>()));
     use.writes.add(written);
+    writers.add(table.name());
     if (table.view().isPresent()) {
       List<Source> behind = new SqlSketch(table.view().get(), Set.of()).sources();
       if (behind.isEmpty()) {

@@ -8,6 +8,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * The constraints by which one entity's update may depend on another row.
@@ -16,14 +18,25 @@ import java.util.List;
  * @param outside foreign keys to or from a table that deliveries do not write
  * @param doubts each says why the order of entities may matter although no key shows it
  * @param deferrable as {@code SET CONSTRAINTS} names them
+ * @param tying the columns by which alone a part can meet those keys, if that is known
  */
-record Ties(List<Key> between, List<Key> outside, List<String> doubts, List<String> deferrable) {
+record Ties(
+    List<Key> between,
+    List<Key> outside,
+    List<String> doubts,
+    List<String> deferrable,
+    Optional<Set<String>> tying) {
   static final Ties UNKNOWN =
-      new Ties(List.of(), List.of(), List.of("the catalogue cannot be read"), List.of());
+      new Ties(
+          List.of(),
+          List.of(),
+          List.of("the catalogue cannot be read"),
+          List.of(),
+          Optional.empty());
 
   private static final String SUBJECT = "constraints";
   private static final String IN_ORDER =
-      "So this database gets all updates in the order of their commits, one batch at a time, and after an outage new ones wait for the backlog.";
+      "So this database gets all updates in the order of their commits, one batch at a time, and after an outage new ones that may be tied to the backlog wait for it.";
 
   boolean needOrder() {
     return !between.isEmpty() || !doubts.isEmpty();
@@ -40,7 +53,7 @@ record Ties(List<Key> between, List<Key> outside, List<String> doubts, List<Stri
   }
 
   Ties withoutDoubts() {
-    return new Ties(between, outside, List.of(), deferrable);
+    return new Ties(between, outside, List.of(), deferrable, tying);
   }
 
   /** For the present transaction. Triggers are left as they are. */

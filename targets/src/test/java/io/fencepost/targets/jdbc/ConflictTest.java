@@ -138,7 +138,9 @@ class ConflictTest extends OnEachServer {
   void anOutageThatEndsAtAnyMomentLeavesTheOrderAsItWas(int failingTransactions) {
     makeKeyImmediate();
     server.execute("CREATE SEQUENCE tries");
-    failWhile(server.either("nextval('tries')", "nextval(tries)") + " <= " + failingTransactions);
+    failWhile(
+        "stays",
+        server.either("nextval('tries')", "nextval(tries)") + " <= " + failingTransactions);
     Target target = connect(MAPPED);
     assertThat(offerUntilAllHaveVerdicts(target, handovers()).values()).isSubsetOf(APPLIED, STALE);
   }
@@ -146,7 +148,7 @@ class ConflictTest extends OnEachServer {
   @Test
   void anUpdateThatLooksLikeAnOutageHoldsUpOnlyItself() {
     makeKeyImmediate();
-    failWhile("NEW.id = 'poison'");
+    failWhile("stays", "NEW.id = 'poison'");
     List<Write> writes = new ArrayList<>(List.of(move("poison", "9")));
     writes.addAll(handovers());
     Map<Write, Answer.Verdict> verdicts = offerUntilAllHaveVerdicts(connect(MAPPED), writes);
@@ -158,7 +160,7 @@ class ConflictTest extends OnEachServer {
   private static Map<Write, Answer.Verdict> offerUntilAllHaveVerdicts(
       Target target, List<Write> writes) {
     Map<Write, Answer.Verdict> verdicts = new HashMap<>();
-    for (int calls = 0; calls < 20 && verdicts.size() < writes.size(); calls++) {
+    while (verdicts.size() < writes.size() && !Thread.currentThread().isInterrupted()) {
       List<Write> open = writes.stream().filter(it -> !verdicts.containsKey(it)).toList();
       List<Answer> answers = target.apply(open).exceptionally(outage -> List.of()).join();
       for (int i = 0; i < answers.size(); i++) {
@@ -169,17 +171,6 @@ class ConflictTest extends OnEachServer {
     }
     assertThat(verdicts).hasSameSizeAs(writes);
     return verdicts;
-  }
-
-  /** As if the disk were full. */
-  private void failWhile(String condition) {
-    addTrigger(
-        "stays",
-        "IF %s THEN %s; END IF"
-            .formatted(
-                condition,
-                server.either(
-                    "RAISE disk_full", "SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1021")));
   }
 
   private void makeKeyImmediate() {

@@ -63,6 +63,17 @@ abstract class OnEachServer {
     }
   }
 
+  /** As if the disk were full. */
+  void failWhile(String table, String condition) {
+    addTrigger(
+        table,
+        "IF %s THEN %s; END IF"
+            .formatted(
+                condition,
+                server.either(
+                    "RAISE disk_full", "SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1021")));
+  }
+
   static List<Answer> offer(Target target, Write... writes) {
     return target.apply(List.of(writes)).join();
   }
