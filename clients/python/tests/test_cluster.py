@@ -7,6 +7,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import sys
 import tempfile
 import threading
 import unittest
@@ -16,6 +17,7 @@ from decimal import Decimal
 from http.client import HTTPSConnection
 from importlib.resources import files
 from pathlib import Path
+from textwrap import dedent
 from typing import Any
 from unittest.mock import patch
 
@@ -99,6 +101,24 @@ class RealCluster(unittest.TestCase):
 
     def test_installed_package_is_marked_as_typed(self) -> None:
         self.assertTrue(files("fencepost").joinpath("py.typed").is_file())
+
+    def program(self, code: str) -> str:
+        """Runs it with a client that has its certificates from the environment, and gives what it printed."""
+        urls = [node["url"] for node in self.cluster.listed("nodes")]
+        start = f"import gc, os, threading, fencepost\nclient = fencepost.Fencepost({urls}, silence_ms=600_000)\n"
+        environment = {**os.environ, "FENCEPOST_TLS": str(self.cluster.folder / "tls/application")}
+        return subprocess.check_output([sys.executable, "-c", start + dedent(code)], env=environment, text=True)
+
+    def test_a_child_that_drops_an_inherited_client_leaves_its_parents_alone(self) -> None:
+        code = f"""
+            client.patch("forked", {VISIT})
+            if os.fork() == 0:
+                del client
+                gc.collect()
+                os._exit(0)
+            os.wait()
+            print(client.patch("forked", {VISIT}, idempotency_key=False).parts)"""
+        self.assertEqual(self.program(code), "{'billing': {'visits': 2}}\n")
 
     def test_keys_stay_text_and_numbers_exact(self) -> None:
         for key in ("a/b", "a%2Fb", "a/b/lock", "a b", "a+b", "a?b#c;d", "Zoë 🏥"):

@@ -1,6 +1,11 @@
 import socket
+import subprocess
+import sys
 import threading
+import time
+from contextlib import suppress
 from decimal import Decimal
+from functools import partial
 from typing import Any
 
 from fencepost import Change, EntityRecord, Event, Fencepost, RefusedError, UnknownOutcomeError, UpdateResult
@@ -92,6 +97,49 @@ class Outcomes(ScriptedTest):
         self.script["commit"] = [STAY_SILENT, saved(1)]
         with Fencepost(self.nodes, silence_ms=200) as client:
             self.assertEqual((client.update("k", self.visit).version, self.runs), (1, 1))
+
+    def test_short_calls_together_leave_a_frozen_node(self) -> None:
+        self.clock.monotonic.side_effect = time.monotonic
+        self.script["patch"] = [FREEZE, saved(1)]
+        with Fencepost(self.nodes, silence_ms=1000) as client:
+            for _ in range(200):
+                with suppress(UnknownOutcomeError, RefusedError):
+                    self.assertEqual(client.patch("k", VISIT, timeout_ms=200).version, 1)
+                    return
+        self.fail("The client stayed with the frozen node.")
+
+    def test_a_patch_keeps_its_place_in_line(self) -> None:
+        copies_by_key: dict[Any, int] = {None: 3, False: 1}
+        for key, copies in copies_by_key.items():
+            self.keys.clear()
+            self.bodies.clear()
+            self.script["patch"] = [partial(self.saved_after_a_long_wait, copies), STAY_SILENT]
+            with Fencepost(self.nodes, silence_ms=1000) as client:
+                self.assertEqual(client.patch("k", VISIT, idempotency_key=key).version, 1)
+
+    def saved_after_a_long_wait(self, copies: int) -> object:
+        while (len(self.keys) < copies or len(self.bodies["readyz"]) < 12) and not self.ended.wait(0.01):
+            pass
+        return saved(1)
+
+    def test_the_deepest_json_that_the_nodes_take_is_read_and_written(self) -> None:
+        for parts in (b'{"a":' * 999 + b"1" + b"}" * 999, b'{"a":%s}' % (b"[" * 998 + b"]" * 998)):
+            granted = b'{"token":1,"lease_ms":60000,"version":0,"parts":%s}' % parts
+            self.script["lock"] = [(200, granted), refused("INVALID")]
+            self.script["commit"] = [saved(1)]
+            self.client.update("k", EntityRecord.parts)
+            self.assertEqual(self.bodies["commit"][-1], b'{"token":1,"parts":%s}' % parts)
+
+    def test_names_are_looked_up_after_the_main_thread_has_ended(self) -> None:
+        self.script["patch"] = [saved(7)]
+        program = f"""if True:
+            import threading, fencepost
+            client = fencepost.Fencepost("{self.nodes[0].replace("127.0.0.1", "localhost")}")
+            def work():
+                threading.main_thread().join()
+                print(client.patch("k", {VISIT}).version)
+            threading.Thread(target=work).start()"""
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", program]), b"7\n")
 
     def test_the_lease_is_renewed_while_the_function_runs(self) -> None:
         renewed = threading.Event()

@@ -20,11 +20,13 @@ export type Fate =
       readonly body: Record<string, unknown>;
     };
 
+/** A node that is cut off from its peers answers it, but not with 200. */
+const PING: HttpRequest = { method: "GET", path: "/readyz" };
+
 interface Copy {
   readonly scope: Scope;
   looks: number;
   readonly mostSilentLooks: number;
-  readonly mostLooks: number;
 }
 
 /**
@@ -37,6 +39,8 @@ export class Link {
   #watch: NodeJS.Timeout | undefined;
   #ping: AbortController | undefined;
   #silentLooks = 0;
+  #unservedMs = 0;
+  #countedUntilMs = 0;
 
   constructor(
     readonly origin: string,
@@ -44,24 +48,30 @@ export class Link {
     private readonly dispatcher?: object,
   ) {}
 
+  /** Whether copies have together waited out a silence, though each may have been too short. */
+  servesNobody(): boolean {
+    return this.#unservedMs >= this.silenceMs;
+  }
+
   /**
    * Never throws.
    *
    * @param silences for how many times `silenceMs` the node may answer nothing at all
-   * @param patience the same for this copy alone, while the node answers others
    */
-  async send(request: HttpRequest, call: Scope, silences: number, patience: number): Promise<Fate> {
+  async send(request: HttpRequest, call: Scope, silences: number): Promise<Fate> {
     const copy: Copy = {
       scope: call.child(),
       looks: 0,
       mostSilentLooks: silences * LOOKS_PER_SILENCE,
-      mostLooks: patience * LOOKS_PER_SILENCE,
     };
+    const sentMs = performance.now();
     this.#copies.add(copy);
     this.#watch ??= setInterval(() => this.#look(), this.silenceMs / LOOKS_PER_SILENCE);
     try {
       return await this.#exchange(request, copy.scope.signal);
     } catch (error) {
+      const lookMs = this.silenceMs / LOOKS_PER_SILENCE;
+      this.#countUnserved(Math.min(performance.now() - sentMs, (copy.looks + 1) * lookMs));
       const cause = error instanceof Error && error.cause instanceof Error ? error.cause : error;
       const trouble = copy.scope.signal.aborted ? "no answer" : describe(cause);
       return { kind: neverConnected(cause) ? "unsent" : "lost", trouble };
@@ -85,6 +95,10 @@ export class Link {
     });
     const text = await textOf(response, signal);
     this.#silentLooks = 0;
+    if (path !== PING.path || response.status === 200) {
+      this.#unservedMs = 0;
+      this.#countedUntilMs = performance.now();
+    }
     const body = parseOrNull(text);
     if (!isPlainObject(body)) {
       return { kind: "lost", trouble: `status ${response.status}, but not from Fencepost` };
@@ -93,12 +107,19 @@ export class Link {
     return { kind: "answered", status: response.status, retryAfterMs, body };
   }
 
+  /** Copies that wait side by side count once. */
+  #countUnserved(millis: number): void {
+    const nowMs = performance.now();
+    this.#unservedMs += Math.min(millis, nowMs - this.#countedUntilMs);
+    this.#countedUntilMs = nowMs;
+  }
+
   #look(): void {
     this.#silentLooks++;
     for (const copy of this.#copies) {
       copy.looks++;
       const silentLooks = Math.min(copy.looks, this.#silentLooks);
-      if (silentLooks > copy.mostSilentLooks || copy.looks > copy.mostLooks) {
+      if (silentLooks > copy.mostSilentLooks) {
         copy.scope.end();
       }
     }
@@ -112,7 +133,7 @@ export class Link {
     this.#ping?.abort();
     const ping = (this.#ping = new AbortController());
     try {
-      await this.#exchange({ method: "GET", path: "/healthz" }, ping.signal);
+      await this.#exchange(PING, ping.signal);
     } catch {
       // The silence goes on.
     } finally {

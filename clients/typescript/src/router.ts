@@ -9,6 +9,14 @@ const PATIENCE_IN_SILENCES = 2.5;
 /** The only refusals that speak for every copy of a write, and not just for the one answered. */
 const SETTLING = new Set(["FENCED", "LOCK_TIMEOUT", "PRECONDITION_FAILED", "BACKLOG_FULL"]);
 
+const OVERDUE: Fate = { kind: "lost", trouble: "no answer" };
+
+/** No call lasts longer, and a timer that overflows would fire at once. */
+const MOST_PATIENCE_MS = 3_600_000;
+
+/** The copies of one request whose fate is open. */
+type Out = Map<Promise<Fate>, Link>;
+
 export interface Request<T> {
   /** A `bare patch` has no identity, so a second copy would be a second patch. */
   readonly kind: "read" | "await" | "lock" | "renew" | "commit" | "patch" | "bare patch";
@@ -38,7 +46,17 @@ export class Router {
    * A write is *in doubt* from the moment that one of its copies has a fate that the client will
    * never hear of. From then on only success or a settling refusal ends it.
    */
-  async send<T>(request: Request<T>, scope: Scope): Promise<T> {
+  async send<T>(request: Request<T>, call: Scope): Promise<T> {
+    const scope = call.child();
+    try {
+      return await this.#send(request, scope);
+    } finally {
+      scope.end();
+    }
+  }
+
+  async #send<T>(request: Request<T>, scope: Scope): Promise<T> {
+    const out: Out = new Map();
     const isWrite = ["commit", "patch", "bare patch"].includes(request.kind);
     const backoff = new Backoff();
     const troubles = new Map<string, string>();
@@ -48,12 +66,13 @@ export class Router {
     let waitedForLock = false;
 
     while (!scope.isOver() && !(inDoubt && request.kind === "bare patch")) {
-      const link = this.#link();
       // A slow link looks like a dead one, so each round of the nodes gets twice the time.
       const silences = 2 ** Math.floor(lostCopies / this.#links.length);
-      const mayWait = request.kind === "lock" || request.kind === "await";
-      const patience = mayWait ? Infinity : PATIENCE_IN_SILENCES * silences;
-      const fate = await link.send(request.nextCopy(), scope, silences, patience);
+      const newest = this.#link();
+      out.set(newest.send(request.nextCopy(), scope, silences), newest);
+      const mayWait = ["lock", "await", "bare patch"].includes(request.kind);
+      const patienceMs = mayWait ? undefined : this.patienceMs * silences;
+      const [link, fate] = (await firstFate(out, patienceMs)) ?? [newest, OVERDUE];
 
       if (fate.kind === "answered") {
         this.keys.hear(fate.body);
@@ -72,8 +91,11 @@ export class Router {
       }
       troubles.set(link.origin, refusal?.message ?? troubleIn(fate));
       if (fate.kind === "lost" && scope.isOver()) {
-        // The call cut this copy short, which says nothing against the node.
-        waitedForLock = request.kind === "lock";
+        // The call cut this copy short, which alone says nothing against the node.
+        waitedForLock = request.kind === "lock" && !link.servesNobody();
+        if (link.servesNobody()) {
+          this.#leave(link);
+        }
         break;
       }
       busy = refusal?.code === "BUSY" ? refusal : undefined;
@@ -95,7 +117,7 @@ export class Router {
 
   /** Sends one copy, whatever becomes of it. */
   async tell(request: HttpRequest, scope: Scope): Promise<void> {
-    await this.#link().send(request, scope, 1, PATIENCE_IN_SILENCES);
+    await this.#link().send(request, scope, 1);
   }
 
   #link(): Link {
@@ -108,6 +130,24 @@ export class Router {
       this.#turn++;
     }
   }
+}
+
+/** A copy that is only overdue stays out, since it may have a place in line for a lock. */
+async function firstFate(out: Out, patienceMs?: number): Promise<[Link, Fate] | undefined> {
+  let timer: NodeJS.Timeout | undefined;
+  const overdue = new Promise<void>((resolve) => {
+    if (patienceMs !== undefined) {
+      timer = setTimeout(resolve, Math.min(patienceMs, MOST_PATIENCE_MS));
+    }
+  });
+  const fates = [...out].map(async ([copy, link]) => ({ copy, link, fate: await copy }));
+  const first = await Promise.race([...fates, overdue]);
+  clearTimeout(timer);
+  if (!first) {
+    return undefined;
+  }
+  out.delete(first.copy);
+  return [first.link, first.fate];
 }
 
 /** Only a node's own word counts. A proxy's 502 says nothing of what the node did. */

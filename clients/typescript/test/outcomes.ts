@@ -217,6 +217,28 @@ describe("outcomes", { concurrency: true }, () => {
     assert.equal(inLine.length, 1);
   });
 
+  it("leaves a frozen node though no single call outlasts the silence", async (t) => {
+    const frozen = await Proxies.start(t, never);
+    const nodes = [frozen.urls[0] as string, cluster.urls[0] as string];
+    const isServed = (client: typeof direct) => () =>
+      client.get(newKey(), { timeoutMs: 700 }).then(Boolean, () => false);
+    const clients = Array.from({ length: 12 }, () => connect(nodes, { silenceMs: 1_000 }));
+    await Promise.all(clients.map((client) => until("it is served", isServed(client))));
+  });
+
+  it("keeps a patch's first copy in line while later ones are sent", async (t) => {
+    const key = newKey();
+    const proxies: Proxies = await Proxies.start(t, async (request) => {
+      if (request.kind === "ping") {
+        return PONG;
+      }
+      await until("three copies are out", () => proxies.count("patch") >= 3);
+      return request.index === 0 ? request.forward() : never();
+    });
+    await connect(proxies.urls, { silenceMs: 1_000 }).patch(key, VISIT);
+    assert.equal(await visitsOf(key), 1);
+  });
+
   it("gets the lock though the answer to its request was lost in silence", async (t) => {
     const key = newKey();
     const proxies = await Proxies.start(t, async (request) => {

@@ -13,6 +13,7 @@ from weakref import WeakSet
 import aiohttp
 
 from ._link import Link
+from ._loop import Loop
 from ._router import Router
 
 T = TypeVar("T")
@@ -24,11 +25,10 @@ class Background:
         self._changed = threading.Condition()
         self._unfinished = 0
         self._closed = False
-        self._transports: WeakSet[asyncio.Transport] = WeakSet()
-        self._loop = asyncio.new_event_loop()
+        self._loop = Loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="fencepost", daemon=True)
         self._thread.start()
-        self._session = self.run(_new_session(tls, self._transports))
+        self._session = self.run(_new_session(tls, self._loop.transports))
         self.router = Router([Link(origin, self._session, silence_seconds) for origin in origins], silence_seconds)
 
     @contextmanager
@@ -85,7 +85,7 @@ class Background:
             task.cancel()
         await asyncio.gather(*others, return_exceptions=True)
         # aiohttp would only begin the shutdown of a TLS connection, which the loop would not live to end.
-        for transport in list(self._transports):
+        for transport in list(self._loop.transports):
             if not transport.is_closing():
                 transport.abort()
         await self._session.close()

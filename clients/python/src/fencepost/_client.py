@@ -1,5 +1,6 @@
 """The calls, and the checks of their arguments."""
 
+import os
 import re
 import ssl
 from collections.abc import Mapping, Sequence
@@ -48,11 +49,13 @@ class Fencepost:
         """Returns at once. The client uses only the nodes that it is given, so name at least three.
 
         :param nodes: each as `host:port` or a URL without a path, in a list or with commas between
-        :param tls: a folder with `ca.pem`, `certificate.pem` and `key.pem`, or a context of your own
+        :param tls: a folder with `ca.pem`, `certificate.pem` and `key.pem`, or a context of your own.
+            By default it is the folder that `FENCEPOST_TLS` names, if any
         :param timeout_ms: when a call gives up, retries included
         :param lease_ms: how long others wait if this process freezes or dies with a lock
         :param silence_ms: how long a node may answer nothing, not even a ping, before it is left
         """
+        tls = tls or os.environ.get("FENCEPOST_TLS") or None
         addresses = nodes.split(",") if isinstance(nodes, str) else nodes
         origins = [_origin_of(address.strip(), tls is not None) for address in addresses]
         if not origins:
@@ -210,6 +213,8 @@ def _origin_of(address: str, secure: bool) -> str:
 def _context_of(folder: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.hostname_checks_common_name = False
+    # The CA may itself be signed by a root that must not be trusted.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
     context.load_verify_locations(cadata=(folder / "ca.pem").read_text(encoding="ascii", errors="ignore"))
     context.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
     return context

@@ -2,6 +2,7 @@
 
 import json
 import re
+import sys
 from collections.abc import Mapping
 from decimal import Decimal
 from typing import Any
@@ -10,6 +11,9 @@ _NUMBER = re.compile(r"-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?")
 
 # Python can be set to refuse the conversion of any longer text to an int.
 _MOST_INT_DIGITS = 640
+
+# The nodes take JSON that is nested 1,000 deep, and each level counts up to three times against Python's limit.
+sys.setrecursionlimit(max(sys.getrecursionlimit(), 4_000))
 
 
 class JsonNumber(Decimal):

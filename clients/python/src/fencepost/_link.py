@@ -24,6 +24,10 @@ class Copy:
     headers: Mapping[str, str] = field(default_factory=dict)
 
 
+# A node that is cut off from its peers answers it, but not with 200.
+_PING = Copy("GET", "/readyz")
+
+
 def post(path: str, action: str, body: Body) -> Copy:
     return Copy("POST", f"{path}/{action}", encode(body))
 
@@ -53,26 +57,38 @@ class Link:
         self._silence_seconds = silence_seconds
         self._answers = 0
         self._ping: asyncio.Task[Answer | NoAnswer] | None = None
+        self._unserved_seconds = 0.0
+        self._counted_until = 0.0
 
-    async def send(self, copy: Copy, deadline: Deadline, silences: float, patience: float) -> Answer | NoAnswer:
-        """Gives up once the node has answered nothing for `silences` silences, or this copy not for `patience`."""
+    def serves_nobody(self) -> bool:
+        """Whether copies have together waited out a silence in vain, though each may have been too short to tell."""
+        return self._unserved_seconds >= self._silence_seconds
+
+    async def send(self, copy: Copy, deadline: Deadline, silences: float) -> Answer | NoAnswer:
+        """Gives up once the node has answered nothing for `silences` silences."""
         exchange = asyncio.create_task(self._exchange(copy, None))
-        looks = silent_looks = 0
+        silent_looks = 0
         try:
-            while silent_looks <= silences * _LOOKS_PER_SILENCE and looks <= patience * _LOOKS_PER_SILENCE:
-                answers = self._answers
-                await asyncio.wait([exchange], timeout=deadline.cap(self._silence_seconds / _LOOKS_PER_SILENCE))
+            while silent_looks <= silences * _LOOKS_PER_SILENCE:
+                answers, look = self._answers, deadline.cap(self._silence_seconds / _LOOKS_PER_SILENCE)
+                await asyncio.wait([exchange], timeout=look)
                 if exchange.done():
                     return exchange.result()
+                self._count_unserved(look)
                 if deadline.is_over():
                     break
-                looks += 1
                 silent_looks = silent_looks + 1 if answers == self._answers else 0
                 if self._ping is None or self._ping.done():
-                    self._ping = asyncio.create_task(self._exchange(Copy("GET", "/healthz"), self._silence_seconds))
+                    self._ping = asyncio.create_task(self._exchange(_PING, self._silence_seconds))
             return NoAnswer("no answer")
         finally:
             exchange.cancel()
+
+    def _count_unserved(self, seconds: float) -> None:
+        """Copies that wait side by side count once."""
+        now = asyncio.get_running_loop().time()
+        self._unserved_seconds += min(seconds, now - self._counted_until)
+        self._counted_until = now
 
     async def _exchange(self, copy: Copy, seconds: float | None) -> Answer | NoAnswer:
         try:
@@ -87,6 +103,8 @@ class Link:
             ) as response:
                 data = await response.read()
             self._answers += 1
+            if copy is not _PING or response.status == 200:
+                self._unserved_seconds, self._counted_until = 0, asyncio.get_running_loop().time()
             body = decode(data)
         except aiohttp.ClientConnectorError as error:
             return NoAnswer(str(error), may_have_arrived=False)

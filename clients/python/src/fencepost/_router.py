@@ -1,7 +1,6 @@
 """One request and all its copies. The only place that decides whether those were refused or are unknown."""
 
 import asyncio
-import math
 import random
 from collections.abc import Callable, Sequence
 from typing import Literal, TypeVar
@@ -16,6 +15,9 @@ T = TypeVar("T")
 
 # A bare patch has no identity, so a second copy would be a second patch.
 Kind = Literal["read", "await", "lock", "renew", "commit", "patch", "bare patch"]
+
+# The copies of one request whose fate is open.
+_Out = dict[asyncio.Task[Answer | NoAnswer], Link]
 
 # A node waits 3 s for an election, so a copy gets longer than that before another is sent.
 _PATIENCE_IN_SILENCES = 2.5
@@ -45,6 +47,16 @@ class Router:
         never hear of. From then on only success or a settling refusal ends it.
         `read` takes the body of a 200, and gives `None` if that is not what a node would say.
         """
+        out: _Out = {}
+        try:
+            return await self._send(kind, next_copy, read, deadline, out)
+        finally:
+            for copy in out:
+                copy.cancel()
+
+    async def _send(
+        self, kind: Kind, next_copy: Callable[[], Copy], read: Callable[[Body], T | None], deadline: Deadline, out: _Out
+    ) -> T:
         pauses = backoff()
         troubles: dict[str, str] = {}
         in_doubt = waited_for_lock = False
@@ -52,11 +64,11 @@ class Router:
         busy: RefusedError | None = None
 
         while not deadline.is_over() and not (in_doubt and kind == "bare patch"):
-            link = self._link()
             # A slow link looks like a dead one, so each round of the nodes gets twice the time.
             silences = 2 ** min(lost_copies // len(self._links), 20)
-            patience = math.inf if kind in ("lock", "await") else _PATIENCE_IN_SILENCES * silences
-            fate = await link.send(next_copy(), deadline, silences, patience)
+            out[asyncio.create_task(self._link().send(next_copy(), deadline, silences))] = self._link()
+            patience = None if kind in ("lock", "await", "bare patch") else self.patience_seconds * silences
+            link, fate = await _first_fate(out, patience)
 
             if isinstance(fate, Answer):
                 self.keys.hear(fate.body)
@@ -70,13 +82,13 @@ class Router:
                 lost_copies += 1
             troubles[link.origin] = str(refusal or _trouble_in(fate))
             if isinstance(fate, NoAnswer) and fate.may_have_arrived and deadline.is_over():
-                # The call cut this copy short, which says nothing against the node.
-                waited_for_lock = kind == "lock"
+                # The call cut this copy short, which alone says nothing against the node.
+                waited_for_lock = kind == "lock" and not link.serves_nobody()
+                if link.serves_nobody():
+                    self._leave(link)
                 break
             busy = refusal if refusal and refusal.code == "BUSY" else None
-            # Many calls may fail on one node at once, and must not each move the client on.
-            if self._link() is link:
-                self._turn += 1
+            self._leave(link)
             await asyncio.sleep(deadline.cap(next(pauses) + _demanded_pause(kind, fate)))
 
         heard = "".join(f"\n  {origin}: {trouble}" for origin, trouble in troubles.items())
@@ -88,10 +100,23 @@ class Router:
 
     async def tell(self, copy: Copy, deadline: Deadline) -> None:
         """Sends one copy, whatever becomes of it."""
-        await self._link().send(copy, deadline, 1, _PATIENCE_IN_SILENCES)
+        await self._link().send(copy, deadline, 1)
 
     def _link(self) -> Link:
         return self._links[self._turn % len(self._links)]
+
+    def _leave(self, link: Link) -> None:
+        """Many calls may fail on one node at once, and must not each move the client on."""
+        if self._link() is link:
+            self._turn += 1
+
+
+async def _first_fate(out: _Out, patience: float | None) -> tuple[Link, Answer | NoAnswer]:
+    """A copy that is only overdue stays out, since it may have a place in line for a lock."""
+    done, _ = await asyncio.wait(out, timeout=patience, return_when=asyncio.FIRST_COMPLETED)
+    for copy in done:
+        return out.pop(copy), copy.result()
+    return next(reversed(out.values())), NoAnswer("no answer")
 
 
 def _refusal_in(fate: Answer | NoAnswer) -> RefusedError | None:

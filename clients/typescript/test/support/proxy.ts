@@ -109,7 +109,7 @@ export class Proxies {
 function kindOf(head: string): string {
   const [method, path = ""] = head.split(" ");
   if (method === "GET") {
-    return path === "/healthz" ? "ping" : "read";
+    return path === "/readyz" ? "ping" : "read";
   }
   return method === "PATCH" ? "patch" : path.slice(path.lastIndexOf("/") + 1);
 }
