@@ -129,7 +129,7 @@ public final class JdbcTarget implements StampedTarget {
   /** For tests, which put faults into the way of writing. */
   JdbcTarget(Database database, FenceOwner owner, UnaryOperator<WriteStrategy> altered) {
     options = database.getJdbc();
-    dialect = dialectOf(database.getAddress());
+    dialect = dialectOf(database);
     strategy = altered.apply(wayOf(dialect, database));
     stamps = new StampTable(dialect, strategy, database.getJdbc(), owner.stamp());
     marks = new MarkSlots(dialect, stamps, strategy.fence());
@@ -471,9 +471,10 @@ public final class JdbcTarget implements StampedTarget {
         .toList();
   }
 
-  private static Dialect dialectOf(String url) {
+  private static Dialect dialectOf(Database database) {
+    String url = database.getAddress();
     if (url.startsWith("jdbc:postgresql:")) {
-      return new Postgres(url);
+      return Postgres.of(database);
     }
     checkArgument(
         url.startsWith("jdbc:mariadb:") || url.startsWith("jdbc:mysql:"),

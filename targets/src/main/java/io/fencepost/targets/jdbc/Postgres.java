@@ -3,7 +3,9 @@ package io.fencepost.targets.jdbc;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Joiner;
 import com.google.common.base.Throwables;
+import io.fencepost.protocol.Database;
 import io.fencepost.targets.jdbc.PostgresPipelines.Untyped;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -21,8 +23,12 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
-/** PostgreSQL 12 and later. */
-record Postgres(String url) implements Dialect {
+/**
+ * PostgreSQL 12 and later.
+ *
+ * @param code all of the department's statements, in one text
+ */
+record Postgres(String url, String code) implements Dialect {
   /**
    * The server looks for a deadlock after a second. A lock's time-out must come later, or a
    * deadlock would pass for a row that stays locked.
@@ -85,6 +91,12 @@ record Postgres(String url) implements Dialect {
       WHERE wait_event = 'SyncRep' AND query_start < clock_timestamp() - interval '%s s' LIMIT 1"""
           .formatted(STANDBY_SECONDS);
 
+  static Postgres of(Database database) {
+    List<Object> all = new ArrayList<>(database.getJdbc().getStatements().getAllFields().values());
+    all.addAll(database.getJdbc().getEventsMap().values());
+    return new Postgres(database.getAddress(), Joiner.on('\n').join(all));
+  }
+
   @Override
   public Properties driverProperties() {
     Properties properties = new Properties();
@@ -110,7 +122,7 @@ record Postgres(String url) implements Dialect {
 
   @Override
   public Session sessionOn(Connection made) throws SQLException {
-    return new PostgresSession(made);
+    return new PostgresSession(made, code);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -153,11 +154,27 @@ final class PostgresRows implements TableSql {
             .eachRow(row -> visitor.visit(rowOf(row, ReadBudget.inPassing()))));
   }
 
-  /** The server refuses to lock the rows of many a view that only its triggers can write. */
+  /** The server refuses to lock the rows of many a view that only triggers or rules can write. */
   private boolean canLock() throws SQLException {
     String sql = "SELECT pg_relation_is_updatable(?::regclass, false) & 4";
     return shape != PostgresPolicies.Shape.VIEW
-        || Sql.text(connection, sql, layout.table()).equals("4");
+        || Sql.text(connection, sql, layout.table()).equals("4") && takesLockingQuery();
+  }
+
+  private boolean takesLockingQuery() throws SQLException {
+    Savepoint before = connection.setSavepoint();
+    try {
+      Sql.run(connection, "SELECT 1 FROM %s%s LIMIT 0".formatted(layout.table(), LOCKING));
+      connection.releaseSavepoint(before);
+      return true;
+    } catch (SQLException refusal) {
+      if (!"0A000".equals(refusal.getSQLState())) {
+        throw refusal;
+      }
+      connection.rollback(before);
+      connection.releaseSavepoint(before);
+      return false;
+    }
   }
 
   @Override

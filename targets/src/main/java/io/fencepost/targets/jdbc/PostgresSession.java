@@ -42,10 +42,10 @@ final class PostgresSession implements Session {
   private final Map<String, PostgresNumbers> statements = new HashMap<>();
   private final PostgresPipelines pipelines;
 
-  PostgresSession(Connection connection) throws SQLException {
+  PostgresSession(Connection connection, String code) throws SQLException {
     this.connection = connection;
     pipelines = new PostgresPipelines(connection);
-    settings = new PostgresSettings(connection);
+    settings = new PostgresSettings(connection, code);
     handover = settings.handover();
     opening = new ArrayList<>(settings.opening());
     // The lock keeps nobody out, and is only there to be seen.

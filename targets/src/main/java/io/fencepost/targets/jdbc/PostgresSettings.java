@@ -61,14 +61,41 @@ final class PostgresSettings {
 
   private static final Set<String> WATCHED = Sets.union(FORMS.keySet(), Set.of(ISOLATION, DATES));
 
+  /** In a stored expression, the two forms of {@code current_setting}. */
+  private static final String READS_A_SETTING = "':funcid (2077|3294) '";
+
   /** NULL gives the default. */
   private static final String UNDO_OTHERS =
       """
-      SELECT count(set_config(name, NULL, true)) FROM pg_settings WHERE source = 'session'
-        AND name !~ '%s' AND (context = 'user' OR current_setting('is_superuser') = 'on')"""
-          .formatted(LEFT_ALONE);
+      SELECT count(set_config(name, NULL, true)) FROM (
+        SELECT name FROM pg_settings WHERE source = 'session'
+          AND name !~ '%s' AND (context = 'user' OR current_setting('is_superuser') = 'on')
+        UNION ALL SELECT name FROM unnest(string_to_array(%s, ',')) AS name
+          WHERE current_setting(name, true) <> '') AS others""";
+
+  /**
+   * The server lists no setting of one's own, so each quoted name with a dot counts as one. It may
+   * reach {@code current_setting} as an argument of the department's own function.
+   */
+  private static final String UNLISTED =
+      """
+      SELECT string_agg(DISTINCT lower(hit[1]), ',')
+      FROM (SELECT ?::text COLLATE "C"
+          UNION ALL SELECT coalesce(nullif(prosrc, ''), pg_get_functiondef(oid)) FROM pg_proc WHERE oid >= 16384
+          UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgnargs > 0 OR tgqual::text ~ %1$s
+          UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adbin::text ~ %1$s
+          UNION ALL SELECT typdefault FROM pg_type WHERE typdefault IS NOT NULL
+          UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ %1$s
+          UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conbin::text ~ %1$s
+          UNION ALL SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
+            FROM pg_policy WHERE concat(polqual, polwithcheck) ~ %1$s) AS code(text),
+        regexp_matches(text, $$'([a-z_]\\w*(?:\\.[a-z_]\\w*)+)'$$, 'gi') AS hit
+      WHERE lower(split_part(hit[1], '.', 1)) NOT IN (SELECT split_part(name, '.', 1) FROM pg_settings WHERE name LIKE '%%.%%')"""
+          .formatted(READS_A_SETTING);
 
   private final Connection connection;
+  private final String code;
+  private final String unlisted;
   private final boolean undoesOthers;
   private final PostgresDefaults defaults;
 
@@ -82,8 +109,9 @@ final class PostgresSettings {
   private final boolean mayChangeDates;
 
   /** No transaction may be under way. */
-  PostgresSettings(Connection connection) throws SQLException {
+  PostgresSettings(Connection connection, String code) throws SQLException {
     this.connection = connection;
+    this.code = code;
     defaults = PostgresDefaults.read(connection, WATCHED);
     // A pooler greets with a number of its own.
     int greeted = connection.unwrap(PGConnection.class).getBackendPID();
@@ -92,6 +120,7 @@ final class PostgresSettings {
         isPooled
             && holds(
                 "has_table_privilege('pg_settings', 'SELECT') AND has_function_privilege('pg_show_all_settings()', 'EXECUTE')");
+    unlisted = findUnlisted();
     boolean isZoneHidden =
         connection.getMetaData().getURL().contains("gssEncMode")
             && holds("encrypted FROM pg_stat_gssapi WHERE pid = pg_backend_pid()");
@@ -113,9 +142,11 @@ final class PostgresSettings {
   /** No transaction may be under way. */
   boolean areCurrent() throws SQLException {
     connection.setAutoCommit(true);
-    PostgresDefaults present = PostgresDefaults.read(connection, WATCHED);
+    boolean areSame =
+        PostgresDefaults.read(connection, WATCHED).equals(defaults)
+            && findUnlisted().equals(unlisted);
     connection.setAutoCommit(false);
-    return present.equals(defaults);
+    return areSame;
   }
 
   Isolation isolation() {
@@ -131,7 +162,10 @@ final class PostgresSettings {
     all.putAll(forms());
     String own = setting(all);
     return undoesOthers
-        ? List.of(UNDO_OTHERS, own, PostgresAtomicity.KEEP_SYNC_ON)
+        ? List.of(
+            UNDO_OTHERS.formatted(LEFT_ALONE, literal(unlisted)),
+            own,
+            PostgresAtomicity.KEEP_SYNC_ON)
         : List.of(own, PostgresAtomicity.KEEP_SYNC_ON);
   }
 
@@ -148,6 +182,18 @@ final class PostgresSettings {
               .forEach(name -> values.put(name, hidden.get(name)));
           return setting(values);
         });
+  }
+
+  /** Commas part the names. A catalogue that is closed to the account shows none. */
+  private String findUnlisted() throws SQLException {
+    try {
+      return undoesOthers ? Sql.text(connection, UNLISTED, code) : "";
+    } catch (SQLException refusal) {
+      if (!"42501".equals(refusal.getSQLState())) {
+        throw refusal;
+      }
+      return "";
+    }
   }
 
   /** The forms that stay Fencepost's. */

@@ -26,7 +26,7 @@ class ConditionalFenceTest extends OnEachServer {
     String url = server.process().url();
     Dialect dialect =
         url.startsWith("jdbc:postgresql:")
-            ? new Postgres(url)
+            ? new Postgres(url, "")
             : new MariaDb(url, /* hostsAreEqual= */ false);
     FenceTable fence = dialect.fenceTable("fencepost_parts", true);
 

@@ -85,6 +85,23 @@ class PoolerTest extends OnEachServer {
   }
 
   @Test
+  void noCodeOfTheDepartmentSeesAnothersOwnSetting() throws SQLException {
+    server.execute(
+        "CREATE TABLE seen (a text, b text, c text, d text DEFAULT current_setting('app.d', true))",
+        "CREATE FUNCTION own(text) RETURNS text LANGUAGE sql AS 'SELECT current_setting($1, true)'",
+        "CREATE FUNCTION b() RETURNS text LANGUAGE sql AS $$ SELECT own('App.B') $$",
+        "CREATE VIEW v AS SELECT current_setting('app.c', true) AS c",
+        "ALTER TABLE seen ADD CHECK (current_setting('app.e', true) <> 'x')");
+    setAsAnother("SET app.a = x; SET app.b = x; SET app.c = x; SET app.d = x; SET app.e = x");
+    String write = "INSERT INTO seen SELECT own('app.a'), b(), c FROM v";
+
+    offer(
+        connect(pooler.url(), "{statements: {write: \"%s\"}}".formatted(write)), write("a", 1, 0));
+
+    assertThat(server.query("SELECT concat(a, b, c, d) FROM seen")).containsExactly("");
+  }
+
+  @Test
   void anAccountThatMayNotListTheSettingsStillDelivers() throws SQLException {
     server.executeAsAdmin("REVOKE SELECT ON pg_settings FROM PUBLIC");
     try {

@@ -94,7 +94,7 @@ enum Server {
   }
 
   Dialect dialect(String url) {
-    return this == POSTGRES ? new Postgres(url) : MariaDb.at(url);
+    return this == POSTGRES ? new Postgres(url, "") : MariaDb.at(url);
   }
 
   /**
