@@ -187,7 +187,8 @@ final class Attempt {
     if (isWorkLeft) {
       rows.readBackAgain();
     }
-    sideEffects.requireNoRowsHidden(rows.table().orElse(""));
+    boolean hasLockedAll = writes.stream().noneMatch(it -> it.getKind() == Write.Kind.TOKEN_ONLY);
+    sideEffects.requireNoRowsHidden(hasLockedAll ? rows.table().orElse("") : "");
   }
 
   private Set<Write> unlikeTheirRows(Connection connection, List<Write> some) throws SQLException {

@@ -35,7 +35,8 @@ record Destinations(String sql, String outline) {
   private static final Pattern SELECTED_INTO_COLUMNS =
       pattern(
           "\\bINTO\\s++[^\\s(]++\\s*+\\((?<columns>[^()]*+)\\)\\s*+SELECT\\s++(?<before>(?:[\\w.?']++\\s*+,\\s*+)*+)$");
-  private static final Pattern ROWS = pattern("(?:\\bVALUES?\\s*+|\\bCALL\\b[^(;]*+)(?=\\()");
+  private static final Pattern ROWS =
+      pattern("(?:(?<!\\(\\s{0,99})\\bVALUES?\\s*+|\\bCALL\\b[^(;]*+)(?=\\()");
   private static final Pattern LIST =
       pattern("\\((?<columns>[^()]*+)\\)\\s*+VALUES?\\s*+(?=\\()|\\bCALL\\b[^(;]*+(?=\\()");
 

@@ -56,6 +56,8 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   /** Functions and triggers cannot run dynamic SQL. */
   private static final Pattern MAY_SPLICE = Pattern.compile("(?i)\\s*(CALL|BEGIN|IF)\\b");
 
+  private static final Pattern CALLS = Pattern.compile("(?i)\\bCALL\\b");
+
   private static final Pattern HOSTS = Pattern.compile("(?s)([^/]*//)([^/?]*)(.*)");
 
   private static final String READ_ONLY = "SELECT @@read_only";
@@ -236,6 +238,14 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     Supplier<List<Boolean>> storedWhole =
         Suppliers.memoize(
             () -> new Destinations(sql, NamedStatement.outline(this, sql)).storedWhole());
+    // A procedure keeps the mode in which it was made.
+    boolean mayBeLax =
+        CALLS.matcher(sql).find()
+            || !Transactions.of(connection)
+                .session()
+                .handover()
+                .statementFor(Handover.Settings.DEPARTMENTS)
+                .contains("STRICT_");
 
     for (List<JsonNode> run : runs) {
       List<@Nullable Object> arguments = new ArrayList<>();
@@ -247,11 +257,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
       Sql.queue(
           connection,
           Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it)));
-      if (!Transactions.of(connection)
-          .session()
-          .handover()
-          .statementFor(Handover.Settings.DEPARTMENTS)
-          .contains("STRICT_")) {
+      if (mayBeLax) {
         Sql.queue(connection, REQUIRE_WHOLE_VALUES);
       }
     }

@@ -62,6 +62,7 @@ final class MariaDbAtomicity implements Atomicity {
 
   private final AtomicReference<List<String>> changesOfSchema = new AtomicReference<>(List.of());
   private volatile long changingUntilNanos = System.nanoTime();
+  private volatile boolean versionsByTransaction;
   private final List<String> statements;
   private final MariaDbIsolation isolation;
   private final CachedCheck bill = new CachedCheck();
@@ -106,6 +107,10 @@ final class MariaDbAtomicity implements Atomicity {
     if (!fault.isEmpty()) {
       throw new SQLException(fault);
     }
+    if (versionsByTransaction
+        && writes.stream().map(Write::getEntity).distinct().count() < writes.size()) {
+      throw new Entangled(Entangled.By.VERSION);
+    }
   }
 
   @Override
@@ -146,6 +151,7 @@ final class MariaDbAtomicity implements Atomicity {
 
   private Optional<String> search(Connection connection) throws SQLException {
     List<Entry> tables = MariaDbCatalogue.tablesWithoutTransactions(connection);
+    versionsByTransaction = MariaDbCatalogue.hasVersioningByTransaction(connection);
     List<Entry> programs = MariaDbCatalogue.programs(connection);
     List<Entry> own = MariaDbCatalogue.statements(connection, statements);
     for (Entry writer : reachedFrom(own, programs, Entry::mayName)) {

@@ -113,6 +113,24 @@ final class MariaDbCatalogue {
           AND table_type <> 'SEQUENCE' AND table_schema""");
   }
 
+  /** Such a table keeps only the last version that a transaction gives a row. */
+  static boolean hasVersioningByTransaction(Connection connection) throws SQLException {
+    String tables =
+        """
+        SELECT table_schema, table_name, '', '', FALSE FROM information_schema.tables
+        WHERE table_type = 'SYSTEM VERSIONED' AND table_schema""";
+    String start =
+        """
+        SELECT 1 FROM information_schema.columns WHERE table_schema = ? AND table_name = ?
+          AND generation_expression = 'ROW START' AND data_type = 'bigint'""";
+    for (Entry table : entries(connection, tables)) {
+      if (!Sql.text(connection, start, table.schema, table.name).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   static List<Entry> programs(Connection connection) throws SQLException {
     return entries(
         connection,

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
@@ -21,9 +22,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A department's {@code read} and {@code keys}. Each runs behind a savepoint that is rolled back,
@@ -36,6 +39,9 @@ final class OwnReads {
 
   /** MariaDB only warns when GROUP_CONCAT or JSON_ARRAYAGG has left rows out. */
   private static final int CUT_SHORT = 1260;
+
+  /** It only means that the key, being of another kind, names no row. */
+  private static final int KEY_IS_NO_NUMBER = 1292;
 
   private static final ByteString NOT_JSON = ByteString.copyFromUtf8("-");
 
@@ -168,8 +174,9 @@ final class OwnReads {
         }
       }
     }
-    if (wasCutShort(statement)) {
-      return unfit("The server cut its value short. Raise group_concat_max_len.");
+    Optional<String> warning = warningOf(statement, "read");
+    if (warning.isPresent()) {
+      return unfit(warning.get());
     }
     ByteString value = json == null ? ByteString.EMPTY : ByteString.copyFromUtf8(json);
     if (json != null && json.isEmpty()) {
@@ -185,13 +192,21 @@ final class OwnReads {
     return text.indexOf(0xfffd) >= 0 && !Utf8.isWellFormed(result.getBytes(1));
   }
 
-  private static boolean wasCutShort(PreparedStatement statement) throws SQLException {
-    boolean cut = false;
-    for (SQLWarning each = statement.getWarnings(); each != null; each = each.getNextWarning()) {
-      cut |= each.getErrorCode() == CUT_SHORT;
-    }
+  /** MariaDB only warns where it gives NULL for what it cannot compute, or leaves rows out. */
+  private static Optional<String> warningOf(PreparedStatement statement, String option)
+      throws SQLException {
+    SQLWarning first = statement.getWarnings();
     statement.clearWarnings();
-    return cut;
+    return Stream.iterate(first, Objects::nonNull, SQLWarning::getNextWarning)
+        .map(SQLWarning::getErrorCode)
+        .filter(code -> code != 0 && code != KEY_IS_NO_NUMBER)
+        .findFirst()
+        .map(
+            code ->
+                code == CUT_SHORT
+                    ? "The server cut its value short. Raise group_concat_max_len."
+                    : "The %s statement gives warning %d, so its answer may lack something. Run it by hand, and see SHOW WARNINGS."
+                        .formatted(option, code));
   }
 
   private boolean goesOnAlike(PreparedStatement statement, List<String> page, int most)
@@ -220,8 +235,12 @@ final class OwnReads {
     statement.setMaxRows(most);
     Set<String> page = new LinkedHashSet<>();
     try (ResultSet result = oneColumnOf(statement, "keys")) {
+      boolean isPadded = result.getMetaData().getColumnTypeName(1).equals("bpchar");
       while (result.next()) {
         String key = result.getString(1);
+        if (isPadded && key != null) {
+          key = CharMatcher.is(' ').trimTrailingFrom(key);
+        }
         if (key == null || key.isEmpty()) {
           throw new SQLException(
               "The keys statement gives a key that is NULL or empty, and so names no entity. Correct that row.");
@@ -232,6 +251,10 @@ final class OwnReads {
         }
         page.add(key);
       }
+    }
+    Optional<String> warning = warningOf(statement, "keys");
+    if (warning.isPresent()) {
+      throw new SQLException(warning.get());
     }
     return List.copyOf(page);
   }

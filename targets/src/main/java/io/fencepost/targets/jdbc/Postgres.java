@@ -91,6 +91,8 @@ record Postgres(String url, String code) implements Dialect {
       WHERE wait_event = 'SyncRep' AND query_start < clock_timestamp() - interval '%s s' LIMIT 1"""
           .formatted(STANDBY_SECONDS);
 
+  private static final String COUNT = "SELECT count(fencepost_rows.*)";
+
   static Postgres of(Database database) {
     List<Object> all = new ArrayList<>(database.getJdbc().getStatements().getAllFields().values());
     all.addAll(database.getJdbc().getEventsMap().values());
@@ -182,16 +184,18 @@ record Postgres(String url, String code) implements Dialect {
         ((PostgresSession) Transactions.of(connection).session())
             .statements()
             .computeIfAbsent(sql, it -> new PostgresNumbers(this, withoutRows(it)));
+    PolicyDoubt doubt = PolicyDoubt.of(connection);
     for (List<JsonNode> arguments : runs) {
       List<Untyped> parameters = new ArrayList<>();
       for (JsonNode argument : arguments) {
         parameters.add(new Untyped(requireStorable(Fields.text(argument))));
       }
+      Step step = Step.of(statement.sqlFor(connection, arguments), parameters).asDepartments();
       Sql.queue(
           connection,
-          Step.of(statement.sqlFor(connection, arguments), parameters)
-              .asDepartments()
-              .counting(PolicyDoubt.of(connection)::noteRowsMet));
+          step.sql().startsWith(COUNT)
+              ? step.eachRow(count -> doubt.noteRowsMet(count.getLong(1)))
+              : step.counting(doubt::noteRowsMet));
     }
   }
 
@@ -211,8 +215,7 @@ record Postgres(String url, String code) implements Dialect {
   private String withoutRows(String sql) {
     Matcher query = QUERY.matcher(NamedStatement.outline(this, sql));
     return query.matches()
-        ? "SELECT count(fencepost_rows.*) FROM (%s\n) AS fencepost_rows"
-            .formatted(sql.substring(0, query.end("query")))
+        ? "%s FROM (%s\n) AS fencepost_rows".formatted(COUNT, sql.substring(0, query.end("query")))
         : sql;
   }
 

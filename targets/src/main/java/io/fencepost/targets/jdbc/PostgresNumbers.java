@@ -24,9 +24,10 @@ import java.util.stream.IntStream;
 /**
  * One department's statement, on one connection. Its arguments go without a type, so that each gets
  * the one that its place needs. Where the place leaves that open, as in {@code ? > ?}, the server
- * chooses text, and 10.2 is then less than 5.1. So a number that would be text is cast to numeric,
- * if the server accepts the statement with that, and no string becomes a number by it. An integer
- * would also turn the key in {@code json ->> ?} into an index.
+ * chooses text, and 10.2 is then less than 5.1. Among the forms of a function such as {@code round}
+ * it chooses a float. So a number that would be either is cast to numeric, if the server accepts
+ * the statement with that, and no string becomes a number by it. An integer would also turn the key
+ * in {@code json ->> ?} into an index.
  */
 final class PostgresNumbers {
   private static final String TEXT = "text";
@@ -70,8 +71,7 @@ final class PostgresNumbers {
   }
 
   private String typed(Connection connection, Map<Integer, String> types) throws SQLException {
-    List<Integer> texts =
-        takenForText(connection, sql).stream().filter(types::containsKey).toList();
+    List<Integer> texts = guessed(connection, sql).stream().filter(types::containsKey).toList();
     List<Integer> strings = texts.stream().filter(i -> TEXT.equals(types.get(i))).toList();
     Set<Integer> numbers = new TreeSet<>(texts);
     strings.forEach(numbers::remove);
@@ -99,13 +99,13 @@ final class PostgresNumbers {
     return text.toString();
   }
 
-  /** Whether the server accepts it, and still takes those parameters for text. */
+  /** Whether the server accepts it, and still guesses the types of those parameters. */
   private static boolean keeps(Connection connection, String variant, List<Integer> strings)
       throws SQLException {
     Savepoint before = connection.setSavepoint();
     boolean isAccepted;
     try {
-      isAccepted = takenForText(connection, variant).containsAll(strings);
+      isAccepted = guessed(connection, variant).containsAll(strings);
     } catch (SQLException refusal) {
       if (!Objects.toString(refusal.getSQLState()).matches("(22|42)...")) {
         throw refusal;
@@ -117,13 +117,12 @@ final class PostgresNumbers {
     return isAccepted;
   }
 
-  private static List<Integer> takenForText(Connection connection, String variant)
-      throws SQLException {
+  private static List<Integer> guessed(Connection connection, String variant) throws SQLException {
     try (PreparedStatement described = connection.prepareStatement(variant)) {
       ParameterMetaData parameters = described.getParameterMetaData();
       List<Integer> texts = new ArrayList<>();
       for (int i = 0; i < parameters.getParameterCount(); i++) {
-        if (parameters.getParameterType(i + 1) == Types.VARCHAR) {
+        if (Set.of(Types.VARCHAR, Types.DOUBLE).contains(parameters.getParameterType(i + 1))) {
           texts.add(i);
         }
       }

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -45,11 +46,15 @@ final class SqlSketch {
       Pattern.compile(START + "(?:(?<call>CALL )|(?=[\\p{L}\\p{N}_$.]++ ?\\())" + NAME + " ?\\(?");
   private static final Pattern SOURCE =
       Pattern.compile(
+          START + "(?:(?<!DELETE |DISTINCT )FROM|(?:STRAIGHT_)?JOIN|TABLE|USING(?! ?\\())(?=[ (])");
+  private static final Pattern END_OF_SOURCES =
+      Pattern.compile(
           START
-              + "(?:(?<!DELETE |DISTINCT )FROM|JOIN|USING(?! ?\\())[\\s(]++"
-              + "(?<list>%1$s(?:(?: AS)?(?: %2$s)? ?, ?%1$s)*+)"
-                  .formatted("(?!SELECT )[\\p{L}\\p{N}_$.]++", WORD));
-  private static final Pattern LISTED = Pattern.compile("(?:^|, ?)" + NAME);
+              + "(?:WHERE|GROUP|ORDER|HAVING|LIMIT|UNION|SELECT|RETURNING|INTO|SET|LOOP|DUPLICATE)\\b");
+  private static final Pattern LISTED =
+      Pattern.compile("(?i) ?(?:(?:ONLY|LATERAL)\\b ?)?(?:(?<bracket>\\()|" + NAME + ")");
+  private static final Pattern FUNCTION =
+      Pattern.compile(START + "(?<!AS |::)(?!CAST\\b)" + WORD + " ?\\(");
   private static final Pattern WHERE = Pattern.compile(START + "WHERE\\b");
   private static final Pattern UNION = Pattern.compile(START + "UNION\\b");
   private static final Pattern SUBQUERY = Pattern.compile("(?i)\\( ?SELECT\\b.*");
@@ -191,11 +196,25 @@ final class SqlSketch {
     for (Matcher source = SOURCE.matcher(text); source.find(); ) {
       String query = text.substring(source.start());
       boolean joins = JOIN.matcher(query.substring(0, endOfClause(query, WHERE))).find();
-      for (Matcher each = LISTED.matcher(source.group("list")); each.find(); ) {
-        found.add(new Source(nameOf(each), joins ? Set.of() : demandedBy(query)));
-      }
+      Set<String> demanded = joins ? Set.of() : demandedBy(query, this::isWholeEntity);
+      tablesIn(text.substring(source.end())).forEach(it -> found.add(new Source(it, demanded)));
     }
     return found;
+  }
+
+  /** Those in the list of sources that begins here. A subquery or a join has a list of its own. */
+  private static List<Name> tablesIn(String sql) {
+    List<Name> tables = new ArrayList<>();
+    for (String item : divided(sql.substring(0, endOfClause(sql, END_OF_SOURCES)))) {
+      Matcher first = LISTED.matcher(item);
+      if (first.lookingAt()) {
+        tables.addAll(
+            first.group("bracket") == null
+                ? List.of(nameOf(first))
+                : tablesIn(item.substring(first.end())));
+      }
+    }
+    return tables;
   }
 
   private void add(Matcher write, String rest) {
@@ -204,8 +223,8 @@ final class SqlSketch {
     String changes = rest.substring(0, endOfClause(rest, WHERE));
     Set<String> given = columnsIn(EQUALS, changes);
     if (!verb.equals("INSERT") && !verb.equals("REPLACE")) {
-      Set<String> kept = new HashSet<>(demandedBy(rest));
-      kept.removeAll(Sets.difference(given, equalToEntity(changes)));
+      Set<String> kept = new HashSet<>(demandedBy(rest, this::isEntity));
+      kept.removeAll(Sets.difference(given, equalToEntity(changes, this::isEntity)));
       chosen.add(new Source(table, kept));
       if (kept.isEmpty() || !ONE_TABLE.matcher(rest).lookingAt()) {
         doubts.add("may change other entities' rows of " + table.name());
@@ -225,7 +244,7 @@ final class SqlSketch {
           .filter(place -> place < names.size())
           .forEach(place -> entityColumns.add(names.get(place)));
     } else if (ONE_TABLE.matcher(rest).lookingAt()) {
-      entityColumns.addAll(equalToEntity(rest));
+      entityColumns.addAll(equalToEntity(rest, this::isEntity));
     } else {
       namesAll = false;
     }
@@ -241,18 +260,18 @@ final class SqlSketch {
   }
 
   /** The columns in which the statement or subquery that begins here demands the entity's key. */
-  private Set<String> demandedBy(String sql) {
+  private Set<String> demandedBy(String sql, Predicate<String> isKey) {
     String query = sql.substring(0, endOfClause(sql, UNION));
     String condition = query.substring(endOfClause(query, WHERE));
     return endOfClause(condition, OR) < condition.length()
         ? Set.of()
-        : equalToEntity(SUBQUERY.matcher(condition).replaceFirst(""));
+        : equalToEntity(SUBQUERY.matcher(condition).replaceFirst(""), isKey);
   }
 
-  private Set<String> equalToEntity(String sql) {
+  private static Set<String> equalToEntity(String sql, Predicate<String> isKey) {
     Set<String> columns = new HashSet<>();
     for (Matcher equals = EQUALS.matcher(sql); equals.find(); ) {
-      if (isEntity(items(sql, equals.end()).get(0))) {
+      if (isKey.test(items(sql, equals.end()).get(0))) {
         columns.add(columnOf(equals.group(1)));
       }
     }
@@ -290,10 +309,19 @@ final class SqlSketch {
         && !OTHER_DATA.matcher(expression).find();
   }
 
+  /** A function may give the same for several entities, as for price/7 and charge/7. */
+  private boolean isWholeEntity(String expression) {
+    return isEntity(expression) && !FUNCTION.matcher(expression).find();
+  }
+
   /** What commas divide, up to the end of the bracket or the clause. There is at least one. */
   private static List<String> items(String sql, int from) {
     String rest = sql.substring(from);
-    rest = rest.substring(0, endOfClause(rest, CLAUSE));
+    return divided(rest.substring(0, endOfClause(rest, CLAUSE)));
+  }
+
+  private static List<String> divided(String list) {
+    String rest = list;
     List<String> items = new ArrayList<>();
     for (int end = endOfClause(rest, COMMA); end < rest.length(); end = endOfClause(rest, COMMA)) {
       items.add(rest.substring(0, end));

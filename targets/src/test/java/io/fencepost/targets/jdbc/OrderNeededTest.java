@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class OrderNeededTest extends OnEachServer {
   private static final String MAPPED = "{columns: {table: t, key_column: id, fields: {bed: bed}}}";
   private static final String CALL = own("CALL p(:entity, :value.bed)");
+  private static final String COUNTING = "INSERT INTO log (id, bed) SELECT :entity, count(*) FROM ";
   private static final String MOVE = "UPDATE stays SET bed = there WHERE id = who";
 
   private record Schema(String options, List<String> sql) {
@@ -80,6 +81,9 @@ class OrderNeededTest extends OnEachServer {
                     server.either(
                         "INSERT INTO stays VALUES (:entity, 1) ON CONFLICT DO NOTHING",
                         "INSERT IGNORE INTO stays VALUES (:entity, 1)"))),
+            new Schema(own(COUNTING + "(SELECT 1 AS one) AS a, log WHERE bed = one")),
+            new Schema(own(COUNTING + "t JOIN stays ON t.id = stays.id, log")),
+            new Schema(own(COUNTING + "log WHERE id = RIGHT(:entity, 2)")),
             new Schema(CALL, procedure("p", MOVE)),
             new Schema(CALL, procedure("p", "CALL unknown(who)")),
             new Schema(CALL, procedure("p", "INSERT INTO unknown VALUES (who)")),
@@ -90,6 +94,9 @@ class OrderNeededTest extends OnEachServer {
 
   private Stream<Schema> onPostgres() {
     return Stream.of(
+        new Schema(own(COUNTING + "ONLY log")),
+        new Schema(own(COUNTING + "(TABLE log) AS a")),
+        new Schema(own(COUNTING + "generate_series(1, 2) AS a(n), log")),
         new Schema(MAPPED, "CREATE RULE r AS ON UPDATE TO t DO ALSO UPDATE stays SET bed = 1"),
         new Schema(
             MAPPED,
@@ -112,6 +119,8 @@ class OrderNeededTest extends OnEachServer {
   private Stream<Schema> onMariaDb() {
     return Stream.of(
         new Schema(CALL, procedure("p", "WHILE who DO " + MOVE + "; END WHILE")),
+        new Schema(own(COUNTING + "t STRAIGHT_JOIN log")),
+        new Schema(own(COUNTING + "(t USE INDEX (PRIMARY), log)")),
         new Schema(own("DELETE s FROM stays s WHERE s.id = :entity")),
         new Schema(own("UPDATE t JOIN stays USING (id) SET stays.bed = 1 WHERE id = :entity")),
         new Schema(CALL, procedure("p", "# The patient's bed\n" + MOVE + " AND who <> ''")),

@@ -1,0 +1,130 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.REJECTED;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.Target;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a server would change or leave out in a department's SQL, without any error. */
+class SilentChangesTest {
+  private static final String READING =
+      """
+      {statements: {write: 'DELETE FROM t WHERE id = :entity', read: "%s",
+        keys: 'SELECT id FROM t WHERE id > :after ORDER BY id LIMIT :limit'}}""";
+
+  @Nested
+  class OnPostgres extends OnEachServer {
+    OnPostgres() {
+      super(Server.POSTGRES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+        strings = {
+          "UPDATE t SET due = 1 WHERE id = :entity",
+          "SELECT pg_notify(id, id) FROM t WHERE id = :entity FOR UPDATE"
+        })
+    void anEventThatAPolicyKeepsFromTheMappedRowIsRejected(String sql) {
+      server.execute("CREATE TABLE t (id text PRIMARY KEY, n int, due int)");
+      Target target =
+          connect(
+              "{columns: {table: t, key_column: id, fields: {n: ''}}, events: {e: '%s'}}"
+                  .formatted(sql));
+      assertThat(verdicts(target, write("a", 1, 0, "1"))).containsExactly(APPLIED);
+      server.execute(
+          "ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+          "CREATE POLICY shown ON t FOR SELECT USING (true)");
+      Write.Builder event =
+          write("a", 2, 1).toBuilder().clearValue().setKind(Write.Kind.TOKEN_ONLY);
+      event.addEventsBuilder().setType("e").setValue(ByteString.copyFromUtf8("1"));
+
+      assertThat(verdicts(target, event.build())).containsExactly(REJECTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+        delimiter = '|',
+        value = {
+          "(SELECT a > b FROM (VALUES (:value.a, :value.b)) AS v(a, b)) | true",
+          "round(:value.b) | 3",
+          "abs(:value.c) | 9007199254740993"
+        })
+    void aNumberIsNeitherTextNorAFloat(String expression, String expected) {
+      server.execute("CREATE TABLE t (it text)");
+
+      offer(
+          connect("{statements: {write: 'INSERT INTO t VALUES (%s)'}}".formatted(expression)),
+          write("a", 1, 0, json("{'a':10.2,'b':2.5,'c':-9007199254740993}")));
+
+      assertThat(server.query("SELECT it FROM t")).containsExactly(expected);
+    }
+
+    @Test
+    void aKeyIsListedWithoutItsPadding() {
+      server.execute("CREATE TABLE t (id char(9))", "INSERT INTO t VALUES ('a'), ('b')");
+      Target target = connect(READING.formatted("SELECT 1 FROM t WHERE id = :entity"));
+      offer(target);
+
+      assertThat(target.page("", 9, true).join()).map(HeldRow::getEntity).containsExactly("a", "b");
+    }
+  }
+
+  @Nested
+  class OnMariaDb extends OnEachServer {
+    OnMariaDb() {
+      super(Server.MARIADB);
+    }
+
+    @Test
+    void aProcedureFromALaxModeCutsNoValue() throws SQLException {
+      server.execute("CREATE TABLE t (dose tinyint)");
+      server.executeAsAdmin(
+          "SET sql_mode = ''",
+          "CREATE PROCEDURE p(dose int) SQL SECURITY INVOKER INSERT INTO t VALUES (dose)");
+      Target target = connect("{statements: {write: 'CALL p(:value.dose)'}}");
+
+      assertThat(verdicts(target, write("a", 1, 0, json("{'dose':500}"))))
+          .containsExactly(REJECTED);
+    }
+
+    @Test
+    void aTableThatIsVersionedByTransactionKeepsEachUpdateOfABatch() {
+      server.execute(
+          """
+          CREATE TABLE t (id int PRIMARY KEY, n int, s bigint unsigned AS ROW START INVISIBLE,
+            e bigint unsigned AS ROW END INVISIBLE, PERIOD FOR SYSTEM_TIME (s, e)) WITH SYSTEM VERSIONING""");
+
+      offer(
+          connect("{columns: {table: t, key_column: id, fields: {n: ''}}}"),
+          write("1", 1, 0, "5"),
+          write("1", 2, 1, "50"),
+          write("1", 3, 2, "10"));
+
+      assertThat(server.query("SELECT n FROM t FOR SYSTEM_TIME ALL ORDER BY s"))
+          .containsExactly("5", "50", "10");
+    }
+
+    @Test
+    void aReadThatGivesNullWithAWarningIsNoAbsence() {
+      server.execute("CREATE TABLE t (id varchar(9), more text)", "INSERT INTO t VALUES ('a', '')");
+      Target target =
+          connect(
+              READING.formatted("SELECT JSON_MERGE_PATCH(more, '{}') FROM t WHERE id = :entity"));
+      offer(target);
+
+      assertThat(target.read(List.of("a"), true).join().get(0).getUnfit()).contains("warning");
+    }
+  }
+}
