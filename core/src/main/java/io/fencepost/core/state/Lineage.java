@@ -30,7 +30,7 @@ public final class Lineage {
   private long forgottenThrough;
   private String lossShownBy;
 
-  Lineage(LineageImage image) {
+  public Lineage(LineageImage image) {
     image.getReignsList().forEach(reign -> reigns.add(reign.toBuilder()));
     marked = new TreeSet<>(image.getMarkedList());
     unmarkedFrom = new TreeMap<>(image.getUnmarkedFromMap());

@@ -144,7 +144,11 @@ public final class BackupWriter implements AutoCloseable {
     return copy.build();
   }
 
-  /** Returns once the backup is whole and durable. */
+  /**
+   * Returns once the backup is whole and durable.
+   *
+   * @throws IllegalArgumentException if it would replace one that has come further
+   */
   public BackupManifest finish(long beganMillis, Charter charter, List<ShardCopy> shards)
       throws IOException {
     BackupManifest manifest =
@@ -162,6 +166,11 @@ public final class BackupWriter implements AutoCloseable {
         && !last.get().getCharter().getOverridesList().equals(charter.getOverridesList())) {
       String name = "manifest.before-override-" + Histories.lastOverride(charter);
       write(last.get(), folder.root().resolve(name));
+    } else if (last.isPresent()) {
+      checkArgument(
+          Ancestry.lacksNothingOf(manifest, last.get(), folder),
+          "The cluster lacks some of what the backup in %s holds, so it runs on earlier copies of its disks. The backup was left as it is. Restore from it, or give this cluster a new folder.",
+          folder.root());
     }
     write(manifest, folder.manifest());
     added.clear();

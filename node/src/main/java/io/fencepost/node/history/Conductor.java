@@ -78,9 +78,15 @@ public final class Conductor {
     // This fails unless each has opened its shards.
     askAll(AdminGrpc.getSealMethod(), nothing);
     // It could revive nothing, and would conflict with an override that the others make.
+    Census roll = census(charter);
     checkState(
-        census(charter).hasMostOfAnyGroup(),
+        roll.hasMostOfAnyGroup(),
         "The guard stays. Too few nodes answer for any shard to go on. Start more of them, on empty disks if theirs are lost.");
+    List<String> placers = charter.getPlacement().getReplicasList();
+    checkState(
+        !roll.mostAreSilent(placers),
+        "The guard stays, since the silent nodes could go on changing the cluster by themselves. Start most of %s, on empty disks if theirs are lost.",
+        String.join(", ", placers));
     Census before = await(charter, ELECTION, census -> census.shardsToSeal().isEmpty());
     OverrideSurvey.borders(charter, before.reports());
 

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.fencepost.node.storage.SnapshotImage;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.LineageImage;
+import io.fencepost.protocol.NamedReign;
 import io.fencepost.protocol.ShardCopy;
+import io.fencepost.protocol.ShardImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +113,24 @@ final class BackupFolderTest {
   }
 
   @Test
+  void aStateThatLacksSomeOfTheLastBackupDoesNotReplaceIt() throws IOException {
+    takeOf(reign(1, 11, 50), reign(2, 22, 9));
+    byte[] newer = Files.readAllBytes(root.resolve("manifest"));
+
+    for (NamedReign[] older :
+        new NamedReign[][] {
+          {reign(1, 11, 50)},
+          {reign(1, 11, 50), reign(2, 22, 8), reign(3, 33, 900)},
+          {reign(1, 11, 50), reign(2, 23, 900)}
+        }) {
+      assertThatThrownBy(() -> takeOf(older)).hasMessageContaining("earlier copies of its disks");
+      assertThat(root.resolve("manifest")).hasBinaryContent(newer);
+    }
+    takeOf(reign(1, 11, 50), reign(2, 22, 9), reign(3, 33, 1));
+    assertThat(Files.readAllBytes(root.resolve("manifest"))).isNotEqualTo(newer);
+  }
+
+  @Test
   void aReadersFilesStayUntilItHasEnded() throws IOException {
     take(CLUSTER, "first");
     try (BackupReader reader = BackupReader.open(root)) {
@@ -153,6 +176,24 @@ final class BackupFolderTest {
       writer.finish(0, cluster, List.of(add(writer, copied, files)));
     }
     return copied;
+  }
+
+  private void takeOf(NamedReign... reigns) throws IOException {
+    LineageImage.Builder past = LineageImage.newBuilder().addAllReigns(List.of(reigns));
+    ByteString image = ShardImage.newBuilder().setLineage(past).build().toByteString();
+    ShardCopy.Builder lent = ShardCopy.newBuilder().setRange(ALL);
+    lent.addFilesBuilder()
+        .setName(SnapshotImage.FILE)
+        .setBytes(image.size())
+        .setOrigin(UUID.randomUUID().toString());
+    try (BackupWriter writer = BackupWriter.open(root)) {
+      writer.begin(CLUSTER);
+      writer.finish(0, CLUSTER, List.of(writer.add(lent.build(), (name, offset) -> image)));
+    }
+  }
+
+  private static NamedReign reign(long number, long name, long entries) {
+    return NamedReign.newBuilder().setNumber(number).setName(name).setEntries(entries).build();
   }
 
   private void cutShort() throws IOException {

@@ -2,24 +2,34 @@ package io.fencepost.node.history;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Message;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.charter.Histories;
+import io.fencepost.protocol.BeginHistoryRequest;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.CopySource;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.NodeStanding;
 import io.fencepost.protocol.Origin;
 import io.fencepost.protocol.ReplicaReport.Role;
+import io.fencepost.protocol.ReportRequest;
 import io.fencepost.protocol.SalvagedCopy;
+import io.fencepost.protocol.SealRequest;
+import io.fencepost.protocol.SealResponse;
 import io.fencepost.protocol.ShardLayout;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -233,6 +243,33 @@ class RefoundingTest {
         .map(Charter::getHighestToken)
         .as("the highest token")
         .containsExactly(5L, 8L);
+  }
+
+  @Test
+  void nothingIsSealedWhileTheSilentVotersOfPlacementCouldGoOnByThemselves() {
+    charter.getShardsBuilder(0).clearReplicas().addAllReplicas(List.of("c", "d", "e"));
+    charter.getPlacementBuilder().clearReplicas().addAllReplicas(List.of("a", "b", "c"));
+    Conductor.Calls nodes =
+        new Conductor.Calls() {
+          @Override
+          public <Q, A> CompletableFuture<A> call(
+              String node, MethodDescriptor<Q, A> method, Q question, Duration timeout) {
+            Message answer = Identity.newBuilder().setCharter(charter).build();
+            if (question instanceof SealRequest seal) {
+              assertThat(seal.getGroupsList()).as("what is sealed").isEmpty();
+              answer = SealResponse.getDefaultInstance();
+            } else if (question instanceof ReportRequest) {
+              answer = NodeReport.newBuilder().setName(node).build();
+            }
+            return CompletableFuture.completedFuture(
+                method.parseResponse(answer.toByteString().newInput()));
+          }
+        };
+    BeginHistoryRequest request =
+        BeginHistoryRequest.newBuilder().addAllAnswering(List.of("c", "d", "e")).build();
+
+    assertThatThrownBy(new Conductor(nodes, request)::run)
+        .hasMessageContaining("Start most of a, b, c");
   }
 
   private Charter override() {

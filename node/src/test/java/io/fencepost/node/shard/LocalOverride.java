@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Charters;
+import io.fencepost.node.charter.Histories;
 import io.fencepost.node.history.Conductor;
 import io.fencepost.protocol.BeginHistoryRequest;
 import io.fencepost.protocol.BeginHistoryResponse;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.NodeReport;
+import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReportRequest;
 import io.fencepost.protocol.SealRequest;
+import io.fencepost.protocol.SealResponse;
 import io.fencepost.protocol.ShardLayout;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
@@ -23,7 +26,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /**
  * Runs the real conductor on {@link LocalShards}, whose nodes have no admin service. The placement
- * group is on a node that never runs, and only those who answer an override hear of it.
+ * group is on a node that only answers the conductor, and only those who answer an override hear of
+ * it.
  */
 final class LocalOverride {
   private final LocalShards cluster;
@@ -66,7 +70,7 @@ final class LocalOverride {
   BeginHistoryResponse run(List<String> answering, ThrowingCallable meanwhile) {
     onceSealed = meanwhile;
     BeginHistoryRequest request =
-        BeginHistoryRequest.newBuilder().addAllAnswering(answering).build();
+        BeginHistoryRequest.newBuilder().addAllAnswering(answering).addAnswering("p").build();
     return new Conductor(this::call, request).run();
   }
 
@@ -83,7 +87,17 @@ final class LocalOverride {
   }
 
   private Object answer(String node, Object question) {
-    if (question instanceof SealRequest seal) {
+    if (node.equals("p") && question instanceof SealRequest) {
+      return SealResponse.newBuilder().setReady(true).build();
+    } else if (node.equals("p") && question instanceof ReportRequest) {
+      NodeReport.Builder report = NodeReport.newBuilder().setName(node);
+      report
+          .getPlacementBuilder()
+          .setShard(Charters.PLACEMENT_GROUP)
+          .setHistory(Histories.of(charter, Charters.PLACEMENT_GROUP))
+          .setRole(ReplicaReport.Role.LEADER);
+      return report.build();
+    } else if (question instanceof SealRequest seal) {
       return cluster.on(node).orElseThrow().replication().seal(seal);
     } else if (question instanceof ReportRequest) {
       NodeReport.Builder report = NodeReport.newBuilder().setName(node);
