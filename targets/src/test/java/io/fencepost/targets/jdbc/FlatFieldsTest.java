@@ -13,7 +13,7 @@ class FlatFieldsTest {
   void aStatementsArgumentsKeepNoTree() throws SQLException {
     NamedStatement statement =
         NamedStatement.parseForEvents(
-            new Postgres("jdbc:postgresql://localhost/lab"),
+            new Postgres("jdbc:postgresql://localhost/lab", ""),
             "CALL trace(:value.samples, :value.lead, :value.lead.hz)");
     String trace = "{\"samples\": [{\"mv\": 1.50}], \"lead\": {\"hz\": 250}}";
 

@@ -6,7 +6,6 @@ import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import java.sql.SQLException;
@@ -77,7 +76,7 @@ class SilentChangesTest {
       Target target = connect(READING.formatted("SELECT 1 FROM t WHERE id = :entity"));
       offer(target);
 
-      assertThat(target.page("", 9, true).join()).map(HeldRow::getEntity).containsExactly("a", "b");
+      assertThat(target.ownKeys("", 9).join()).containsExactly("a", "b");
     }
   }
 
