@@ -1,6 +1,6 @@
 package io.fencepost.node.backup;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.fencepost.core.state.Lineage;
 import io.fencepost.node.storage.SnapshotImage;
 import io.fencepost.protocol.BackupFile;
@@ -22,7 +22,9 @@ final class Ancestry {
       ShardMark end =
           ShardMark.newBuilder()
               .setHistory(past.getHistory())
-              .setReign(Iterables.getLast(past.getReignsList(), NamedReign.getDefaultInstance()))
+              .setReign(
+                  Streams.findLast(past.getReignsList().stream())
+                      .orElse(NamedReign.getDefaultInstance()))
               .build();
       for (ShardCopy later : next.getShardsList()) {
         if (later.getRange().getFrom() < earlier.getRange().getUntil()
