@@ -5,7 +5,6 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckRequest;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.Member;
-import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.Findings;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -18,11 +17,6 @@ enum Contents {
   /** The same for a listed database, under a fence that is not its own. */
   ANOTHERS,
   UNKNOWN;
-
-  /** A stand-in store that is silent counts as empty, since trials often start it later. */
-  boolean passesForEmpty(Database database) {
-    return this == NOTHING || (this == UNKNOWN && !DatabaseSpec.isJdbc(database.getAddress()));
-  }
 
   /** As the first member finds them that can tell. */
   static Contents of(Database database, Charter charter) throws InterruptedException {

@@ -109,7 +109,7 @@ final class DatabaseAddCommand implements Callable<Integer> {
 
   private static void requireEmpty(Database database, Charter charter) throws InterruptedException {
     Contents found = Contents.of(database, charter);
-    if (!found.passesForEmpty(database)) {
+    if (found != Contents.NOTHING) {
       throw new IllegalStateException(
           "Nothing was changed. %s, whose parts would pass for absent. Give --import as well, or --empty if you know that it holds nothing."
               .formatted(

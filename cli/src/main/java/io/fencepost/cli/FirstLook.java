@@ -47,7 +47,7 @@ record FirstLook(NodeLinks links, String node, List<String> vouchedEmpty, int fo
       }
       return database;
     }
-    if (found.passesForEmpty(database)) {
+    if (found == Contents.NOTHING) {
       return database;
     }
     System.err.printf(
