@@ -31,6 +31,9 @@ public final class Notes implements Echoes.Memory {
   /** Raise it when a number changes its meaning. The upgrade is then like a reboot. */
   private static final int FORMAT = 1;
 
+  static final String OWN = "node";
+  static final int OWN_NUMBERS = 1 + Echoes.MOST_NUMBERS;
+
   private final @Nullable Path folder;
   private final long owner;
   private final NoteFile own;
@@ -38,12 +41,12 @@ public final class Notes implements Echoes.Memory {
   private long epoch;
   private long[] echoes;
 
-  private Notes(@Nullable Path folder, long owner) {
+  private Notes(@Nullable Path folder, long owner, boolean mayVouch) {
     this.folder = folder;
     this.owner = owner;
-    own = file("node", 1 + Echoes.MOST_NUMBERS);
+    own = file(OWN, OWN_NUMBERS);
     long[] numbers = own.read().orElseGet(() -> new long[] {new SecureRandom().nextLong()});
-    epochAtStart = epoch = numbers[0];
+    epochAtStart = epoch = mayVouch ? numbers[0] : numbers[0] + 1;
     echoes = Arrays.copyOfRange(numbers, 1, numbers.length);
     write();
   }
@@ -54,13 +57,14 @@ public final class Notes implements Echoes.Memory {
   public static Notes open(Optional<Path> folder, long node) {
     if (folder.isPresent()) {
       try {
-        String owner = FORMAT + " " + node + " " + Files.readString(BOOT_ID);
-        return new Notes(folder.get(), Hashing.sha256().hashString(owner, UTF_8).asLong());
+        String boot = FORMAT + " " + node + " " + Files.readString(BOOT_ID);
+        long owner = Hashing.sha256().hashString(boot, UTF_8).asLong();
+        return new Notes(folder.get(), owner, StrayNotes.gatherIn(folder.get(), owner));
       } catch (IOException | UncheckedIOException e) {
         LOG.warn("This node keeps no notes ({}), so each start waits for all peers", e.toString());
       }
     }
-    return new Notes(null, 0);
+    return new Notes(null, 0, false);
   }
 
   /** Only a note that names it may vouch at this start, and new notes must name it. */
