@@ -7,8 +7,8 @@ inline readWithout() {
   c_code { now.without = getenv("WITHOUT") ? atoi(getenv("WITHOUT")) : 0; }
 }
 
-/* Those from 50 up are there so that the shard recovers. The others keep it safe. */
-#define CHECKS_RECOVERY (without == 0 || without >= 50)
+/* Those from 50 to 59 are there so that the shard recovers. The others keep it safe. */
+#define CHECKS_RECOVERY (without == 0 || without >= 50 && without < 60)
 
 #define distrust_every_start          (without != 1)   /* fixed */
 #define ask_all                       (without != 2)   /* fixed */
@@ -55,7 +55,10 @@ inline readWithout() {
 
 #define guard_when_founding_again     (without != 40)  /* split */
 #define never_found_over_a_replica    (without != 41)  /* split */
+#define note_lists_each_floor         (without != 49)  /* split */
 #define first_founding_needs_no_guard (without != 55)  /* split */
+#define never_held_needs_no_guard     (without != 59)  /* split */
+#define list_begins_above_all_shards  (without != 60)  /* split */
 
 #define conflicting_overrides_part    (without != 45)  /* override */
 #define silent_stay_out               (without != 46)  /* override */

@@ -11,6 +11,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
+import io.fencepost.protocol.PlacementStep;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.Split;
 import io.fencepost.protocol.wire.Messages;
@@ -183,6 +184,15 @@ public final class Charters {
     } catch (InvalidProtocolBufferException tooMany) {
       throw new IllegalArgumentException("The charter is too long to be passed on.", tooMany);
     }
+  }
+
+  /** Splits are never called off and shards never merged, so no id is used twice. */
+  public static int highestShardId(Charter charter) {
+    int highest = charter.getShardsList().stream().mapToInt(ShardLayout::getId).max().orElse(0);
+    for (PlacementStep step : charter.getStepsList()) {
+      highest = Math.max(highest, step.getSplit().getChild());
+    }
+    return Math.max(highest, charter.getSkippedShards());
   }
 
   /** For one that is about to join. */

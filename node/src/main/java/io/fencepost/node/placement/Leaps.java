@@ -36,7 +36,7 @@ final class Leaps {
         .setVersion(charter.getVersion() + SKIPPED_VERSIONS)
         .setDatabasesVersion(charter.getDatabasesVersion() + SKIPPED_VERSIONS)
         .setLastRemovedDatabase(highestDatabase + idsToSkip())
-        .setSkippedShards(Steps.highestShardId(charter) + idsToSkip())
+        .setSkippedShards(Charters.highestShardId(charter) + idsToSkip())
         .build();
   }
 

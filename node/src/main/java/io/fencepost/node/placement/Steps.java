@@ -1,5 +1,6 @@
 package io.fencepost.node.placement;
 
+import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.MoveStep;
 import io.fencepost.protocol.PlacementStep;
@@ -28,7 +29,7 @@ final class Steps {
   static Charter beginSplit(Charter charter, ShardLayout shard) {
     SplitStep.Builder split =
         SplitStep.newBuilder()
-            .setChild(highestShardId(charter) + 1)
+            .setChild(Charters.highestShardId(charter) + 1)
             .setAt(shard.getRange().getFrom() + Layouts.width(shard) / 2);
     return charter.toBuilder()
         .addSteps(PlacementStep.newBuilder().setShard(shard.getId()).setSplit(split))
@@ -39,15 +40,6 @@ final class Steps {
   static int shardCount(Charter charter) {
     return charter.getShardsCount()
         + (int) charter.getStepsList().stream().filter(PlacementStep::hasSplit).count();
-  }
-
-  /** Splits are never called off and shards never merged, so no id is used twice. */
-  static int highestShardId(Charter charter) {
-    int highest = charter.getShardsList().stream().mapToInt(ShardLayout::getId).max().orElse(0);
-    for (PlacementStep step : charter.getStepsList()) {
-      highest = Math.max(highest, step.getSplit().getChild());
-    }
-    return Math.max(highest, charter.getSkippedShards());
   }
 
   static List<String> replicasAfter(List<String> replicas, MoveStep move) {

@@ -28,12 +28,20 @@ record Arming(
     Optional<Standing> vouched = note.vouch();
     if (vouched.isPresent() && folder.disk() != Disk.LOST) {
       guard.resume(vouched.get(), storage.syncedMark());
-    } else if (start.guarded() || note.showsOldDisk()) {
+    } else if ((start.guarded() && !isNewChild()) || note.showsOldDisk()) {
       guard.askIfAlone(group.wishedVoters());
       guard.hear(group.self(), answers.fromDisk());
     } else {
       guard.waive();
     }
+  }
+
+  /**
+   * Rule never_held_needs_no_guard. An empty replica that is no child's is waiting to be added, and
+   * needs its guard to find out if it never is.
+   */
+  private boolean isNewChild() {
+    return note.showsNeverHeld() && storage.isUntouched() && folder.disk() != Disk.LOST;
   }
 
   /** The note only ever adds to the doubts: it excuses no disk that was found empty. */

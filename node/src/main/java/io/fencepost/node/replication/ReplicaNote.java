@@ -60,6 +60,8 @@ final class ReplicaNote {
 
   private final NoteFile file;
   private final long epoch;
+  private final HeldGroups heldGroups;
+  private final int group;
   private Optional<Content> found;
   private @Nullable Standing standing;
   private long ballot;
@@ -68,19 +70,26 @@ final class ReplicaNote {
   private Mark nextLog = Mark.ORIGIN;
   private Mark snapshot = Mark.ORIGIN;
 
-  ReplicaNote(NoteFile file, long epoch) {
-    this.file = file;
-    this.epoch = epoch;
+  ReplicaNote(Notes notes, HeldGroups heldGroups, int group) {
+    this.heldGroups = heldGroups;
+    this.group = group;
+    file = notes.file("group-" + group, NUMBERS);
+    epoch = notes.epoch();
     found = file.read().filter(numbers -> numbers.length == NUMBERS).map(Content::of);
   }
 
   static ReplicaNote of(Notes notes, int group) {
-    return new ReplicaNote(notes.file("group-" + group, NUMBERS), notes.epoch());
+    return new ReplicaNote(notes, new HeldGroups(notes), group);
   }
 
   /** For files that are only inspected. */
   static ReplicaNote none() {
-    return new ReplicaNote(new NoteFile(null, 0, NUMBERS), 0);
+    return of(Notes.open(Optional.empty(), 0), 0);
+  }
+
+  /** Whether this node is known never to have had a floor in the group. */
+  boolean showsNeverHeld() {
+    return heldGroups.hasNeverHeld(group);
   }
 
   /** Rule note_shows_old_disk. Ask before anything changes. */
@@ -121,6 +130,7 @@ final class ReplicaNote {
   }
 
   synchronized void floorWillBe(Standing next) {
+    heldGroups.add(group);
     standing = next;
     write();
   }

@@ -65,6 +65,13 @@ final class ReplicaStorage extends DefaultJRaftServiceFactory {
     }
   }
 
+  /** Whether it has neither voted nor followed anyone since it was made. */
+  boolean isUntouched() {
+    return log.end().logIndex() == 0
+        && term() == snapshotEnd.logTerm()
+        && vote.getVotedFor().isEmpty();
+  }
+
   Configurations configurations() {
     return configurations;
   }

@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.charter.Charters;
 import io.fencepost.node.disk.Notes;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.log.LogListener;
@@ -70,6 +71,7 @@ public final class Replication implements Logs {
   private final ConnectionPolicy policy;
   private final Health health;
   private final Notes notes;
+  private final HeldGroups heldGroups;
   private final EchoBeats echoes;
   private final Map<String, Replica> replicasByGroup = new ConcurrentHashMap<>();
   private final Map<String, ReplicaMark> tombstonesByGroup = new ConcurrentHashMap<>();
@@ -99,6 +101,7 @@ public final class Replication implements Logs {
     this.roster = new Roster(charter);
     this.self = self;
     notes = Notes.open(noteFolder, roster.fingerprintOf(Roster.addressOf(self)));
+    heldGroups = new HeldGroups(notes);
     health.latch().whenTripped(notes::vouchForNothing);
     echoes = new EchoBeats(roster, Roster.addressOf(self), notes, health.latch());
     Endpoint address = Group.peer(Roster.addressOf(self)).getEndpoint();
@@ -159,6 +162,16 @@ public final class Replication implements Logs {
   @Override
   public void adopt(Charter newer) {
     roster.adopt(newer);
+  }
+
+  @Override
+  public boolean wantsConfirmedCharter() {
+    return !heldGroups.isBegun();
+  }
+
+  @Override
+  public void charterConfirmed(Charter charter) {
+    heldGroups.beginAbove(Charters.highestShardId(charter));
   }
 
   @Override
@@ -226,7 +239,7 @@ public final class Replication implements Logs {
     return new Replica(
         group,
         folder,
-        ReplicaNote.of(notes, group.shard()),
+        new ReplicaNote(notes, heldGroups, group.shard()),
         listener,
         copyLimit,
         ticker,

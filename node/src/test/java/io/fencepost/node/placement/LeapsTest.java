@@ -22,8 +22,8 @@ class LeapsTest {
 
   @Test
   void onlyUnlistedShardsFromBeforeTheLeapAreForgotten() {
-    int childBefore = Steps.highestShardId(charter) + 1;
-    int childAfter = Steps.highestShardId(leapt) + 1;
+    int childBefore = Charters.highestShardId(charter) + 1;
+    int childAfter = Charters.highestShardId(leapt) + 1;
     assertThat(Charters.hasForgotten(leapt, childBefore)).isFalse();
 
     Charter finished = Leaps.forgetUnlistedShards(leapt);

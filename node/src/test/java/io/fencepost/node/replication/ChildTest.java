@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,7 @@ class ChildTest {
     b.keepOldDisk();
     sites.keepNotesIf(noted);
     b.start();
+    b.replication().charterConfirmed(sites.charter);
     await().until(() -> b.report().getRole() == Role.FOLLOWER);
     sites.write("split");
     await().until(() -> children.size() == 3);
@@ -102,6 +104,43 @@ class ChildTest {
     for (Site site : sites.all) {
       awaitInChild(site, "first", "split", "everywhere", "x");
     }
+  }
+
+  @Test
+  void aNodeThatStoppedBeforeItFoundedTheChildNeedsNoWordFromADeadOne() throws IOException {
+    Site b = sites.get(1);
+    Consumer<Values> founding = b.onStart;
+    missTheSplitBesideADeadNode(b);
+
+    b.onStart = founding;
+    start(b);
+
+    writeInChild("x", sites.named("ab"));
+  }
+
+  @Test
+  void norDoesOneThatNeverReplaysTheSplit() throws IOException {
+    Site b = sites.get(1);
+    missTheSplitBesideADeadNode(b);
+
+    b.start();
+    b.replication().markNeverHeld(CHILD, folderOf(b));
+    b.stop();
+    start(b);
+
+    writeInChild("x", sites.named("ab"));
+  }
+
+  private void missTheSplitBesideADeadNode(Site site) throws IOException {
+    site.stop();
+    site.keepNotes();
+    site.onStart = state -> {};
+    site.start();
+    site.replication().charterConfirmed(sites.charter);
+    sites.awaitEverywhere("first");
+    sites.get(2).stop();
+    sites.write("split");
+    site.stop();
   }
 
   @Test

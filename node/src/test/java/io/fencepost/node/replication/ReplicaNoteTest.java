@@ -7,7 +7,9 @@ import io.fencepost.node.replication.RestartGuard.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,12 +19,14 @@ class ReplicaNoteTest {
   private static final long VOTED_IN_THREE = 7;
   private static final Standing STANDING = new Standing(new Mark(2, 2, 4), 4, 0);
 
-  @TempDir Path folder;
+  @TempDir Path memory;
+  private Path folder;
   private Notes notes;
   private ReplicaNote running;
 
   @BeforeEach
-  void run() {
+  void run() throws IOException {
+    useDataFolder("first");
     notes = Notes.open(Optional.of(folder), NODE);
     running = onDisk(notes, VOTED_IN_THREE, 10);
     running.floorWillBe(STANDING);
@@ -109,6 +113,53 @@ class ReplicaNoteTest {
     second.floorWillBe(STANDING);
     second.logEndsAt(entry(20));
     assertThat(restartOn(VOTED_IN_THREE, 10).vouch()).isEmpty();
+  }
+
+  @Test
+  void theNotesFollowTheirNodeToAnotherDataFolderAndBack() throws IOException {
+    useDataFolder("copy");
+    ReplicaNote moved = restartOn(VOTED_IN_THREE, 10);
+    assertThat(moved.vouch()).contains(STANDING);
+    moved.floorWillBe(STANDING);
+    moved.logEndsAt(entry(11));
+
+    useDataFolder("first");
+    assertThat(restartOn(VOTED_IN_THREE, 10).showsOldDisk()).isTrue();
+  }
+
+  @Test
+  void ofTwoSetsThatDifferNeitherVouches() throws IOException {
+    Path first = folder;
+    useDataFolder("copy");
+    for (String note : List.of("node", "group-0")) {
+      Files.copy(first.resolve(note), folder.resolve(note));
+    }
+    running.logEndsAt(entry(11));
+
+    assertThat(restartOn(VOTED_IN_THREE, 10).vouch()).isEmpty();
+    assertThat(restartOn(VOTED_IN_THREE, 10).vouch()).as("at the next start").isEmpty();
+  }
+
+  @Test
+  void aGroupWasNeverHeldOnlyIfItIsNewerThanTheListAndHasHadNoFloor() {
+    HeldGroups groups = new HeldGroups(notes);
+    assertThat(groups.hasNeverHeld(4)).as("before the list is begun").isFalse();
+    new ReplicaNote(notes, groups, 5).floorWillBe(STANDING);
+    groups.beginAbove(2);
+    new ReplicaNote(notes, groups, 3).floorWillBe(STANDING);
+    assertThat(neverHeldAfterARestart()).containsExactly(4);
+
+    Notes.open(Optional.of(folder), NODE).vouchForNothing();
+    assertThat(neverHeldAfterARestart()).isEmpty();
+  }
+
+  private IntStream neverHeldAfterARestart() {
+    return IntStream.rangeClosed(0, 5)
+        .filter(new HeldGroups(Notes.open(Optional.of(folder), NODE))::hasNeverHeld);
+  }
+
+  private void useDataFolder(String name) throws IOException {
+    folder = Files.createDirectories(memory.resolve(name));
   }
 
   private static void assertOld(ReplicaNote note) {
