@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.compare.Expectations;
+import io.fencepost.core.marks.LastMark;
 import io.fencepost.core.marks.Marking;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.reign.Reign;
@@ -24,6 +25,7 @@ import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.LeaderReport;
+import io.fencepost.protocol.LineageImage;
 import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.MergeCall;
@@ -157,6 +159,20 @@ public final class Shard {
   /** As far as this replica has replayed. */
   public Lineage lineage() {
     return state.lineage();
+  }
+
+  /** What an election needs to know, as far as this replica has replayed. */
+  public LineageImage outline() {
+    LineageImage.Builder outline = state.lineage().outline().toBuilder();
+    databases().stream().filter(this::isPaused).forEach(it -> outline.addPaused(it.getId()));
+    return outline.build();
+  }
+
+  /** For a replica that has stopped for good. Empty unless the last reign was its own. */
+  public Optional<LastMark> lastMark() {
+    return marking
+        .filter(way -> lastOwnTerm > 0 && state.term() == lastOwnTerm)
+        .flatMap(way -> LastMark.of(state, way.port(), allowedFormat()));
   }
 
   /** As far as this replica has replayed. */

@@ -62,6 +62,8 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
   /** As the node's charter has it. */
   long history;
 
+  long wallAheadMillis;
+
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final Random noise = new Random(1);
   private Response answer = Response.getDefaultInstance();
@@ -133,8 +135,12 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
     if (department.down) {
       tasks.add(() -> failed.accept("It is down"));
     } else if (!department.hung) {
-      department.marks.merge(
-          shard(), change.getNext(), (old, next) -> old.equals(change.getSeen()) ? next : old);
+      department.marks.compute(
+          shard(),
+          (id, old) ->
+              change.getSeen().equals(old == null ? ShardMark.getDefaultInstance() : old)
+                  ? change.getNext()
+                  : old);
       List<ShardMark> held = List.copyOf(department.marks.values());
       tasks.add(() -> answered.accept(held));
     }
@@ -210,7 +216,7 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
             Settings.DEFAULTS,
             new Ports(
                 () -> nowNanos,
-                () -> nowNanos / 1_000_000,
+                () -> nowNanos / 1_000_000 + wallAheadMillis,
                 this,
                 new MemoryTables(),
                 this,

@@ -2,6 +2,7 @@ package io.fencepost.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.core.marks.LastMark;
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MarksTest {
   private final MarkedShard node = new MarkedShard();
@@ -36,8 +39,9 @@ class MarksTest {
     assertThat(node.pharmacy.tokens).containsExactly(token);
   }
 
-  @Test
-  void aDatabaseThatGoesBackToBeforeAnAdoptionRaisesTheAlarm() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDatabaseThatGoesBackToBeforeAnAdoptionRaisesTheAlarm(boolean hadAMark) {
     Database.Builder records = Database.newBuilder().setId(1).setName("records");
     node.shard.adoptDatabases(1, List.of(records.setImporting(true).build()));
     node.pass(1_000);
@@ -48,7 +52,7 @@ class MarksTest {
     node.pass(10_000);
     assertThat(node.shard.report().orElseThrow().getQueues(0).hasAlarm()).isFalse();
 
-    node.records.marks.put(backup.getShard(), backup);
+    node.records.marks.compute(backup.getShard(), (shard, mark) -> hadAMark ? backup : null);
     node.pass(5_000);
 
     assertThat(node.shard.report().orElseThrow().getQueues(0).hasAlarm()).isTrue();
@@ -238,6 +242,61 @@ class MarksTest {
     assertThat(markOf(upgraded.records).getHistory()).isEqualTo(7);
     assertThat(upgraded.save("records")).isEqualTo(first + 1);
     assertThat(upgraded.shard.lineage().outline().getMarkedList()).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUpgradeThatWasRolledBackShowsALossOnlyIfItHadSavedSomething(boolean saved) {
+    node.records.marks.clear();
+    node.pharmacy.marks.clear();
+    node.start(List.of(), Formats.MARKS - 1);
+    node.save("records");
+    List<LogEntry> copy = List.copyOf(node.log);
+    startOn(copy);
+    node.pass(1_000);
+    if (saved) {
+      node.save("records");
+    }
+    startOn(node.log);
+    node.pass(1_000);
+
+    node.start(copy, Formats.MARKS - 1);
+    node.save("records");
+    startOn(node.log);
+    node.pass(1_000);
+
+    assertThat(node.read().hasRecord()).isEqualTo(!saved);
+  }
+
+  @Test
+  void theLastMarkCoversEveryUpdateAndSparesPausedDatabasesAndOthersMarks() {
+    pausePharmacy(true);
+    node.pass(1_000);
+    node.records.hung = true;
+    node.save("pharmacy");
+    node.shard.stoppedLeading();
+
+    LastMark last = node.shard.lastMark().orElseThrow();
+    assertThat(last.databases()).extracting(Database::getName).containsExactly("records");
+    Database records = last.databases().get(0);
+    ShardMark.Builder held = markOf(node.records).toBuilder();
+    ShardMark next = last.changeOf(records, List.of(held.build())).orElseThrow().getNext();
+    assertThat(next.getIndex()).isEqualTo(node.log.size()).isGreaterThan(held.getIndex());
+
+    held.getReignBuilder().setNumber(next.getReign().getNumber() + 1);
+    assertThat(last.changeOf(records, List.of(held.build()))).isEmpty();
+  }
+
+  @Test
+  void anIdleLeaderWhoseClockLeapsLooksAtTheMarksAgain() {
+    ShardMark.Builder later = markOf(node.records).toBuilder();
+    later.getReignBuilder().setNumber(9);
+    node.records.marks.put(0, later.build());
+
+    node.wallAheadMillis = 60_000;
+    node.pass(2_000);
+
+    assertRefuses();
   }
 
   private long loseAnUpdateWhileBothAreDown() {

@@ -15,6 +15,9 @@ public final class MarkRule {
     Map<Integer, ShardMark> marks = new TreeMap<>();
     held.forEach(mark -> marks.put(mark.getShard(), mark));
     for (MarkChange change : changes) {
+      if (change.hasSeen() && !marks.containsKey(change.getNext().getShard())) {
+        continue; // The leader must learn that its mark is gone.
+      }
       marks.merge(
           change.getNext().getShard(),
           change.getNext(),

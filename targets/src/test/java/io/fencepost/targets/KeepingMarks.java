@@ -34,6 +34,19 @@ public interface KeepingMarks {
   }
 
   @Test
+  default void aLeaderLearnsThatTheMarkWhichItSawIsGone() {
+    assertThat(replace(used(new Owner(7, 1)), mark(0, 1), mark(0, 2))).isEmpty();
+  }
+
+  @Test
+  default void aMarkStillSaysThatItsShardWasIdle() {
+    ShardMark idle = mark(0, 1).toBuilder().setIdleSince(-3).build();
+    put(used(new Owner(7, 1)), idle);
+
+    assertThat(connectAs(new Owner(7, 1)).marks().join()).containsExactly(idle);
+  }
+
+  @Test
   default void ofRivalsThatHaveSeenTheSameMarkOneWins() {
     used(new Owner(7, 1));
     List<Target> nodes = IntStream.range(0, 4).mapToObj(it -> connectAs(new Owner(7, 1))).toList();

@@ -48,7 +48,8 @@ final class AdoptionWatch {
     AdoptionWitness witness = queue.witnesses().adoption();
     Progress.Builder progress = Progress.newBuilder().setDatabase(queue.database().getId());
     if (queue.witnesses().alarm().isEmpty()
-        && held.stream().anyMatch(mark -> precedes(mark, witness.getMark()))) {
+        && witness.hasMark()
+        && hasLost(witness.getMark(), next, held)) {
       progress
           .getAlarmBuilder()
           .setNoticedMs(ports.wallClock().getAsLong())
@@ -59,6 +60,13 @@ final class AdoptionWatch {
       progress.getAdoptionBuilder().setToken(covered).setMark(next);
       log.add(progress.build(), () -> {});
     }
+  }
+
+  /** Only the shard's own mark is sure to be shown, and a child's witness may be its parent's. */
+  private static boolean hasLost(ShardMark witness, ShardMark next, List<ShardMark> held) {
+    return held.stream().anyMatch(mark -> precedes(mark, witness))
+        || (witness.getShard() == next.getShard()
+            && held.stream().noneMatch(mark -> mark.getShard() == witness.getShard()));
   }
 
   private static boolean precedes(ShardMark mark, ShardMark other) {

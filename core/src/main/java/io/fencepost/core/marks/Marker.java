@@ -148,7 +148,7 @@ final class Marker {
       reign.foundForeignMarkIn(queue.database());
     } else if (held.contains(next) && !reign.isHalted()) {
       taken();
-    } else if (seen != null && !seen.equals(change.getSeen())) {
+    } else if (seen == null ? change.hasSeen() : !seen.equals(change.getSeen())) {
       fallBehind(0); // Now that it has been judged, it can be replaced.
       lastBeat = 0;
       restsUntilNanos = 0;

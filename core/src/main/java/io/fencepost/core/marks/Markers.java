@@ -39,12 +39,16 @@ public final class Markers implements Databases {
           Code.NO_QUORUM,
           "The shard serves nothing, because a database shows that its disks have lost updates. See `fencepost status`.");
 
+  /** Ticks come every second at least. */
+  private static final long CLOCK_LEAP_MILLIS = 3_000;
+
   private final ShardState state;
   private final long term;
   private final Ports ports;
   private final Marking marking;
   private final MarkLog log;
   private final Map<Integer, Marker> markers = new TreeMap<>();
+  private long tickedMillis;
   private boolean naming;
   private boolean suspectsLoss;
   private boolean ended;
@@ -88,7 +92,17 @@ public final class Markers implements Databases {
       }
       log.add(note.build());
     }
+    lookAgainIfTheClockLeapt();
     markers.values().forEach(Marker::advance);
+  }
+
+  /** So it does when a machine that was reverted with its memory learns the time. */
+  private void lookAgainIfTheClockLeapt() {
+    long nowMillis = ports.wallClock().getAsLong();
+    if (Math.abs(nowMillis - tickedMillis) > CLOCK_LEAP_MILLIS) {
+      markers.values().forEach(marker -> marker.fallBehind(0));
+    }
+    tickedMillis = nowMillis;
   }
 
   /** The state has just replayed that entry of this reign. */
@@ -184,18 +198,23 @@ public final class Markers implements Databases {
 
   /** Names the last entry that was replayed. Empty until the reign's name is in the log. */
   Optional<ShardMark> presentMark() {
+    return markOf(state, term, port(), log.mayLog(Formats.IDLE_MARKS));
+  }
+
+  static Optional<ShardMark> markOf(ShardState state, long term, Marks port, boolean maySayIdle) {
     return state
         .lineage()
         .named(state.reign())
         .map(
             reign ->
                 ShardMark.newBuilder()
-                    .setShard(port().shard())
+                    .setShard(port.shard())
                     .setRange(state.range())
                     .setHistory(state.lineage().history())
                     .setReign(reign)
                     .setTerm(term)
-                    .setIndex(port().replayedIndex())
+                    .setIndex(port.replayedIndex())
+                    .setIdleSince(maySayIdle ? state.lineage().idleSince() : 0)
                     .build());
   }
 

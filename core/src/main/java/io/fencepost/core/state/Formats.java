@@ -114,6 +114,12 @@ public final class Formats {
   /** Updates that may have arrived before their fence went back. An older leader would run them. */
   public static final int UNDECIDED = 8;
 
+  /** Marks that say that nothing was saved since an upgrade. An older node would drop that. */
+  public static final int IDLE_MARKS = 8;
+
+  /** Parts that are compared with their rows after an override. An older node would serve them. */
+  public static final int COMPARING_OVERRIDES = 8;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 8;
 

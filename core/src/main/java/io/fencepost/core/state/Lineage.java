@@ -26,8 +26,10 @@ public final class Lineage {
   private final Set<Integer> marked;
   private final Map<Integer, Long> unmarkedFrom;
   private final Map<Integer, Long> doubtedFrom;
+  private final Map<Integer, Long> forkedFrom;
   private long history;
   private long forgottenThrough;
+  private int idleSince;
   private String lossShownBy;
 
   public Lineage(LineageImage image) {
@@ -35,9 +37,11 @@ public final class Lineage {
     marked = new TreeSet<>(image.getMarkedList());
     unmarkedFrom = new TreeMap<>(image.getUnmarkedFromMap());
     doubtedFrom = new TreeMap<>(image.getDoubtedFromMap());
+    forkedFrom = new TreeMap<>(image.getForkedFromMap());
     history = image.getHistory();
     forgottenThrough = image.getForgottenThrough();
     lossShownBy = image.getLossShownBy();
+    idleSince = image.getIdleSince();
   }
 
   public static boolean logsLoss(LogEntry entry) {
@@ -51,6 +55,11 @@ public final class Lineage {
 
   public long history() {
     return history;
+  }
+
+  /** Names the reign in which an upgrade brought marks, or 0 once anything is saved. */
+  public int idleSince() {
+    return idleSince;
   }
 
   /** Whether no reign has had a name yet, so that no database can have a mark of this past. */
@@ -77,6 +86,12 @@ public final class Lineage {
     return doubtedFrom.getOrDefault(database, firstTokenOfReign);
   }
 
+  /** Whether the part was saved on old disks, and so after the lost past wrote that row. */
+  public boolean supersedes(int database, long partToken, long rowToken) {
+    Long from = forkedFrom.get(database);
+    return from != null && partToken >= from && !Restored.leapLiesBetween(from, rowToken);
+  }
+
   /** Whether the mark names an entry of this past, or one whose loss an operator has accepted. */
   public boolean accounts(ShardMark mark) {
     if (mark.getHistory() != history) {
@@ -84,8 +99,15 @@ public final class Lineage {
     }
     NamedReign claimed = mark.getReign();
     return claimed.getNumber() <= forgottenThrough
+        || isOfAbandonedUpgrade(mark)
         || reigns.stream()
             .anyMatch(it -> isSame(it, claimed) && it.getEntries() >= claimed.getEntries());
+  }
+
+  /** Another upgrade made it, which was rolled back before it had saved anything. */
+  private boolean isOfAbandonedUpgrade(ShardMark mark) {
+    return mark.getIdleSince() != 0
+        && reigns.stream().noneMatch(it -> (int) it.getName() == mark.getIdleSince());
   }
 
   /** What an election needs to know. */
@@ -98,8 +120,10 @@ public final class Lineage {
         outline().toBuilder()
             .setForgottenThrough(forgottenThrough)
             .setLossShownBy(lossShownBy)
+            .setIdleSince(idleSince)
             .putAllUnmarkedFrom(unmarkedFrom)
-            .putAllDoubtedFrom(doubtedFrom);
+            .putAllDoubtedFrom(doubtedFrom)
+            .putAllForkedFrom(forkedFrom);
     reigns.forEach(image::addReigns);
     return image.build();
   }
@@ -110,6 +134,9 @@ public final class Lineage {
       lossShownBy = "";
     }
     if (note.getName() != 0) {
+      if (isBlank() && reign > 1) {
+        idleSince = (int) note.getName();
+      }
       reigns.add(NamedReign.newBuilder().setNumber(reign).setName(note.getName()));
       if (reigns.size() > MOST_REIGNS) {
         forgottenThrough = reigns.removeFirst().getNumber();
@@ -118,6 +145,7 @@ public final class Lineage {
     if (!note.getLossShownBy().isEmpty()) {
       lossShownBy = note.getLossShownBy();
       doubtedFrom.putAll(unmarkedFrom);
+      forkedFrom.putAll(unmarkedFrom);
     }
     marked.addAll(note.getMarkedList());
     note.getMarkedList().forEach(unmarkedFrom::remove);
@@ -128,6 +156,10 @@ public final class Lineage {
     if (!isBlank()) {
       queues.forEach(queue -> unmarkedFrom.putIfAbsent(queue.database().getId(), firstToken));
     }
+  }
+
+  void savedSomething() {
+    idleSince = 0;
   }
 
   void reached(long reign, long entries) {

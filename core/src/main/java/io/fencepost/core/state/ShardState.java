@@ -185,6 +185,9 @@ public final class ShardState {
     nextSequence++;
     entry.getLineageNotesList().forEach(note -> lineage.replay(note, reign));
     lineage.reached(reign, nextSequence);
+    if (entry.getIntentsCount() + entry.getControlsCount() > 0) {
+      lineage.savedSomething();
+    }
     wallMillis = entry.getWallMs();
     timeMillis = Math.max(timeMillis, entry.getTimeMs());
     reserve(entry.getReserveTokens());
@@ -369,7 +372,7 @@ public final class ShardState {
       for (StepPart part : step.getPartsList()) {
         ByteString replaced = replacedParts.replace(before, step.getToken(), part);
         if (part.getAdopted()) {
-          queues.withId(part.getDatabase()).witnesses().adopted(step.getToken());
+          noteAdoption(part, step.getToken());
           continue;
         }
         queues
@@ -378,6 +381,14 @@ public final class ShardState {
       }
     }
     return true;
+  }
+
+  /** A row with a token from before a leap was written by a past whose receipts are lost. */
+  private void noteAdoption(StepPart part, long token) {
+    queues.withId(part.getDatabase()).witnesses().adopted(token);
+    if (Restored.leapLiesBetween(part.getPrevious(), token)) {
+      receipts.doubtBelow(part.getPrevious() + 1);
+    }
   }
 
   private void control(QueueControl control) {

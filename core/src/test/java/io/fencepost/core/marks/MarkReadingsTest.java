@@ -17,6 +17,8 @@ class MarkReadingsTest {
   private static final Database LAB = Database.newBuilder().setId(2).setName("lab").build();
   private static final MarksReport READING = MarksReport.getDefaultInstance();
 
+  private static final MarksReport UNREAD = MarksReport.newBuilder().setUnread(true).build();
+
   private final MarkReadings readings = new MarkReadings();
   private final LineageImage.Builder known = LineageImage.newBuilder().addMarked(1).addMarked(2);
   private List<Database> listed = List.of(RECORDS, LAB);
@@ -45,17 +47,43 @@ class MarkReadingsTest {
     assertThat(objection(1, 1).orElseThrow().getUnread()).isTrue();
 
     answer(LAB);
-
+    assertThat(objection(1, 1)).as("After an answer without a mark").contains(UNREAD);
+    answer(LAB, mark(1, 1));
     assertThat(objection(1, 1)).isEmpty();
   }
 
   @Test
-  void oneThatHangsIsGivenASecondFromTheFirstMark() {
+  void aPausedDatabaseEndsTheWaitOnlyIfAllArePaused() {
+    known.addPaused(RECORDS.getId());
+    answer(RECORDS, mark(1, 1));
+    fail(LAB);
+    nowNanos += 3_600 * SECOND;
+    assertThat(objection(1, 1)).contains(UNREAD);
+
+    known.addPaused(LAB.getId());
+    assertThat(objection(1, 1)).isEmpty();
+  }
+
+  @Test
+  void aVoteHeedsEveryMarkThatComesInTimeAndNeedsNone() {
+    answer(RECORDS, mark(2, 5));
+    assertThat(objectionToVote(2, 5)).contains(READING);
+    nowNanos += 2 * SECOND;
+    assertThat(objectionToVote(2, 5)).isEmpty();
+    assertThat(objectionToVote(2, 4).orElseThrow().getUnreachedIn()).isEqualTo("records");
+
+    lastHistory = 5;
+    assertThat(objectionToVote(2, 4)).as("After an override").isEmpty();
+  }
+
+  @Test
+  void oneThatIsSlowIsWaitedForButNotForEver() {
     assertThat(readings.begin(LAB, nowNanos)).isTrue();
     nowNanos += 3 * SECOND;
     answer(RECORDS);
     fail(RECORDS);
     answer(RECORDS, mark(1, 1));
+    nowNanos = 14 * SECOND;
     assertThat(objection(1, 1)).contains(READING);
 
     nowNanos += SECOND;
@@ -73,11 +101,13 @@ class MarkReadingsTest {
   }
 
   @Test
-  void nobodyWaitsForDatabasesThatNeverHadAMarkOrAreNoLongerListed() {
+  void ifNoListedDatabaseIsKnownToHaveAMarkAnyAnswerIsEnoughButOneIsNeeded() {
     known.clearMarked().addMarked(7);
     fail(RECORDS);
     assertThat(objection(1, 1)).contains(READING);
     fail(LAB);
+    assertThat(objection(1, 1)).contains(UNREAD);
+    answer(LAB);
     assertThat(objection(1, 1)).isEmpty();
 
     listed = List.of();
@@ -133,8 +163,15 @@ class MarkReadingsTest {
   }
 
   private Optional<MarksReport> objection(long term, long index) {
-    return readings.objection(
-        new Question(0, known.build(), lastHistory, sinceNanos, term, index), listed, nowNanos);
+    return readings.objection(question(term, index), listed, nowNanos);
+  }
+
+  private Optional<MarksReport> objectionToVote(long term, long index) {
+    return readings.objectionToVote(question(term, index), listed, nowNanos);
+  }
+
+  private Question question(long term, long index) {
+    return new Question(0, known.build(), lastHistory, sinceNanos, term, index);
   }
 
   private static ShardMark mark(long term, long index) {

@@ -30,9 +30,7 @@ final class MarkWait {
       return;
     }
     LogListener listener = host.feed.listener();
-    if (listener != null && host.state().loss() != null) {
-      listener.expectMarksEverywhere();
-    }
+
     Position best = host.replica.bestLog();
     if (listener != null && listener.databasesAllow(best.term(), best.index())) {
       host.now(raft -> raft.marked(listener.furthestMark()));

@@ -80,8 +80,15 @@ public interface LogListener {
     return true;
   }
 
-  /** The disk was lost, and with it the knowledge of which databases have had marks. */
-  default void expectMarksEverywhere() {}
+  /**
+   * The same, for the vote of a replica that was away until then. Databases that are silent hold it
+   * up only briefly. It must not block.
+   *
+   * @param bestOfTwo no log of two replicas goes further, so a mark beyond it shows a loss
+   */
+  default boolean databasesAllowVote(Position log, boolean bestOfTwo, long backSinceNanos) {
+    return true;
+  }
 
   /** The furthest entry that {@link #databasesAllow} has seen a mark of. It must not block. */
   default Position furthestMark() {

@@ -44,6 +44,7 @@ final class GuardedNode extends NodeImpl {
 
   private final Group group;
   private final RestartGuard guard;
+  private final Absence absence;
   private final ReplicaFolder folder;
   private final ReplicaStorage storage;
   private final Participation participation;
@@ -55,6 +56,7 @@ final class GuardedNode extends NodeImpl {
   GuardedNode(
       Group group,
       RestartGuard guard,
+      Absence absence,
       ReplicaFolder folder,
       ReplicaStorage storage,
       Participation participation) {
@@ -62,6 +64,7 @@ final class GuardedNode extends NodeImpl {
     this.participation = participation;
     this.group = group;
     this.guard = guard;
+    this.absence = absence;
     this.folder = folder;
     this.storage = storage;
   }
@@ -226,12 +229,32 @@ final class GuardedNode extends NodeImpl {
 
   /** A pre-vote binds nobody, and its answers teach the term, so only its log has to pass. */
   boolean guardLetsStand(RequestVoteRequest own) {
-    return own.getPreVote() ? guard.acceptsLogOf(markOf(own)) : guard.mayVoteFor(markOf(own));
+    Mark mark = markOf(own);
+    return (own.getPreVote() ? guard.acceptsLogOf(mark) : guard.mayVoteFor(mark))
+        && absence.letsStand(mark);
+  }
+
+  /** To be called every few heartbeats. */
+  void watchForAbsence() {
+    if (!guard.isWaiting()) {
+      absence.tick(leadsOrHandsOver() || heardLately().isPresent(), storage.syncedMark());
+    }
+  }
+
+  /** Leadership that is handed over before then would be left with nobody. */
+  boolean isBack() {
+    return absence.letsStand(storage.syncedMark());
+  }
+
+  private boolean mayVoteFor(RequestVoteRequest request) {
+    return hears(request.getServerId())
+        && guard.mayVoteFor(markOf(request))
+        && absence.letsVoteFor(markOf(request), storage.syncedMark());
   }
 
   @Override
   public Message handlePreVoteRequest(RequestVoteRequest request) {
-    if (!hears(request.getServerId()) || !guard.mayVoteFor(markOf(request))) {
+    if (!mayVoteFor(request)) {
       return noVote();
     }
     return storage.configurations().latest().votes(request.getServerId())
@@ -252,9 +275,7 @@ final class GuardedNode extends NodeImpl {
 
   @Override
   public Message handleRequestVoteRequest(RequestVoteRequest request) {
-    return hears(request.getServerId()) && guard.mayVoteFor(markOf(request))
-        ? super.handleRequestVoteRequest(request)
-        : noVote();
+    return mayVoteFor(request) ? super.handleRequestVoteRequest(request) : noVote();
   }
 
   @Override

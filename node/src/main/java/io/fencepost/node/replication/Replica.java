@@ -104,7 +104,13 @@ final class Replica implements ReplicatedLog {
             });
     guard.consult(best -> listener.databasesAllow(best.logTerm(), best.logIndex()));
     leadership = new Leadership(listener);
-    node = new GuardedNode(group, guard, folder, storage, participation);
+    Absence absence =
+        new Absence(
+            listener,
+            System::nanoTime,
+            System::currentTimeMillis,
+            start.founding() || start.holdsSnapshot());
+    node = new GuardedNode(group, guard, absence, folder, storage, participation);
     Quorums quorums = new Quorums(group.self(), () -> Lineup.of(node.getCurrentConf()).voters());
     machine = new ListenerMachine(listener, leadership, quorums, folder, storage);
     node.followReplay(machine::passedIndex);

@@ -74,6 +74,7 @@ final class Upkeep {
   void tick(long nowNanos) {
     committedIndex = node.getLastCommittedIndex();
     node.holdBackIfSoleVoterBelowFloor();
+    node.watchForAbsence();
     Optional<Heard> heard = node.heardLately();
     if (guard.isWaiting()) {
       lastWaitingNanos = nowNanos;
@@ -136,6 +137,7 @@ final class Upkeep {
             .filter(voter -> !voter.equals(group.self()))
             .allMatch(voter -> node.client().checkConnection(Group.peer(voter).getEndpoint()))
         && progress.isKeepingUp()
+        && node.isBack()
         && machine.isReadyToLead();
   }
 

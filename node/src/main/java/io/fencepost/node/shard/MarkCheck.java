@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * Holds one replica's elections against the databases' marks. Any thread may call it.
  *
  * <p>It is asked before the log is replayed, so it keeps what it needs of the shard's lineage in a
- * file: the history, and which databases have had a mark and are therefore worth waiting for.
+ * file: the history, and which databases have had a mark or are paused.
  */
 final class MarkCheck {
   private static final Logger LOG = LoggerFactory.getLogger(MarkCheck.class);
@@ -56,16 +56,15 @@ final class MarkCheck {
   private Optional<MarksReport> objection = Optional.empty();
   private long sinceNanos;
   private long askedNanos;
-  private boolean expectsEverywhere;
+  private Optional<MarksReport> refusedVote = Optional.empty();
+  private long votedNanos;
 
   MarkCheck(int shard, ShardFolder folder, MarkSurvey survey, Executor disk) {
     this.shard = shard;
     this.survey = survey;
     this.disk = disk;
     file = folder.lineage();
-    Optional<LineageImage> stored = read(file);
-    known = stored.orElse(LineageImage.getDefaultInstance());
-    expectsEverywhere = stored.isEmpty();
+    known = read(file).orElse(LineageImage.getDefaultInstance());
   }
 
   /** For each charter. It must have the first before the replica's log is opened. */
@@ -83,44 +82,62 @@ final class MarkCheck {
   /** Whether the best log among the replicas, which ends there, may be elected. It never waits. */
   synchronized boolean allows(long logTerm, long logIndex) {
     long nowNanos = System.nanoTime();
-    if (objection().isEmpty()) {
+    if (ifRecent(objection, askedNanos).isEmpty()) {
       sinceNanos = nowNanos;
     }
     askedNanos = nowNanos;
-    objection = survey.objection(question(logTerm, logIndex), databases);
+    objection = survey.objection(question(logTerm, logIndex, sinceNanos), databases);
     return objection.isEmpty();
   }
 
-  /** For a lost disk, whose missing file does not mean that no database has had a mark. */
-  synchronized void expectEverywhere() {
-    expectsEverywhere = true;
+  /** Whether a replica that was away until then may vote for that log. It never waits. */
+  synchronized boolean allowsVote(Position log, boolean bestOfTwo, long backSinceNanos) {
+    Optional<MarksReport> found =
+        survey.objectionToVote(question(log.term(), log.index(), backSinceNanos), databases);
+    if (bestOfTwo) {
+      refusedVote = found.filter(it -> !it.getUnreachedIn().isEmpty());
+      votedNanos = System.nanoTime();
+    }
+    return found.isEmpty();
   }
 
   synchronized Position furthest() {
-    return survey.furthest(question(0, 0), databases);
+    return survey.furthest(question(0, 0, sinceNanos), databases);
   }
 
-  private Question question(long logTerm, long logIndex) {
+  private Question question(long logTerm, long logIndex, long fromNanos) {
     LineageImage.Builder asked =
         known.toBuilder().setHistory(Math.max(known.getHistory(), historyOfLog));
-    if (expectsEverywhere) {
+    if (!known.hasChecksum()) {
       databases.forEach(database -> asked.addMarked(database.getId()));
     }
-    return new Question(shard, asked.build(), history, sinceNanos, logTerm, logIndex);
+    return new Question(shard, asked.build(), history, fromNanos, logTerm, logIndex);
   }
 
   /** Present while the guard keeps asking in vain. */
   synchronized Optional<MarksReport> objection() {
-    return objection.filter(it -> System.nanoTime() - askedNanos < DOUBT_ENDS_NANOS);
+    return ifRecent(objection, askedNanos).or(() -> ifRecent(refusedVote, votedNanos));
   }
 
-  /** For the shard's thread. A start replays an older lineage first, which changes nothing. */
+  private static Optional<MarksReport> ifRecent(Optional<MarksReport> report, long atNanos) {
+    return report.filter(it -> System.nanoTime() - atNanos < DOUBT_ENDS_NANOS);
+  }
+
+  /**
+   * For the shard's thread. A start replays an older lineage first, which takes back no history and
+   * no mark.
+   */
   void replayed(LineageImage outline) {
     Set<Integer> marked = new TreeSet<>(known.getMarkedList());
-    if (marked.addAll(outline.getMarkedList())
-        || outline.getHistory() > known.getHistory()
-        || !known.hasChecksum()) {
-      known = withChecksum(outline(Math.max(outline.getHistory(), known.getHistory()), marked));
+    marked.addAll(outline.getMarkedList());
+    LineageImage next =
+        withChecksum(
+            outline(
+                Math.max(outline.getHistory(), known.getHistory()),
+                marked,
+                outline.getPausedList()));
+    if (!next.equals(known)) {
+      known = next;
       disk.execute(this::write);
     }
   }
@@ -138,25 +155,31 @@ final class MarkCheck {
     }
   }
 
-  /** Empty if the file is damaged, which is no sign that no database has had a mark. */
+  /** Empty if the file is missing or damaged, which is no sign that no database has had a mark. */
   private static Optional<LineageImage> read(Path file) {
     try {
       LineageImage stored = LineageImage.parseFrom(Files.readAllBytes(file));
-      LineageImage content = outline(stored.getHistory(), stored.getMarkedList());
+      LineageImage content =
+          outline(stored.getHistory(), stored.getMarkedList(), stored.getPausedList());
       if (!stored.equals(stored.hasChecksum() ? withChecksum(content) : content)) {
         throw new IOException("It does not match its checksum");
       }
       return Optional.of(stored);
-    } catch (NoSuchFileException neverMarked) {
-      return Optional.of(withChecksum(LineageImage.getDefaultInstance()));
+    } catch (NoSuchFileException missing) {
+      return Optional.empty();
     } catch (IOException e) {
       LOG.warn("Could not read {}: {}. It is made anew from the log.", file, e.toString());
       return Optional.empty();
     }
   }
 
-  private static LineageImage outline(long history, Iterable<Integer> marked) {
-    return LineageImage.newBuilder().setHistory(history).addAllMarked(marked).build();
+  private static LineageImage outline(
+      long history, Iterable<Integer> marked, List<Integer> paused) {
+    return LineageImage.newBuilder()
+        .setHistory(history)
+        .addAllMarked(marked)
+        .addAllPaused(paused)
+        .build();
   }
 
   private static LineageImage withChecksum(LineageImage content) {

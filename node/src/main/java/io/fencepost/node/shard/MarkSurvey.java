@@ -33,6 +33,14 @@ final class MarkSurvey {
     }
   }
 
+  /** Likewise. */
+  Optional<MarksReport> objectionToVote(MarkReadings.Question question, List<Database> listed) {
+    listed.stream().filter(this::begin).forEach(this::read);
+    synchronized (this) {
+      return readings.objectionToVote(question, listed, System.nanoTime());
+    }
+  }
+
   synchronized Position furthest(MarkReadings.Question question, List<Database> listed) {
     return readings
         .furthest(question, listed)

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.Shard;
+import io.fencepost.core.marks.LastMark;
 import io.fencepost.core.marks.Marking;
 import io.fencepost.core.request.Call;
 import io.fencepost.node.log.LogListener;
@@ -334,6 +335,15 @@ final class Replica implements LogListener {
     store.close();
   }
 
+  boolean leads() {
+    return leading;
+  }
+
+  /** Once it is closed. */
+  Optional<LastMark> lastMark() {
+    return shard.lastMark();
+  }
+
   @Override
   public void opened(ReplicatedLog opened) {
     log.complete(opened);
@@ -401,8 +411,8 @@ final class Replica implements LogListener {
   }
 
   @Override
-  public void expectMarksEverywhere() {
-    markCheck.expectEverywhere();
+  public boolean databasesAllowVote(Position end, boolean bestOfTwo, long backSinceNanos) {
+    return markCheck.allowsVote(end, bestOfTwo, backSinceNanos);
   }
 
   @Override
@@ -490,7 +500,7 @@ final class Replica implements LogListener {
 
   private void restore(ShardImage image) {
     shard.restore(image);
-    markCheck.replayed(shard.lineage().outline());
+    markCheck.replayed(shard.outline());
     noteLogTime();
     noteRange();
     hasState = image.getReign() > 0;
@@ -521,8 +531,8 @@ final class Replica implements LogListener {
         beganServing(entry);
       }
     }
-    if (entry.getLineageNotesCount() > 0) {
-      markCheck.replayed(shard.lineage().outline());
+    if (entry.getLineageNotesCount() + entry.getControlsCount() > 0) {
+      markCheck.replayed(shard.outline());
     }
     if (entry.hasHorizon()) {
       housekeeping.freeDiskOfDroppedRows();

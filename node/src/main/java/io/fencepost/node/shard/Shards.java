@@ -165,7 +165,7 @@ public final class Shards implements AutoCloseable {
     keeper.adopt(newer);
   }
 
-  /** True from a start with no replicas until {@link #charterConfirmed}. */
+  /** True from a start with no replicas or no notes until {@link #charterConfirmed}. */
   public boolean doubtsCharter() {
     return keeper.doubtsCharter();
   }
@@ -307,15 +307,19 @@ public final class Shards implements AutoCloseable {
     return replication.overrideGuard(request.getUnpreparedList());
   }
 
-  /** Hands over whatever it leads first. */
+  /** Hands over whatever it leads first, and leaves those shards' last marks. */
   @Override
   public synchronized void close() {
+    List<Replica> led = holdings.all().stream().filter(Replica::leads).toList();
     replication.handOver();
     keeper.close();
     replication.close();
     for (Replica replica : holdings.all()) {
       holdings.remove(replica);
       replica.close();
+    }
+    if (!node.latch.isTripped()) {
+      LastMarks.leave(led.stream().flatMap(it -> it.lastMark().stream()).toList(), node);
     }
     node.close();
   }

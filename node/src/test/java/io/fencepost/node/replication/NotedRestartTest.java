@@ -180,6 +180,19 @@ class NotedRestartTest {
     sites.awaitEverywhere("first", "x");
   }
 
+  /** The mark stands for a write that one of them has forgotten together with its notes. */
+  @Test
+  void replicasThatWereAwayElectNobodyWhoLacksWhatADatabaseHasSeen() {
+    sites.all.forEach(Site::stop);
+    c.onStart = fresh -> fresh.markedIndex = Long.MAX_VALUE;
+
+    List.of(b, c).forEach(Site::start);
+    expectNoLeader();
+
+    c.state().markedIndex = 0;
+    sites.write("x");
+  }
+
   @Test
   void aSoleVoterOnAnOldDiskStartsAndWaitsForAnOverride() throws IOException {
     sites.moveTo("a");

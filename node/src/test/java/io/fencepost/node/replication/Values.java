@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.log.LogListener;
+import io.fencepost.raft.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -36,6 +37,7 @@ final class Values implements LogListener {
   volatile boolean readyToLead = true;
   volatile boolean roomForLog = true;
   volatile boolean databasesAllow = true;
+  volatile long markedIndex;
   volatile boolean removed;
   volatile BiConsumer<Long, String> onValue = (index, value) -> {};
 
@@ -59,6 +61,11 @@ final class Values implements LogListener {
   @Override
   public boolean databasesAllow(long logTerm, long logIndex) {
     return databasesAllow;
+  }
+
+  @Override
+  public boolean databasesAllowVote(Position log, boolean bestOfTwo, long backSinceNanos) {
+    return log.index() >= markedIndex;
   }
 
   @Override

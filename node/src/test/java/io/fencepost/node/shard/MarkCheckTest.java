@@ -1,14 +1,17 @@
 package io.fencepost.node.shard;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.LineageImage;
+import io.fencepost.protocol.ShardMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,12 +21,24 @@ class MarkCheckTest {
   @TempDir Path data;
 
   @Test
-  void aLostDiskWaitsForADatabaseThoughItKnowsOfNoMark() {
-    assertThat(whileAllAreDown().allows(2, 9)).as("a shard without marks goes on").isTrue();
+  void noDiskExcusesTheWaitForADatabaseByKnowingOfNoMark() throws IOException {
+    assertThat(whileAllAreDown().allows(2, 9)).as("a disk from before marks goes on").isFalse();
 
-    MarkCheck lost = whileAllAreDown();
-    lost.expectEverywhere();
-    assertThat(lost.allows(2, 9)).as("a lost disk goes on").isFalse();
+    Files.createDirectories(ShardFolder.of(data, 0).root());
+    whileAllAreDown().replayed(LineageImage.getDefaultInstance());
+    assertThat(whileAllAreDown().allows(2, 9)).as("one from before the first goes on").isFalse();
+  }
+
+  @Test
+  void aPauseIsKnownAtTheNextStartAndSoIsItsEnd() throws IOException {
+    Files.createDirectories(ShardFolder.of(data, 0).root());
+    LineageImage.Builder outline = LineageImage.newBuilder().addMarked(1).addMarked(2);
+
+    whileOnly(2).replayed(outline.addPaused(2).build());
+    assertThat(whileOnly(2).allows(2, 9)).isFalse();
+
+    whileOnly(2).replayed(outline.clearPaused().build());
+    assertThat(whileOnly(2).allows(2, 9)).isTrue();
   }
 
   @ParameterizedTest
@@ -43,9 +58,23 @@ class MarkCheckTest {
   }
 
   private MarkCheck whileAllAreDown() {
-    MarkSurvey survey = new MarkSurvey(any -> failedFuture(new IOException()), Runnable::run);
+    return whileOnly(0);
+  }
+
+  private MarkCheck whileOnly(int answering) {
+    MarkSurvey survey =
+        new MarkSurvey(
+            it ->
+                it.getId() == answering
+                    ? completedFuture(List.of(ShardMark.getDefaultInstance()))
+                    : failedFuture(new IOException()),
+            Runnable::run);
     MarkCheck check = new MarkCheck(0, ShardFolder.of(data, 0), survey, Runnable::run);
-    check.adopt(Charter.newBuilder().addDatabases(Database.newBuilder().setId(1)).build());
+    check.adopt(
+        Charter.newBuilder()
+            .addDatabases(Database.newBuilder().setId(1))
+            .addDatabases(Database.newBuilder().setId(2))
+            .build());
     return check;
   }
 }

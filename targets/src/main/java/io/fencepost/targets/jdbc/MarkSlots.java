@@ -133,7 +133,7 @@ final class MarkSlots {
         mark.getReign().getEntries(),
         mark.getTerm(),
         mark.getIndex(),
-        (long) mark.getDatabase());
+        ((long) mark.getIdleSince() << Integer.SIZE) | mark.getDatabase());
   }
 
   private static List<ShardMark> marksIn(Map<Integer, Long> slots) {
@@ -161,6 +161,7 @@ final class MarkSlots {
         .setTerm(numbers[7])
         .setIndex(numbers[8])
         .setDatabase((int) numbers[9])
+        .setIdleSince((int) (numbers[9] >> Integer.SIZE))
         .build();
   }
 }

@@ -212,6 +212,7 @@ final class StoreFiles implements AutoCloseable {
     changes.stream()
         .map(it -> it.getNext().getShard())
         .distinct()
+        .filter(byShard::containsKey)
         .map(byShard::get)
         .forEach(asked::addMarks);
     return Optional.of(asked.build());

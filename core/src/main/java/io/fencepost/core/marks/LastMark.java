@@ -1,0 +1,45 @@
+package io.fencepost.core.marks;
+
+import io.fencepost.core.port.Marks;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Formats;
+import io.fencepost.core.state.Lineage;
+import io.fencepost.core.state.ShardState;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.ShardMark;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The mark that a leader leaves when its node stops. It covers all that the leader acknowledged,
+ * for which the next beat would come too late.
+ *
+ * @param databases those that are not paused
+ */
+public record LastMark(ShardMark mark, Lineage lineage, List<Database> databases) {
+  /** The state's last reign is this replica's own and has ended, and nothing more is replayed. */
+  public static Optional<LastMark> of(ShardState state, Marks port, int allowedFormat) {
+    List<Database> databases =
+        state.queues().all().stream()
+            .filter(it -> !it.isPaused())
+            .map(ApplyQueue::database)
+            .toList();
+    return Markers.markOf(state, state.term(), port, allowedFormat >= Formats.IDLE_MARKS)
+        .filter(mark -> state.lineage().lossShownBy().isEmpty())
+        .map(mark -> new LastMark(mark, state.lineage(), databases));
+  }
+
+  /** Empty if the database has it already, or has a mark of a successor or of a lost past. */
+  public Optional<MarkChange> changeOf(Database database, List<ShardMark> held) {
+    ShardMark next = mark.toBuilder().setDatabase(database.getId()).build();
+    Optional<ShardMark> seen =
+        held.stream().filter(it -> it.getShard() == next.getShard()).findAny();
+    if (seen.filter(it -> it.equals(next) || !lineage.accounts(it)).isPresent()) {
+      return Optional.empty();
+    }
+    MarkChange.Builder change = MarkChange.newBuilder().setNext(next);
+    seen.ifPresent(change::setSeen);
+    return Optional.of(change.build());
+  }
+}
