@@ -227,6 +227,8 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     }
     if (keepsRow()) {
       work.finishEarlier(entities);
+    } else if (decision.side == Side.part && reasons.contains(Reason.DATABASE_AHEAD)) {
+      new OverrideImports(client.endpoints()).keepAllPartsOf(name);
     }
     Map<String, String> unsettled = settle(calls, work, decision, entities);
     // Also if there were none: a run that was cut short may have left them parked, and unlisted.

@@ -1,15 +1,18 @@
 package io.fencepost.cli;
 
+import io.fencepost.node.backup.Restoration;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HighestToken;
 import io.fencepost.protocol.HighestTokenRequest;
 import io.fencepost.protocol.Identity;
+import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Member;
 import io.grpc.Status;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -26,7 +29,8 @@ final class DatabaseTokens {
       throws InterruptedException {
     HighestToken.Builder highest = HighestToken.newBuilder();
     Map<String, String> unread = new TreeMap<>();
-    for (Map.Entry<Database, Future<HighestToken>> asked : ask(links, nodes).entrySet()) {
+    Map<Database, Future<HighestToken>> answers = ask(links, nodes);
+    for (Map.Entry<Database, Future<HighestToken>> asked : answers.entrySet()) {
       try {
         HighestToken answer = asked.getValue().get();
         highest.setToken(Math.max(highest.getToken(), answer.getToken()));
@@ -44,11 +48,27 @@ final class DatabaseTokens {
     List<String> needed = unread.keySet().stream().filter(it -> !without.contains(it)).toList();
     if (!needed.isEmpty()) {
       throw new IllegalStateException(
-          "Nothing was changed, because tokens must go on above all that any database holds. Bring back %s, and run this again. If you cannot wait, add --without-database=%s. Tokens may then go back, and entities for which a database has a higher one are parked."
+          "Nothing was changed, because tokens must go on above all that any database holds. Bring back %s, and run this again. If you cannot wait, add --without-database=%s. Its parts are then unknown until it is back."
               .formatted(
                   String.join(" and ", needed), String.join(" --without-database=", needed)));
     }
+    if (!unread.isEmpty()) {
+      highest.setToken(beyondAllLikely(highest.getToken(), answers.keySet()));
+    }
     return highest.build();
+  }
+
+  /** It stands in for the answer of a database that has seen leaps which the disks have missed. */
+  private static long beyondAllLikely(long found, Set<Database> databases) {
+    long known =
+        databases.stream()
+            .mapToLong(
+                it ->
+                    Math.max(
+                        it.getTokensAbove(),
+                        Math.max(it.getRestoredThrough(), it.getOverriddenThrough())))
+            .reduce(Math.max(found, EarlierTokens.mostByNow()), Math::max);
+    return Math.max(found, Math.min(known + Restoration.UNSEEN_TOKENS, Limits.ROW_TOKEN_LIMIT));
   }
 
   /** All at once, each through the first node that knows of it. */

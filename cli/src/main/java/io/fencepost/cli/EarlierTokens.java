@@ -60,7 +60,7 @@ record EarlierTokens(NodeLinks links, List<String> nodes, int format) {
   }
 
   /** A database that is down must hold nobody up, so the clock stands in for its answer. */
-  private static long mostByNow() {
+  static long mostByNow() {
     long seconds = Duration.between(BEFORE_ANY_CLUSTER, Instant.now()).toSeconds();
     return Longs.constrainToRange(seconds * TOKENS_A_SECOND, 1, Limits.ROW_TOKEN_LIMIT);
   }

@@ -55,6 +55,11 @@ final class ImportCommand implements Callable<Integer> {
     return command;
   }
 
+  ImportCommand waitingAtMost(Duration patience) {
+    waitSeconds = (int) patience.toSeconds();
+    return this;
+  }
+
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     if (!(rowsPerSecond >= 1) || waitSeconds < 0) {

@@ -54,16 +54,12 @@ final class OverrideGuardCommand implements Callable<Integer> {
       "A restarted node cannot tell an old disk from a good one, so it waits to hear from every"
           + " other replica before it votes. This lets it go on without those that do not answer."
           + " If its disk is old or empty, ACKNOWLEDGED UPDATES THAT ONLY THE SILENT NODES HOLD ARE"
-          + " LOST FOR GOOD, and databases that already have them are reported as ahead. Start the"
+          + " LOST FOR GOOD, unless a database has them already. Start the"
           + " silent nodes instead if you can. If you cannot, make sure that they are really stopped."
           + " It also lets a shard that has lost most of its disks go on from what is left, if all"
           + " its nodes answer. WHAT ONLY THE LOST DISKS HELD IS LOST FOR GOOD."
           + " And it lets a shard go on from old disks, such as a restored copy, which a database has"
-          + " shown to be old. WHAT WAS SAVED SINCE THE COPY IS THEN NO LONGER IN ITS RECORDS.";
-
-  private static final String AFTERWARDS =
-      "If any database was ever imported, run `fencepost import` for it again. Until then, an entity"
-          + " whose adoption was lost reads as if it had no such part, and its updates are parked.";
+          + " shown to be old. WHAT WAS SAVED SINCE THE COPY IS LOST, unless a database has it.";
 
   private static final String UNHEARD =
       "Some replicas still wait. They cannot hear from %s, which answered this command, and so may"
@@ -93,8 +89,8 @@ final class OverrideGuardCommand implements Callable<Integer> {
       names = "--without-database",
       paramLabel = "NAME",
       description =
-          "Goes on although that database cannot be asked for its highest token. Tokens may then go"
-              + " back, and entities for which it has a higher one are parked.")
+          "Goes on although that database cannot be asked for its highest token. Its parts are unknown"
+              + " until it is back, and tokens leap by a guess.")
   private List<String> withoutDatabases = new ArrayList<>();
 
   @Override
@@ -125,8 +121,9 @@ final class OverrideGuardCommand implements Callable<Integer> {
               ? beginHistory(links, answering, highest, goneOn)
               : overrideEach(links, answering, silent, highest, goneOn);
       goneOn.forEach((member, groups) -> System.out.println(member.getName() + outcome(groups)));
-      System.err.println(AFTERWARDS);
-      if (!unheard.isEmpty()) {
+      if (unheard.isEmpty()) {
+        new OverrideImports(endpoints).runAllBut(withoutDatabases);
+      } else {
         System.err.printf(UNHEARD, String.join(" and ", unheard));
       }
       return unheard.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -174,7 +171,7 @@ final class OverrideGuardCommand implements Callable<Integer> {
       Map<Member, Set<Integer>> goneOn) {
     long highestToken = highest.getToken();
     prepare(links, answering, highestToken);
-    record(links, answering, silent, highest.getHistory());
+    record(links, answering, silent, highest);
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
     Set<String> unheard;
     do {
@@ -230,18 +227,21 @@ final class OverrideGuardCommand implements Callable<Integer> {
   /**
    * Every node that goes on must first have the override in its stamp.
    *
-   * @param markedHistory the disks may have lost an earlier override, whose marks this must forgive
+   * @param highest the disks may have lost an earlier override, whose marks this must forgive
    */
   private static void record(
-      NodeLinks links, List<Member> answering, List<Member> silent, long markedHistory) {
+      NodeLinks links, List<Member> answering, List<Member> silent, HighestToken highest) {
     Charter newest = newestCharter(links, answering);
+    List<NodeReport> reports = reports(links, answering);
     long knownTerm =
-        reports(links, answering).stream()
+        reports.stream()
             .flatMap(
                 it -> Stream.concat(it.getReplicasList().stream(), Stream.of(it.getPlacement())))
             .mapToLong(ReplicaReport::getTerm)
-            .reduce(markedHistory, Math::max);
-    Charter next = Overrides.add(newest, silent.stream().map(Member::getName).toList(), knownTerm);
+            .reduce(highest.getHistory(), Math::max);
+    Charter listed =
+        Overrides.add(newest, silent.stream().map(Member::getName).toList(), knownTerm);
+    Charter next = Histories.doubtingParts(listed, highest.getToken(), reports);
     for (Member member : answering) {
       Charter taken = ask(links, member, node -> node.share(next)).getCharter();
       if (!taken.getOverridesList().equals(next.getOverridesList())) {

@@ -183,6 +183,7 @@ class DatabaseListTest {
     assertRefused(database("add", "records", "127.0.0.1:1"), "already called records");
     assertRefused(database("add", "twin", records, "--force"), "each other's tokens");
     assertRefused(database("add", "nowhere", "127.0.0.1:1"), "PROBLEM +connection");
+    assertRefused(database("add", "nowhere", "127.0.0.1:1", "--force"), "may hold rows");
     assertRefused(database("check", "records", "127.0.0.1:1"), "PROBLEM +connection");
     assertRefused(database("set", "records", "--user", "me"), "takes no options");
     assertThat(database("check", "records").assertSucceeded().out())

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
+import io.fencepost.client.Patch;
 import io.fencepost.harness.audit.Writers;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
@@ -91,6 +92,10 @@ class LostDisksTest {
     assertThat(nodes.charter().getOverridesList()).isEmpty();
     run("nodes", "override-guard", "--yes", "--without-database=records").assertSucceeded();
     assertThat(nodes.charter().getOverridesList()).hasSize(1);
+    assertThat(
+            cluster.connect().patch("new", Patch.create().increment("pharmacy", "/n", 1)).version())
+        .as("a token beyond those of eight overrides that only records may have seen")
+        .isGreaterThan(1L << 44);
   }
 
   /** Nobody can tell this from a restart. With the third old too, tokens can even come again. */
@@ -121,13 +126,14 @@ class LostDisksTest {
     assertThat(http.get("first").response().statusCode()).isEqualTo(503);
     eventually().untilAsserted(() -> run("nodes", "override-guard", "--yes").assertSucceeded());
     for (String entity : Lists.reverse(entities)) {
+      eventually().until(() -> http.get(entity).response().statusCode() != 503);
+      assertThat(http.get(entity).ok().at("/parts/records/n").asInt())
+          .as("the part that the row had")
+          .isPositive();
       eventually().untilAsserted(() -> http.increment(entity).ok());
     }
-
-    eventually()
-        .untilAsserted(
-            () -> assertThat(run("database", "parked", "records").out()).contains(entities));
-    assertThat(cluster.status().alarms()).anyMatch(it -> it.contains("records is ahead"));
+    eventually().until(() -> cluster.completeStatusOf("records").pending() == 0);
+    run("database", "verify", "records").assertSucceeded();
   }
 
   /**

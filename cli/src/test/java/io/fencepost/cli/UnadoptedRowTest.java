@@ -21,7 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One node misses a whole import, and the two others then lose their disks. */
+/**
+ * One node misses a whole import, and the two others then lose their disks. Later, rows are
+ * inserted behind the cluster's back.
+ */
 final class UnadoptedRowTest {
   private static final long FOREIGN_TOKEN = 1L << 45;
   private static final String MAPPING =
@@ -36,11 +39,23 @@ final class UnadoptedRowTest {
   @TempDir Path folder;
 
   @Test
-  void rowsWhoseAdoptionAnOverrideLostAreKeptUntilAnOperatorDecides() throws Exception {
+  void anOverrideAdoptsRowsAgainAndOthersAreKeptUntilAnOperatorDecides() throws Exception {
     try (DatabaseServer server =
         DatabaseServer.start(DatabaseServer.Kind.POSTGRES, folder.resolve("server"))) {
       long lostToken = importAndLoseTheImport(server);
       Fencepost client = cluster.connect();
+      assertThat(client.patch("other", Patch.create().increment("records", "/n", 1)).version())
+          .as("tokens do not go back")
+          .isGreaterThan(lostToken + (1L << 39));
+      client.patch("patient/5", oneMoreVisit());
+      eventually().until(() -> rows(server).contains("5 wasps 9 A"));
+      client.update("patient/5", record -> Change.delete("clinic"));
+      eventually().until(() -> rows(server).isEmpty());
+      run("import", "clinic").assertSucceeded();
+      server.execute(
+          "INSERT INTO patients VALUES (1, 'nuts', 7, 'A'), (2, 'latex', 7, 'A'),"
+              + " (3, 'bees', 8, 'A'), (4, 'none', 7, 'A')",
+          "INSERT INTO fencepost_fence VALUES ('patient/3', %d)".formatted(FOREIGN_TOKEN));
 
       long token = client.patch("patient/1", oneMoreVisit()).version();
       client.update("patient/2", record -> Change.delete("clinic"));
@@ -50,7 +65,7 @@ final class UnadoptedRowTest {
 
       List<String> kept = List.of("1 nuts 7 A", "2 latex 7 A", "3 bees 8 A", "4 none 7 A", "9 1 B");
       assertThat(rows(server)).isEqualTo(kept);
-      assertThat(token).as("tokens do not go back").isGreaterThan(lostToken);
+
       eventually().until(() -> cluster.statusOf("clinic").parked() == 3);
       assertThat(cluster.status().alarms()).anyMatch(it -> it.contains("never adopted"));
       assertThat(run("database", "parked", "clinic").out())
@@ -112,13 +127,12 @@ final class UnadoptedRowTest {
     nodes.kill("node-3");
 
     server.execute(
-        "INSERT INTO patients VALUES (1, 'nuts', 7, 'A'), (2, 'latex', 7, 'A'),"
-            + " (3, 'bees', 7, 'A'), (4, 'none', 7, 'A')",
-        "INSERT INTO fencepost_fence VALUES ('patient/3', %d)".formatted(FOREIGN_TOKEN));
+        "INSERT INTO patients VALUES (5, 'wasps', 7, 'A')",
+        "INSERT INTO fencepost_fence VALUES ('patient/5', %d)".formatted(FOREIGN_TOKEN));
     run("import", "clinic").assertSucceeded();
     Fencepost client = cluster.connect();
-    client.patch("patient/3", oneMoreVisit());
-    eventually().until(() -> rows(server).contains("3 bees 8 A"));
+    client.patch("patient/5", oneMoreVisit());
+    eventually().until(() -> rows(server).contains("5 wasps 8 A"));
     long lastToken = client.patch("other", Patch.create().increment("records", "/n", 1)).version();
 
     nodes.kill(nodes.nodes());

@@ -196,6 +196,45 @@ final class RestoredTest {
     assertThat(copies).as("the copies for backups").containsExactly("while it led");
   }
 
+  @Test
+  void afterAnOverrideAPartIsUnknownUntilItsRowHasBeenCompared() {
+    tables.put("records", PATIENT, backedUp + 5, "{\"n\":7}");
+    tables.down.add("records");
+    override();
+    assertThat(codeOf(read())).isEqualTo(Code.BUSY);
+
+    tables.down.clear();
+    world.pass(1_000);
+    assertThat(rowAfterAnIncrement()).isEqualTo("{\"n\":8}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterAnOverrideACommitIsRefusedOnlyIfItsDatabaseIsKnownToLackIt(boolean delivered) {
+    long token = world.ask(lock(PATIENT)).getGranted().getToken();
+    if (delivered) {
+      tables.put("records", PATIENT, token, "2");
+    }
+    tables.down.add("records");
+    override();
+    assertThat(codeOf(commit(token, part("records", "2")))).isEqualTo(Code.TOO_OLD);
+
+    tables.down.clear();
+    world.pass(1_000);
+    assertThat(codeOf(commit(token, part("records", "2"))))
+        .isEqualTo(delivered ? Code.TOO_OLD : Code.FENCED);
+  }
+
+  private void override() {
+    Database.Builder records =
+        RECORDS.toBuilder()
+            .setImporting(true)
+            .setOverriddenThrough(Shard.FORGOTTEN_TOKENS / 2)
+            .setTokensAbove(Shard.FORGOTTEN_TOKENS);
+    world.relist(1, List.of(records.build(), PHARMACY));
+    world.pass(20);
+  }
+
   private void restore() {
     reach(1, RestoreStage.WAITING);
     reach(2, RestoreStage.COMPARING);

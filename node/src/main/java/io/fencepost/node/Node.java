@@ -211,6 +211,7 @@ public final class Node implements Host, AutoCloseable {
               placement().ifPresent(Placement::finishUpgrade);
               placement().ifPresent(it -> it.replaceSilentMembers(replaceAfter));
               placement().ifPresent(Placement::spreadLoad);
+              placement().ifPresent(Placement::readLateTokens);
               placement().ifPresent(this::confirmCharter);
               placement().ifPresent(this::finishOverride);
             }),

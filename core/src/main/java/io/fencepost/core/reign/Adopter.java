@@ -258,7 +258,7 @@ final class Adopter {
       Wanted wanted = batch.get(i);
       owed.remove(wanted.entity());
       Long partToken = doubted.remove(wanted.entity());
-      if (partToken != null && !Adoption.isAhead(rows.get(i), partToken, database)) {
+      if (partToken != null && !isNewer(rows.get(i), partToken)) {
         finish(wanted, Adoption.HAD_PART);
         continue;
       }
@@ -283,6 +283,11 @@ final class Adopter {
     } else {
       run(turns);
     }
+  }
+
+  private boolean isNewer(HeldRow row, long partToken) {
+    return Adoption.isAhead(row, partToken, database)
+        && !reign.state().lineage().supersedes(database.getId(), partToken, row.getToken());
   }
 
   /**

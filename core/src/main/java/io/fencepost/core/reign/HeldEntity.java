@@ -7,6 +7,7 @@ import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.RowWait;
+import io.fencepost.protocol.Update;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,7 +65,9 @@ final class HeldEntity {
       if (adoption == null && (needed || !adopter.isAway())) {
         awaited.add(adopter);
       } else if (adoption != null && adoption.leavesPartUnknown() && needed) {
-        return new Prospect(refusal(adopter.database(), adoption), List.of(), List.of());
+        Failure why =
+            call.request().hasCommit() ? Outcomes.TOO_OLD : refusal(adopter.database(), adoption);
+        return new Prospect(why, List.of(), List.of());
       } else if (adoption == null || adoption.leavesPartUnknown()) {
         unseen.add(adopter.database());
       }
@@ -75,10 +78,19 @@ final class HeldEntity {
   /** A patch that demands a new entity asks whether any database has a row. */
   private static boolean needs(Call call, Database database) {
     Request request = call.request();
+    if (request.hasCommit()) {
+      return request.getCommit().getUpdatesList().stream()
+          .anyMatch(it -> names(it, database.getName()));
+    }
     Patch patch = request.getPatch();
     return !request.getAllowUnknownParts()
         || (patch.hasIfVersion() && patch.getIfVersion() == 0)
         || call.patchedDatabases().contains(database.getName());
+  }
+
+  private static boolean names(Update update, String database) {
+    return update.getPartsList().stream().anyMatch(it -> it.getDatabase().equals(database))
+        || update.getEventsList().stream().anyMatch(it -> it.getDatabase().equals(database));
   }
 
   private static Failure refusal(Database database, Adoption adoption) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.Code;
@@ -80,11 +81,22 @@ final class Imports {
     return !adopters.isEmpty();
   }
 
-  /** Takes a lock, a patch or a read, or a cancel, which must not overtake its lock. */
+  /**
+   * A commit from before a leap may have been delivered by a past whose receipts are lost. Only the
+   * adoption of its rows shows that, so it must not be refused before.
+   */
+  boolean holdsBack(Call commit) {
+    long token = commit.request().getCommit().getToken();
+    return areUnderWay() && Restored.leapLiesBetween(token, reign.state().firstTokenOfReign());
+  }
+
+  /**
+   * Takes such a commit, a lock, a patch or a read, or a cancel, which must not overtake its lock.
+   */
   void offer(Call call) {
     HeldEntity entity = held.get(call.entity());
     if (hasReceipt(call)) {
-      answerFromReceipt.accept(call);
+      (call.request().hasPatch() ? answerFromReceipt : letIn).accept(call);
     } else {
       HeldEntity waiting = entity == null ? new HeldEntity(call.entity()) : entity;
       call.request().getRowWaitsList().forEach(wait -> carryOver(waiting, wait));
@@ -147,9 +159,9 @@ final class Imports {
         && !request.getBookmark().getLeapsList().containsAll(queue.pauseMarks());
   }
 
-  /** A patch that has ended gets the same answer again, whatever state the database is in. */
+  /** A write that has ended gets the same answer again, whatever state the database is in. */
   private boolean hasReceipt(Call call) {
-    return call.request().hasPatch()
+    return isWrite(call)
         && reign.state().receipts().find(call.entity(), Outcomes.receiptFor(call).build()) != null;
   }
 
@@ -157,7 +169,7 @@ final class Imports {
   private void consider(HeldEntity entity, Call call) {
     boolean isFull =
         heldCalls >= reign.settings().maxWaiters()
-            || (call.request().hasPatch() && heldBytes >= MAX_HELD_BYTES);
+            || (isWrite(call) && heldBytes >= MAX_HELD_BYTES);
     if (call.request().hasCancel()) {
       if (isFull || entity.calls.stream().noneMatch(it -> isCancelledBy(it, call))) {
         letIn.accept(call);
@@ -176,6 +188,10 @@ final class Imports {
     } else {
       hold(entity, call, prospect.awaited());
     }
+  }
+
+  private static boolean isWrite(Call call) {
+    return call.request().hasPatch() || call.request().hasCommit();
   }
 
   private static boolean isCancelledBy(Call call, Call cancel) {

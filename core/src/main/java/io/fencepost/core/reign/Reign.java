@@ -187,6 +187,13 @@ public final class Reign {
         }
       }
       case AWAIT -> intake.offer(call);
+      case COMMIT -> {
+        if (imports.holdsBack(call)) {
+          imports.offer(call);
+        } else {
+          begin(call);
+        }
+      }
       default -> begin(call);
     }
   }

@@ -92,7 +92,7 @@ public final class Receipts {
   }
 
   void doubtBelow(long token) {
-    doubtedBelow = token;
+    doubtedBelow = Math.max(doubtedBelow, token);
   }
 
   /** Of the receipts of idempotency keys. */

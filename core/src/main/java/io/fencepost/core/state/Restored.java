@@ -29,9 +29,12 @@ public final class Restored {
 
   /** Whether the database may have a later update than a part with that token. */
   public static boolean mayBeAhead(Database database, long partToken) {
-    return database.getImporting()
-        && database.getRestoreStage() != RestoreStage.RESTORE_STAGE_UNSPECIFIED
-        && isFromBefore(database, partToken);
+    boolean isRestored =
+        database.getRestoreStage() != RestoreStage.RESTORE_STAGE_UNSPECIFIED
+            && isFromBefore(database, partToken);
+    boolean isOverridden =
+        database.getOverriddenThrough() > 0 && partToken <= database.getOverriddenThrough();
+    return database.getImporting() && (isRestored || isOverridden);
   }
 
   /**

@@ -31,7 +31,7 @@ import java.util.TreeMap;
  */
 public final class Restoration {
   /** Each override that the backup has missed may have skipped two such stretches. */
-  private static final long UNSEEN_TOKENS = 16 * Shard.FORGOTTEN_TOKENS;
+  public static final long UNSEEN_TOKENS = 16 * Shard.FORGOTTEN_TOKENS;
 
   /** Two years. A write id of the old cluster's then counts as too old, whenever it was born. */
   private static final long LEAST_LEAP_MILLIS = 1L << 36;

@@ -1,6 +1,10 @@
 package io.fencepost.node.charter;
 
+import io.fencepost.core.Shard;
+import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.Origin;
 import io.fencepost.protocol.PlacementStep;
 import io.fencepost.protocol.ShardLayout;
@@ -46,6 +50,40 @@ public final class Histories {
     return !conflict(later, earlier)
         && later.getOverridesCount() >= earlier.getOverridesCount()
         && later.getVersion() > earlier.getVersion();
+  }
+
+  /**
+   * An override may give up updates that the databases have. So each of them is imported anew, and
+   * until that has ended, no earlier part counts before its row has been compared.
+   *
+   * @param highestToken no database holds a higher one, and every shard leaps from there
+   * @param answering if one of them is too old for this, the charter stays as it is
+   */
+  public static Charter doubtingParts(
+      Charter overridden, long highestToken, List<NodeReport> answering) {
+    return answering.stream().allMatch(it -> it.getFormat() >= Formats.COMPARING_OVERRIDES)
+        ? doubtingPartsThrough(overridden, highestToken + Shard.FORGOTTEN_TOKENS / 2)
+        : overridden;
+  }
+
+  /** The same, with the doubts that another charter has, if it has any. */
+  public static Charter withDoubtsOf(Charter other, Charter overridden) {
+    long token =
+        other.getDatabasesList().stream()
+            .mapToLong(Database::getOverriddenThrough)
+            .reduce(0, Math::max);
+    return token == 0 ? overridden : doubtingPartsThrough(overridden, token);
+  }
+
+  private static Charter doubtingPartsThrough(Charter overridden, long token) {
+    Charter.Builder next = overridden.toBuilder();
+    for (Database.Builder database : next.getDatabasesBuilderList()) {
+      database
+          .setImporting(true)
+          .setOverriddenThrough(Math.max(token, database.getOverriddenThrough()))
+          .setChangedIn(next.getDatabasesVersion());
+    }
+    return next.build();
   }
 
   /** 0 if there has been none. */

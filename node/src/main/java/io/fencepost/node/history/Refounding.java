@@ -94,7 +94,8 @@ final class Refounding {
         .setVersion(before.getVersion() + SKIPPED_VERSIONS)
         .setDatabasesVersion(before.getDatabasesVersion() + SKIPPED_VERSIONS)
         .clearLeaptTerm();
-    return Charters.checkedAfter(before, next.build());
+    Charter checked = Charters.checkedAfter(before, next.build());
+    return Histories.doubtingParts(checked, highestToken, census.reports());
   }
 
   /** A node that has missed the earlier override too has yet to found those histories. */

@@ -24,7 +24,7 @@ public final class DatabaseChanges {
     Charter next =
         switch (change.getWishCase()) {
           case ADD_DATABASE -> add(charter, change.getAddDatabase());
-          case REPLACE_DATABASE -> replace(charter, change.getReplaceDatabase());
+          case REPLACE_DATABASE -> replace(charter, afterAnyImport(change.getReplaceDatabase()));
           case REMOVE_DATABASE -> remove(charter, change.getRemoveDatabase());
           default -> throw new IllegalArgumentException("The wish is not about a database");
         };
@@ -49,6 +49,11 @@ public final class DatabaseChanges {
     return index < 0
         || !DatabaseSpec.mappedTables(before.getDatabases(index))
             .equals(DatabaseSpec.mappedTables(database));
+  }
+
+  /** The end of an import also ends the doubts that an override has raised. */
+  private static Database afterAnyImport(Database wish) {
+    return wish.getImporting() ? wish : wish.toBuilder().clearOverriddenThrough().build();
   }
 
   private static Charter add(Charter charter, Database wish) {

@@ -45,6 +45,7 @@ public final class Placement implements AutoCloseable {
   private final String self;
   private final Path folder;
   private final Router router;
+  private final LateTokens lateTokens;
   private final Logs replication;
   private final FailureLatch latch;
   private final Peers peers;
@@ -74,6 +75,10 @@ public final class Placement implements AutoCloseable {
     this.self = self;
     this.folder = folder;
     this.router = router;
+    lateTokens =
+        new LateTokens(
+            database -> router.shards().targetIfListed(database),
+            database -> change(PlacementChange.newBuilder().setReplaceDatabase(database).build()));
     this.replication = router.shards().replication();
     this.latch = router.shards().health().latch();
     this.peers = peers;
@@ -191,6 +196,13 @@ public final class Placement implements AutoCloseable {
                                   served && now.equals(seen)
                                       ? Leaps.forgetUnlistedShards(now)
                                       : now)));
+    }
+  }
+
+  /** Call it every second. See {@link LateTokens}. */
+  public void readLateTokens() {
+    if (voter().filter(PlacementReplica::leads).isPresent()) {
+      lateTokens.look(router.charter().getDatabasesList());
     }
   }
 

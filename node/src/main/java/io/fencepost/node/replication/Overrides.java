@@ -2,6 +2,7 @@ package io.fencepost.node.replication;
 
 import io.fencepost.core.Shard;
 import io.fencepost.core.state.Formats;
+import io.fencepost.node.charter.Histories;
 import io.fencepost.protocol.Charter;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -76,12 +77,14 @@ public final class Overrides {
     if (missed <= 0 || skipVersions(committed, missed).getVersion() <= heard.getVersion()) {
       return heard;
     }
-    return skipVersions(committed, missed)
-        .clearOverrides()
-        .addAllOverrides(heard.getOverridesList())
-        .clearShutOut()
-        .addAllShutOut(heard.getShutOutList())
-        .build();
+    Charter merged =
+        skipVersions(committed, missed)
+            .clearOverrides()
+            .addAllOverrides(heard.getOverridesList())
+            .clearShutOut()
+            .addAllShutOut(heard.getShutOutList())
+            .build();
+    return Histories.withDoubtsOf(heard, merged);
   }
 
   /** Both versions leap alike, so that a founding layout still counts as one. */

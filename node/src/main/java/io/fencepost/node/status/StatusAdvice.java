@@ -157,6 +157,10 @@ final class StatusAdvice {
       warnings.add(
           "%s may be ahead of the backup that the cluster was restored from, so its parts are unknown whenever it cannot be read. Unless it is running now, run `fencepost backup resume`."
               .formatted(database.getName()));
+    } else if (database.getOverriddenThrough() > 0) {
+      warnings.add(
+          "%1$s may hold updates that an override gave up, so its earlier parts are unknown whenever it cannot be read. Unless it is running now, run `fencepost import %1$s`."
+              .formatted(database.getName()));
     } else if (database.getImporting()) {
       warnings.add(
           "%1$s is importing, so whenever it is away, entities that have no part for it are served only to callers that allow unknown parts. Unless it is running now, run `fencepost import %1$s`."
