@@ -424,6 +424,20 @@ class WaitingTest {
   }
 
   @Test
+  void anUpdateThatALeapHasLostDoesNotShareTheFateOfTheOneBefore() {
+    long missing = write("records");
+    shard.pass(LONG);
+    control(QueueControl.newBuilder().addLosses(loss(missing)));
+    long lost = shard.ask(lock(PATIENT)).getGranted().getToken();
+
+    shard.skipTokens(Shard.FORGOTTEN_TOKENS);
+    write("records");
+
+    assertThat(stateOf(missing, "records")).isEqualTo(State.LOST);
+    assertThat(codeOf(await(lost, "records"))).isEqualTo(Code.TOO_OLD);
+  }
+
+  @Test
   void whatCannotBeWaitedForIsRefused() {
     long version = write("records");
 

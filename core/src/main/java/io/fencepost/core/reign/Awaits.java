@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Fates.Fate;
 import io.fencepost.core.state.Fates.Span;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.core.state.Restored;
@@ -118,10 +117,9 @@ final class Awaits {
   /** A loss that the log has kept is as certain after a leap as it was before. */
   private boolean isNotedAsMissing(Call call) {
     Await await = call.request().getAwait();
-    Span update = Span.exactly(await.getVersion());
     return await.getWaitForList().stream()
-        .map(database -> watches.queueOf(database).fates().of(call.entity(), update))
-        .allMatch(fate -> fate == Fate.GIVEN_UP || fate == Fate.LOST);
+        .map(database -> watches.queueOf(database).fates())
+        .allMatch(fates -> fates.isNotedAsMissing(call.entity(), await.getVersion()));
   }
 
   /** Tokens leap only over a past that this log may lack. */

@@ -97,11 +97,7 @@ public final class Fates {
 
   /** Of an update that is no longer queued. */
   public Fate of(String entity, Span update) {
-    List<Loss> runs = listed.of(entity);
-    runs.addAll(accepted.of(entity));
-    runs.removeIf(run -> run.getCause() == Loss.Cause.GIVEN_UP);
-    // They come first, since a database that goes back past one has not lost it.
-    runs.addAll(0, givenUp.of(entity).stream().map(GivenUp::asLoss).toList());
+    List<Loss> runs = runsOf(entity);
     Span span = runs.isEmpty() ? update : narrowed(update, runs, links.of(entity));
     for (Loss run : runs) {
       if (span.isWithin(run) && !run.getUnsure()) {
@@ -109,6 +105,25 @@ public final class Fates {
       }
     }
     return runs.stream().anyMatch(span::overlaps) ? Fate.UNKNOWN : Fate.CONFIRMED;
+  }
+
+  /**
+   * Whether that very update is known not to have arrived. It goes by no link, and by no run across
+   * a leap, since the log may have lost updates between their ends.
+   */
+  public boolean isNotedAsMissing(String entity, long token) {
+    return runsOf(entity).stream()
+        .filter(run -> Span.exactly(token).isWithin(run) && !run.getUnsure())
+        .anyMatch(run -> !Restored.leapLiesBetween(token, run.getThrough()));
+  }
+
+  private List<Loss> runsOf(String entity) {
+    List<Loss> runs = listed.of(entity);
+    runs.addAll(accepted.of(entity));
+    runs.removeIf(run -> run.getCause() == Loss.Cause.GIVEN_UP);
+    // They come first, since a database that goes back past one has not lost it.
+    runs.addAll(0, givenUp.of(entity).stream().map(GivenUp::asLoss).toList());
+    return runs;
   }
 
   boolean hasLinks() {
