@@ -82,6 +82,8 @@ public final class Shard {
   private Consumer<Optional<Failure>> whenClaimEnds = failure -> {};
   private @Nullable Reign reign;
   private @Nullable Long leaderSeenNanos;
+  private long recalledTerm = -1;
+  private long recalledWallAheadMillis;
   private long lastOwnTerm;
   private long lastOwnEntryNanos;
 
@@ -209,6 +211,15 @@ public final class Shard {
     if (term == state.term()) {
       leaderSeenNanos = ports.nanoClock().getAsLong();
     }
+  }
+
+  /**
+   * When that term's last entry came, before this start, the wall clock was that far ahead of the
+   * monotonic one. It may have been set since.
+   */
+  public void recallClock(long term, long wallAheadMillis) {
+    recalledTerm = term;
+    recalledWallAheadMillis = wallAheadMillis;
   }
 
   /** The log time of the last entry that it replayed. */
@@ -442,6 +453,9 @@ public final class Shard {
         long sinceOwnMillis = (ports.nanoClock().getAsLong() - lastOwnEntryNanos) / 1_000_000;
         sinceMillis = Math.max(0, sinceOwnMillis - 1);
       }
+      begin.setSinceLastLeaderMs(state.fitGap(sinceMillis, wallMillis));
+    } else if (recalledTerm == state.term()) {
+      long sinceMillis = state.millisSinceLastEntry(nowMillis() + recalledWallAheadMillis);
       begin.setSinceLastLeaderMs(state.fitGap(sinceMillis, wallMillis));
     }
     lastOwnTerm = begin.getTerm();

@@ -63,6 +63,7 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
   long history;
 
   long wallAheadMillis;
+  Consumer<Shard> onStart = fresh -> {};
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final Random noise = new Random(1);
@@ -78,6 +79,7 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
     log.clear();
     shard = newShard();
     shard.limitFormat(format);
+    onStart.accept(shard);
     copy.forEach(this::commit);
     shard.beganLeading(++term, 0);
     pass(0);

@@ -242,15 +242,19 @@ public final class ShardState {
    * even a millisecond behind that figure for a wrong one, and would then add seconds to each age.
    */
   public long fitGap(long leastMillis, long wallNowMillis) {
-    long byWallClocks = Math.max(0, wallNowMillis - wallMillis);
+    long byWallClocks = millisSinceLastEntry(wallNowMillis);
     return leastMillis - byWallClocks <= USUAL_SKEW_MILLIS
         ? Math.min(leastMillis, byWallClocks)
         : leastMillis;
   }
 
+  public long millisSinceLastEntry(long wallNowMillis) {
+    return Math.max(0, wallNowMillis - wallMillis);
+  }
+
   /** Two nodes' wall clocks may be hours apart, so they decide only what nothing else can. */
   private long gapBefore(LogEntry entry) {
-    long byWallClocks = Math.max(0, entry.getWallMs() - wallMillis);
+    long byWallClocks = millisSinceLastEntry(entry.getWallMs());
     if (!entry.getBeginReign().hasSinceLastLeaderMs()) {
       return byWallClocks;
     }

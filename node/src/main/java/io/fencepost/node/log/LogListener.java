@@ -90,6 +90,12 @@ public interface LogListener {
     return true;
   }
 
+  /**
+   * An earlier process of this boot got its last entry in that term, with the clocks that far
+   * apart.
+   */
+  default void recallClock(long term, long wallAheadMillis) {}
+
   /** The furthest entry that {@link #databasesAllow} has seen a mark of. It must not block. */
   default Position furthestMark() {
     return Position.NONE;

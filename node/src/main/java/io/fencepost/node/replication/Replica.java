@@ -122,6 +122,7 @@ final class Replica implements ReplicatedLog {
       storage.close();
       throw e;
     }
+    note.clock().recallTo(listener, storage.syncedMark());
     options.setServiceFactory(storage);
     options.setFsm(machine);
     EnginePool.serve(group);
@@ -276,6 +277,7 @@ final class Replica implements ReplicatedLog {
           followers.connect();
           upkeep.tick(nowNanos);
           snapshotter.tick(nowNanos);
+          note.clock().tick(storage.syncedMark());
           mover.tick(nowNanos);
           client.closeUnwanted(nowNanos);
           if (node.isLeader(false)) {

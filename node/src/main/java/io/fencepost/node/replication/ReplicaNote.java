@@ -62,6 +62,7 @@ final class ReplicaNote {
   private final long epoch;
   private final HeldGroups heldGroups;
   private final int group;
+  private final ClockNote clock;
   private Optional<Content> found;
   private @Nullable Standing standing;
   private long ballot;
@@ -73,6 +74,7 @@ final class ReplicaNote {
   ReplicaNote(Notes notes, HeldGroups heldGroups, int group) {
     this.heldGroups = heldGroups;
     this.group = group;
+    clock = new ClockNote(notes, group);
     file = notes.file("group-" + group, NUMBERS);
     epoch = notes.epoch();
     found = file.read().filter(numbers -> numbers.length == NUMBERS).map(Content::of);
@@ -85,6 +87,10 @@ final class ReplicaNote {
   /** For files that are only inspected. */
   static ReplicaNote none() {
     return of(Notes.open(Optional.empty(), 0), 0);
+  }
+
+  ClockNote clock() {
+    return clock;
   }
 
   /** Whether this node is known never to have had a floor in the group. */

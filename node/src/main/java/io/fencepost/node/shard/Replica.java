@@ -406,6 +406,11 @@ final class Replica implements LogListener {
   }
 
   @Override
+  public void recallClock(long term, long wallAheadMillis) {
+    lane.execute(() -> shard.recallClock(term, wallAheadMillis));
+  }
+
+  @Override
   public Position furthestMark() {
     return markCheck.furthest();
   }
