@@ -299,6 +299,55 @@ class MarksTest {
     assertRefuses();
   }
 
+  @Test
+  void aPausedDatabaseShowsEveryCopyFromBeforeItsPauseToBeOld() {
+    int copyEndsAt = node.log.size();
+
+    pausePharmacy(true);
+
+    assertThat(markOf(node.pharmacy).getIndex()).isGreaterThan(copyEndsAt);
+    assertThat(node.shard.outline().getPausedList()).containsExactly(2);
+  }
+
+  @Test
+  void oneThatHangsIsPausedAllTheSame() {
+    node.pharmacy.hung = true;
+
+    pausePharmacy(true);
+    node.pass(1_500);
+
+    assertThat(node.shard.outline().getPausedList()).containsExactly(2);
+  }
+
+  @Test
+  void whatWasSavedOnOldDisksSupersedesTheRowsOfTheLostPastOnly() {
+    loseAnUpdateWhileBothAreDown();
+    long saved = node.save("records");
+    node.records.down = false;
+    node.pass(2_000);
+    node.history = 7;
+    node.pass(2_000);
+
+    assertThat(node.shard.lineage().supersedes(1, saved, saved + 1)).isTrue();
+    assertThat(node.shard.lineage().supersedes(1, 1, 2)).isFalse();
+    assertThat(node.shard.lineage().supersedes(1, saved, node.save("records"))).isFalse();
+  }
+
+  @Test
+  void theAgeOfABacklogCountsAStopInWhichTheClockWasSetBack() {
+    node.records.down = true;
+    node.save("records");
+    node.shard.stoppedLeading();
+    node.pass(15_000);
+
+    node.wallAheadMillis = -3_600_000;
+    node.onStart = shard -> shard.recallClock(1, 0);
+    startOn(node.log);
+
+    assertThat(node.shard.report().orElseThrow().getQueues(0).getOldestMs())
+        .isBetween(15_000L, 19_000L);
+  }
+
   private long loseAnUpdateWhileBothAreDown() {
     List<LogEntry> copy = List.copyOf(node.log);
     long lost = node.save("records");

@@ -80,6 +80,10 @@ final class Marker {
     }
   }
 
+  boolean wasEverTaken() {
+    return everTaken;
+  }
+
   boolean hasWork() {
     return due || underWay || !waiting.isEmpty();
   }

@@ -2,10 +2,12 @@ package io.fencepost.core.marks;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Marks;
 import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Answer;
@@ -17,9 +19,11 @@ import io.fencepost.protocol.Intent;
 import io.fencepost.protocol.LineageNote;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.MergeReply;
+import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Step;
 import io.fencepost.protocol.Write;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,12 +46,17 @@ public final class Markers implements Databases {
   /** Ticks come every second at least. */
   private static final long CLOCK_LEAP_MILLIS = 3_000;
 
+  private static final long PAUSE_PATIENCE_NANOS = 1_000_000_000;
+
+  private record Pause(Runnable log, Runnable reignEnded) {}
+
   private final ShardState state;
   private final long term;
   private final Ports ports;
   private final Marking marking;
   private final MarkLog log;
   private final Map<Integer, Marker> markers = new TreeMap<>();
+  private final Map<Pause, Long> pausesDueNanos = new LinkedHashMap<>();
   private long tickedMillis;
   private boolean naming;
   private boolean suspectsLoss;
@@ -93,6 +102,9 @@ public final class Markers implements Databases {
       log.add(note.build());
     }
     lookAgainIfTheClockLeapt();
+    long nowNanos = ports.nanoClock().getAsLong();
+    List.copyOf(Maps.filterValues(pausesDueNanos, due -> due <= nowNanos).keySet())
+        .forEach(this::letPass);
     markers.values().forEach(Marker::advance);
   }
 
@@ -121,8 +133,37 @@ public final class Markers implements Databases {
     }
   }
 
+  /**
+   * A copy from before a pause would take that database's stale mark for a current one. So the
+   * database first gets the mark of a new entry, which no such copy has. Exactly one of the two is
+   * run.
+   */
+  public void beforePause(String database, Runnable logIt, Runnable reignEnded) {
+    ApplyQueue queue = state.queues().named(database);
+    Marker marker = queue == null ? null : markers.get(queue.database().getId());
+    if (queue == null || marker == null || queue.isPaused() || !marker.wasEverTaken()) {
+      logIt.run();
+      return;
+    }
+    Pause pause = new Pause(logIt, reignEnded);
+    pausesDueNanos.put(pause, ports.nanoClock().getAsLong() + PAUSE_PATIENCE_NANOS);
+    log.add(
+        Progress.newBuilder().setDatabase(queue.database().getId()).build(),
+        () -> {
+          marker.fallBehind(0);
+          marker.onceCovered(0, () -> letPass(pause), why -> letPass(pause));
+        });
+  }
+
+  private void letPass(Pause pause) {
+    if (pausesDueNanos.remove(pause) != null) {
+      pause.log().run();
+    }
+  }
+
   public void end() {
     ended = true;
+    pausesDueNanos.keySet().forEach(pause -> pause.reignEnded().run());
   }
 
   @Override

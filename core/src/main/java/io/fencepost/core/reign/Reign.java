@@ -199,7 +199,15 @@ public final class Reign {
   }
 
   public void control(QueueControl control, Consumer<Optional<Failure>> done) {
-    controls.control(control, done);
+    Runnable logIt = () -> controls.control(control, done);
+    if (control.getPaused() && markers.isPresent()) {
+      markers
+          .get()
+          .beforePause(
+              control.getDatabase(), logIt, () -> done.accept(Optional.of(Failures.NOT_LEADER)));
+    } else {
+      logIt.run();
+    }
   }
 
   public boolean isResuming(String database) {

@@ -119,7 +119,7 @@ class ChildTest {
   }
 
   @Test
-  void norDoesOneThatNeverReplaysTheSplit() throws IOException {
+  void aNodeThatNeverReplaysTheSplitNeedsNoWordFromADeadOne() throws IOException {
     Site b = sites.get(1);
     missTheSplitBesideADeadNode(b);
 
