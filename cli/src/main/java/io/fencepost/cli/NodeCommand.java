@@ -1,6 +1,7 @@
 package io.fencepost.cli;
 
 import com.google.common.net.HostAndPort;
+import io.fencepost.node.MustStartAnew;
 import io.fencepost.node.Node;
 import io.fencepost.node.NodeConfig;
 import io.fencepost.node.charter.Charters;
@@ -147,13 +148,25 @@ final class NodeCommand implements Runnable {
             .map(cores -> new Pinning(Pinning.OF_A_NODE, cores, CoreSet.allowed()));
     Node node = Node.start(config, source::config);
     pinning.ifPresent(Pinning::start);
+    while (mustStartAnew(node)) {
+      node.close();
+      node = Node.start(config, source::config);
+    }
+  }
+
+  /** Waits for its end. */
+  private static boolean mustStartAnew(Node node) {
     Thread stop = new Thread(node::close, "stop");
     Runtime.getRuntime().addShutdownHook(stop);
     try {
       node.whenEnded().join();
+      return false;
     } catch (CompletionException failed) {
       // A node that could not open its shards has nothing to hand over.
       Runtime.getRuntime().removeShutdownHook(stop);
+      if (failed.getCause() instanceof MustStartAnew) {
+        return true;
+      }
       throw failed;
     }
   }

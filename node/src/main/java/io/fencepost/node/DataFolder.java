@@ -42,7 +42,7 @@ final class DataFolder implements AutoCloseable {
   private DataFolder(Path root, FileChannel lock) {
     this.root = root;
     this.lock = lock;
-    oneLog = EngineChoice.isOwn() || NodeDisk.isIn(root.resolve("shards"));
+    oneLog = EngineChoice.isOwn() || NodeDisk.isIn(placeOfShards());
   }
 
   static DataFolder lock(Path root) {
@@ -116,6 +116,11 @@ final class DataFolder implements AutoCloseable {
     return oneLog;
   }
 
+  /** For a folder without a stamp, whose node is about to join a cluster on our own engine. */
+  void useOneLog() {
+    oneLog = true;
+  }
+
   /** Before the node's one log is made, the stamp must keep out all versions that lack it. */
   void shutOutEarlierVersions(Identity identity) {
     try {
@@ -168,14 +173,18 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
+  Path placeOfShards() {
+    return root.resolve("shards");
+  }
+
   boolean hasShards() {
-    return Files.exists(root.resolve("shards"));
+    return Files.exists(placeOfShards());
   }
 
   /** The folder for the shards, made durably if need be. */
   Path shards() {
     try {
-      Path shards = PrivateFolders.create(root.resolve("shards"));
+      Path shards = PrivateFolders.create(placeOfShards());
       // Once it holds anything it has been synced, and a node must be able to start on a bad disk.
       if (MoreFiles.listFiles(shards).isEmpty()) {
         sync(root);
@@ -193,7 +202,7 @@ final class DataFolder implements AutoCloseable {
       aside = root.resolve("set-aside-" + n);
     }
     try {
-      Files.move(root.resolve("shards"), aside, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(placeOfShards(), aside, StandardCopyOption.ATOMIC_MOVE);
       sync(root);
       return aside;
     } catch (IOException failed) {

@@ -1,5 +1,6 @@
 package io.fencepost.node;
 
+import com.google.common.base.Suppliers;
 import io.fencepost.core.base.Settings;
 import io.fencepost.node.engine.Engine;
 import io.fencepost.node.health.Health;
@@ -12,6 +13,8 @@ import io.fencepost.targets.ConnectionPolicy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Starts a node's replicas on the engine that is chosen, and again each time that they reopen. */
 public final class Engines implements AutoCloseable {
@@ -19,10 +22,14 @@ public final class Engines implements AutoCloseable {
   private final String listenHost;
   private final ConnectionPolicy policy;
   private final Health health;
-  private final Optional<Loops> loops;
+  private final BooleanSupplier isOwn;
+  private final Supplier<Loops> loops;
 
+  /**
+   * @param isOwn may turn true until the first start
+   */
   public Engines(
-      boolean own,
+      BooleanSupplier isOwn,
       int loopCount,
       Member self,
       String listenHost,
@@ -32,12 +39,13 @@ public final class Engines implements AutoCloseable {
     this.listenHost = listenHost;
     this.policy = policy;
     this.health = health;
-    loops = own ? Optional.of(new Loops(loopCount, health.watchdog())) : Optional.empty();
+    this.isOwn = isOwn;
+    loops = Suppliers.memoize(() -> new Loops(loopCount, health.watchdog()));
   }
 
   /** Only our own engine has them. */
   public Optional<Loops> loops() {
-    return loops;
+    return isOwn.getAsBoolean() ? Optional.of(loops.get()) : Optional.empty();
   }
 
   /**
@@ -45,7 +53,7 @@ public final class Engines implements AutoCloseable {
    */
   public Logs start(Charter charter, Path data, Optional<Path> notes, Settings settings) {
     Duration suspendAfter = Duration.ofMillis(settings.suspendAfterMillis());
-    return loops.isPresent()
+    return isOwn.getAsBoolean()
         ? Engine.start(
             charter, self, listenHost, policy, health, loops.get(), data, notes, suspendAfter)
         : Replication.start(charter, self, listenHost, policy, health, notes);
@@ -54,6 +62,6 @@ public final class Engines implements AutoCloseable {
   /** After the replicas, and the sockets that the loops serve. */
   @Override
   public void close() {
-    loops.ifPresent(Loops::close);
+    loops().ifPresent(Loops::close);
   }
 }

@@ -52,7 +52,11 @@ final class Membership {
       StartChecks.foundingsAgree(config, stamp.get(), others);
       folder.mendStamp(stamp.get());
     }
-    identity = stamp.orElseGet(this::stranger).toBuilder().setFormat(Formats.NEWEST).build();
+    identity = asAnnounced(stamp.orElseGet(this::stranger));
+  }
+
+  private Identity asAnnounced(Identity stored) {
+    return stored.toBuilder().setFormat(Formats.NEWEST).setOwnEngine(folder.usesOneLog()).build();
   }
 
   private Identity stranger() {
@@ -131,6 +135,7 @@ final class Membership {
     }
     if (!identity.hasCharter()) {
       setUnknownDataAside();
+      takeEngineOf(charter);
       LOG.info(
           "Joining cluster {}, and copying its replicas from the peers", charter.getClusterId());
     }
@@ -180,16 +185,16 @@ final class Membership {
   /**
    * Call it with the charter of a placement group that has a leader.
    *
-   * @throws StartException if the cluster serves without an override that this node took part in.
-   *     The next start then rebuilds it.
+   * @throws MustStartAnew if the cluster serves without an override that this node took part in
    */
   synchronized void yieldTo(Charter confirmed) {
     if (Charters.isSameFounding(confirmed, identity.getCharter())
         && Histories.conflict(confirmed, identity.getCharter())
         && confirmed.getShutOutCount() == 0) {
       folder.removeStamp();
-      throw new StartException(
-          "This node took part in an override that the others have gone on without. Start it again, and it sets its shards aside and rebuilds.");
+      LOG.warn(
+          "This node took part in an override that the others have gone on without. It starts anew, sets its shards aside and rebuilds.");
+      throw new MustStartAnew();
     }
   }
 
@@ -220,12 +225,25 @@ final class Membership {
     return false;
   }
 
+  /** An empty folder does not say which engine it is for, and the two cannot talk to each other. */
+  private void takeEngineOf(Charter charter) {
+    if (!folder.usesOneLog()
+        && peers.identify(othersIn(charter)).stream()
+            .anyMatch(
+                it -> it.getOwnEngine() && Charters.isSameFounding(it.getCharter(), charter))) {
+      folder.useOneLog();
+    }
+  }
+
+  private List<String> othersIn(Charter charter) {
+    return charter.getMembersList().stream()
+        .filter(member -> !member.equals(config.member()))
+        .map(Member::getAddress)
+        .toList();
+  }
+
   private boolean allHave(Charter charter) {
-    List<String> others =
-        charter.getMembersList().stream()
-            .filter(member -> !member.equals(config.member()))
-            .map(Member::getAddress)
-            .toList();
+    List<String> others = othersIn(charter);
     List<Identity> agreeing =
         peers.identify(others).stream()
             .filter(peer -> Charters.stemsFrom(peer.getCharter(), charter))
@@ -258,7 +276,7 @@ final class Membership {
             .setFormat(Formats.NEWEST)
             .build();
     folder.writeStamp(next);
-    identity = next;
+    identity = asAnnounced(next);
     if (founded) {
       Seeds.in(config.data()).discard();
     }

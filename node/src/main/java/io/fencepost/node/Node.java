@@ -98,7 +98,7 @@ public final class Node implements Host, AutoCloseable {
     this.membership = new Membership(config, folder, peers);
     this.engines =
         new Engines(
-            folder.usesOneLog(),
+            folder::usesOneLog,
             Loops.countFor(
                 Runtime.getRuntime().availableProcessors(), config.reservedCores().size()),
             config.member(),
@@ -172,11 +172,13 @@ public final class Node implements Host, AutoCloseable {
   private void tryToOpen() {
     Path shardsFolder;
     Logs logs;
+    boolean hasJoined = false;
     try {
       if (!membership.tryToJoin()) {
         later(JOIN_INTERVAL, this::tryToOpen);
         return;
       }
+      hasJoined = true;
       folder.shutOutEarlierVersions(identity());
       shardsFolder = folder.shards();
       Optional<Path> notes = NoteFolder.prepare(NoteFolder.place(), config.data());
@@ -185,8 +187,12 @@ public final class Node implements Host, AutoCloseable {
       if (!health.absorbsFailureToOpen(failed)) {
         throw failed;
       }
-      reopener.reopen(() -> {});
-      return;
+      if (router != null || !identity().getFounded() || !hasJoined || !folder.hasShards()) {
+        reopener.reopen(() -> {});
+        return;
+      }
+      shardsFolder = folder.placeOfShards();
+      logs = new UnopenedLogs(failed, folder.usesOneLog());
     }
     boolean first = router == null;
     openShards(shardsFolder, logs);

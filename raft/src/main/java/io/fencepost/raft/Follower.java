@@ -80,10 +80,9 @@ final class Follower {
         || store.log.holds(position)) {
       return true;
     }
-    checkState(
-        position.index() > store.commitIndex(),
-        "the leader's entry %s contradicts a committed one",
-        position);
+    if (position.index() <= store.commitIndex()) {
+      throw new Contradiction(position, store.log.last());
+    }
     return false;
   }
 

@@ -1,8 +1,10 @@
 package io.fencepost.node.engine;
 
 import com.google.common.base.Throwables;
+import io.fencepost.core.Shard;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.base.Fatal;
+import io.fencepost.raft.Contradiction;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -23,6 +25,12 @@ final class Damage {
   private Damage() {}
 
   static Optional<DamagedDataException> in(Throwable thrown) {
+    // Only an override makes terms leap. After any other contradiction this copy may be the true
+    // one.
+    if (thrown instanceof Contradiction found && found.termsAhead() >= Shard.FORGOTTEN_TERMS / 2) {
+      return Optional.of(
+          new DamagedDataException("it holds entries that an override gave up", thrown));
+    }
     return Throwables.getCausalChain(thrown).stream()
         .filter(DamagedDataException.class::isInstance)
         .map(DamagedDataException.class::cast)

@@ -51,6 +51,19 @@ public interface ReplicatedLog {
    */
   Optional<List<Member>> votersForSplit();
 
+  /** The same split on those voters, of whom the suspended ones are so in the child too. */
+  default Optional<Split> onOwnVoters(Split split) {
+    return votersForSplit()
+        .map(
+            voters ->
+                split.toBuilder()
+                    .clearVoters()
+                    .clearSuspended()
+                    .addAllVoters(voters)
+                    .addAllSuspended(report().getSuspendedList())
+                    .build());
+  }
+
   /**
    * Whether that entry has exactly the split's members, with no learner and no joint configuration.
    * Every replica says the same. Call it only from {@link LogListener#committed} of that entry.

@@ -15,6 +15,7 @@ import io.fencepost.protocol.SalvagedCopies;
 import io.fencepost.protocol.SalvagedCopy;
 import io.fencepost.targets.rocks.DurableFolders;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +51,7 @@ public final class SetAside {
    */
   public Path add(StoppedLog log, HashRange listed) throws IOException {
     Path folder = folderOf(log.source());
-    if (!read(folder).isEmpty()) {
+    if (!readIfWhole(folder).isEmpty()) {
       return folder;
     }
     Path draft = root.resolve("draft");
@@ -77,7 +78,7 @@ public final class SetAside {
     List<Path> folders = Files.exists(root) ? MoreFiles.listFiles(root) : List.of();
     return folders.stream()
         .filter(folder -> folder.getFileName().toString().startsWith(PREFIX))
-        .flatMap(folder -> read(folder).stream())
+        .flatMap(folder -> readIfWhole(folder).stream())
         .toList();
   }
 
@@ -100,6 +101,22 @@ public final class SetAside {
                 .formatted(log.getGroup(), log.getHistory(), log.getTerm(), log.getIndex()));
   }
 
+  /** Slow: it checks all the tables, since a copy that has rotted would outrank the sound ones. */
+  private static List<SalvagedCopy> readIfWhole(Path folder) {
+    List<SalvagedCopy> copies = read(folder);
+    try {
+      copies.forEach(it -> StateStore.scrubSnapshot(Salvage.snapshotIn(folder, it.getGroup())));
+      return copies;
+    } catch (DamagedDataException | UncheckedIOException damaged) {
+      return ignore(folder, damaged);
+    }
+  }
+
+  private static List<SalvagedCopy> ignore(Path folder, Exception damage) {
+    LOG.warn("{} is damaged, and is ignored: {}", folder, damage.toString());
+    return List.of();
+  }
+
   /** A wrong range or rank would make an override drop records. */
   private static List<SalvagedCopy> read(Path folder) {
     if (Files.notExists(folder)) {
@@ -113,8 +130,7 @@ public final class SetAside {
       }
       return copies.getCopiesList();
     } catch (IOException damaged) {
-      LOG.warn("{} is damaged, and is ignored: {}", folder, damaged.toString());
-      return List.of();
+      return ignore(folder, damaged);
     }
   }
 

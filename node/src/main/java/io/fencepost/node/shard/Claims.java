@@ -2,10 +2,9 @@ package io.fencepost.node.shard;
 
 import io.fencepost.core.Shard;
 import io.fencepost.core.state.Formats;
+import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.protocol.Charter;
-import io.fencepost.protocol.Member;
 import io.fencepost.protocol.Split;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,7 +20,7 @@ final class Claims {
   private final TokenSkip tokenSkip;
   private final Borders borders;
   private final Gaps gaps;
-  private final Supplier<Optional<List<Member>>> ownVoters;
+  private final Supplier<ReplicatedLog> log;
   private CompletableFuture<Boolean> gap = CompletableFuture.completedFuture(true);
 
   /** 0 unless the log says that this replica leads. */
@@ -31,12 +30,8 @@ final class Claims {
   private int lastChild = NO_SHARD;
 
   Claims(
-      Shard shard,
-      TokenSkip tokenSkip,
-      Borders borders,
-      Gaps gaps,
-      Supplier<Optional<List<Member>>> ownVoters) {
-    this.ownVoters = ownVoters;
+      Shard shard, TokenSkip tokenSkip, Borders borders, Gaps gaps, Supplier<ReplicatedLog> log) {
+    this.log = log;
     this.gaps = gaps;
     this.shard = shard;
     this.tokenSkip = tokenSkip;
@@ -104,10 +99,6 @@ final class Claims {
 
   /** Only they can found a lost child. {@link Refoundings} moves it to where it had been. */
   private Split onOwnVoters(Split border) {
-    return ownVoters
-        .get()
-        .filter(voters -> border.getVotersCount() > 0)
-        .map(voters -> border.toBuilder().clearVoters().addAllVoters(voters).build())
-        .orElse(border);
+    return border.getVotersCount() > 0 ? log.get().onOwnVoters(border).orElse(border) : border;
   }
 }

@@ -122,7 +122,7 @@ final class Replica implements LogListener {
             new RealMarks(id, () -> replayingIndex, log::join, node, this::mayDeliverTo, lane),
             markCheck::history,
             tokenSkip::tokensForNewHistory));
-    claims = new Claims(shard, tokenSkip, node.borders, node.gaps, () -> log().votersForSplit());
+    claims = new Claims(shard, tokenSkip, node.borders, node.gaps, this::log);
     inbox = new Inbox(lane, shard::handle);
     housekeeping = new Housekeeping(store, node, log, this::crash);
   }

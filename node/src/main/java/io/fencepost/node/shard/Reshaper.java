@@ -3,11 +3,9 @@ package io.fencepost.node.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fencepost.protocol.Failure;
-import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReshapeRequest;
 import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.Split;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -45,16 +43,14 @@ final class Reshaper {
     if (holdings.isClaimed(split.getChild())) {
       return completedFuture(waiting("shard " + split.getChild() + " exists already"));
     }
-    Optional<List<Member>> voters = parent.log().votersForSplit();
-    if (voters.isEmpty()) {
+    Optional<Split> founding = parent.log().onOwnVoters(split);
+    if (founding.isEmpty()) {
       return completedFuture(waiting("the shard is moving, or has another leader"));
     }
-    Split.Builder founding = split.toBuilder().clearVoters().clearSuspended();
-    founding.addAllVoters(voters.get()).addAllSuspended(parent.log().report().getSuspendedList());
     CompletableFuture<Boolean> gap = gaps.open(parent.range());
     return parent
         .operatorCalls()
-        .split(founding.build())
+        .split(founding.get())
         .thenApply(
             failure -> {
               gap.complete(true);

@@ -62,6 +62,18 @@ class SetAsideTest {
     }
   }
 
+  @Test
+  void aCopyWithARottenTableIsIgnoredAndIsMadeAnewIfItsLogIsStillThere(@TempDir Path shards)
+      throws IOException {
+    SetAside copies = new SetAside(shards);
+    Path folder = copies.add(logWithASplitOn("a"), ALL);
+    Files.writeString(folder.resolve("shard-0/000099.sst"), "rot");
+    assertThat(copies.list()).isEmpty();
+
+    copies.add(logWithASplitOn("a"), ALL);
+    assertThat(copies.list()).hasSize(2);
+  }
+
   private static StoppedLog logWithASplitOn(String voter) {
     BeginReign.Builder first = BeginReign.newBuilder().setRange(ALL);
     BeginReign.Builder second = BeginReign.newBuilder();

@@ -238,7 +238,7 @@ final class LocalShards implements AutoCloseable {
     health.start();
     Engines engine =
         new Engines(
-            EngineChoice.isOwn(), 2, member(node), "127.0.0.1", ConnectionPolicy.DEFAULT, health);
+            EngineChoice::isOwn, 2, member(node), "127.0.0.1", ConnectionPolicy.DEFAULT, health);
     engines.put(node, engine);
     running.put(
         node,
