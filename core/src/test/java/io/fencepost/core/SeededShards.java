@@ -71,6 +71,9 @@ final class SeededShards {
   /** Of a hundred calls between couriers, how many are lost on either way. */
   int lossPercent;
 
+  /** What a node says of the writes that it has offered. */
+  boolean commitsAreUnanswered;
+
   /** As when the lenders cannot write their marks, because the database is down for them. */
   boolean loansAreHeld;
 
@@ -187,6 +190,11 @@ final class SeededShards {
     @Override
     public long wallMicros() {
       return EPOCH_MICROS + nowNanos / 1_000 + skewMicros;
+    }
+
+    @Override
+    public long unansweredHere(Database database, List<Write> writes) {
+      return commitsAreUnanswered ? writes.stream().mapToLong(Write::getToken).max().orElse(0) : 0;
     }
 
     /** A node hears of a new shard late. */

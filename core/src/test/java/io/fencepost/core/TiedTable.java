@@ -43,6 +43,9 @@ final class TiedTable implements Databases {
   int conflicts;
   int offers;
 
+  /** The patients whose updates were offered as possible repeats. */
+  final Set<String> repeated = new HashSet<>();
+
   private final SeededShards world;
   private final Map<String, Long> tokens = new HashMap<>();
   private final Map<String, Integer> counts = new HashMap<>();
@@ -60,6 +63,7 @@ final class TiedTable implements Databases {
   public void offer(
       Database database, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
     offers++;
+    writes.stream().filter(Write::getMayBeRepeat).forEach(it -> repeated.add(it.getEntity()));
     world.within(
         world.random.nextInt(50) == 0 ? 3_000 : writes.size() > mostPerBatch ? 1_000 : 10,
         () -> {

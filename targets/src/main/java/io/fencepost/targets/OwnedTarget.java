@@ -143,6 +143,11 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public long highestUnanswered(List<Write> writes) {
+    return fence.highestUnanswered(writes);
+  }
+
+  @Override
   public double gatheredPerSecond() {
     return batches.perSecond();
   }

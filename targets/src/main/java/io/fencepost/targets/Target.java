@@ -50,6 +50,14 @@ public interface Target extends RowSource, AutoCloseable {
     return read(entities, /* withValues= */ false);
   }
 
+  /**
+   * The highest token of those writes whose commit has had no answer, or 0. It matters only where
+   * the fence can go back without the data, to whoever offers them next through another target.
+   */
+  default long highestUnanswered(List<Write> writes) {
+    return 0;
+  }
+
   /** How many writes {@link #applyWithOthers} has lately gathered. */
   default double gatheredPerSecond() {
     return 0;

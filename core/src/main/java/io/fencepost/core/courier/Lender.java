@@ -167,12 +167,14 @@ final class Lender {
     }
     loan = null;
     expectedUntilNanos = nanoClock.getAsLong() + outcome.getReturnsInMs() * 1_000_000L;
+    queue.earlierOffers().mayHaveArrivedThrough(outcome.getUnansweredThrough());
     source.judge(back, outcome, lentNanos);
     back.end(offered, chains);
   }
 
   private void lapse() {
     if (loan != null) {
+      loan.items.forEach(it -> queue.earlierOffers().mayHaveArrivedThrough(it.entry().token()));
       loan.end(loan.items.size(), chains);
       loan = null;
     }

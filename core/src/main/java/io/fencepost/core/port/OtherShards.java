@@ -1,5 +1,6 @@
 package io.fencepost.core.port;
 
+import io.fencepost.protocol.Write;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
@@ -23,6 +24,11 @@ public interface OtherShards {
 
   /** What all of this node's shards have lately offered that database, if the node counts it. */
   default double writesPerSecondHere(Database database) {
+    return 0;
+  }
+
+  /** The highest token of those writes whose commit by this node has had no answer, or 0. */
+  default long unansweredHere(Database database, List<Write> writes) {
     return 0;
   }
 

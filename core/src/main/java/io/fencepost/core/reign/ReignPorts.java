@@ -63,6 +63,11 @@ final class ReignPorts {
       }
 
       @Override
+      public long unansweredHere(Database database, List<Write> writes) {
+        return others.unansweredHere(database, writes);
+      }
+
+      @Override
       public void call(MergeCall call, Consumer<MergeReply> replied) {
         others.call(call, unlessEnded(replied));
       }

@@ -21,7 +21,7 @@ public final class EarlierOffers {
   private final EarlierOffersImage.Builder known;
 
   // Only a leader asks for these two, and it has replayed all of its own reign.
-  private long inheritedThrough;
+  private long offeredByOthersThrough;
   private long queuedThrough;
 
   EarlierOffers(Backlog backlog, QueueImage image) {
@@ -32,6 +32,11 @@ public final class EarlierOffers {
   /** For a leader: no queued update has a higher token, and all later ones will. */
   public long queuedThrough() {
     return queuedThrough;
+  }
+
+  /** For a leader, of updates that it has lent. Its own node's target knows nothing of those. */
+  public void mayHaveArrivedThrough(long token) {
+    offeredByOthersThrough = Math.max(offeredByOthersThrough, token);
   }
 
   /**
@@ -64,13 +69,13 @@ public final class EarlierOffers {
 
   Write addedTo(Write write) {
     long token = write.getToken();
-    boolean isInherited = token <= inheritedThrough;
+    boolean mayBeRepeat = token <= offeredByOthersThrough;
     boolean isDoubted = token <= known.getDoubtedThrough();
-    if (!isInherited && !isDoubted) {
+    if (!mayBeRepeat && !isDoubted) {
       return write;
     }
     return write.toBuilder()
-        .setMayBeRepeat(isInherited)
+        .setMayBeRepeat(mayBeRepeat)
         .setFenceWentBack(isDoubted)
         .setMayRunAgain(
             token <= known.getAllowedOrDefault(write.getEntity(), known.getAllowedThrough()))
@@ -78,8 +83,8 @@ public final class EarlierOffers {
   }
 
   void beganReign(long firstToken, boolean isJustRestored) {
-    inheritedThrough = firstToken - 1;
-    queuedThrough = inheritedThrough;
+    offeredByOthersThrough = firstToken - 1;
+    queuedThrough = offeredByOthersThrough;
     if (isJustRestored) {
       for (ParkedChain chain : backlog.parkedChains(Integer.MAX_VALUE)) {
         known.putParkedInBackup(chain.getEntity(), chain.getToken());

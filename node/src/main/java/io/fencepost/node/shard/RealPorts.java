@@ -91,6 +91,11 @@ final class RealPorts {
       }
 
       @Override
+      public long unansweredHere(Database database, List<Write> writes) {
+        return node.target(database).highestUnanswered(writes);
+      }
+
+      @Override
       public Commons commons() {
         return shardThread.isShared() ? node.commons : new Commons();
       }

@@ -143,7 +143,9 @@ final class Attempt {
     }
     Sql.flush(connection);
     inDoubt = !passed.isEmpty();
+    repeatGuard.unanswered().committing(begun);
     strategy.fence().commit(connection);
+    repeatGuard.unanswered().answered(begun);
     inDoubt = false;
     return answers;
   }

@@ -227,6 +227,11 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   @Override
+  public long highestUnanswered(List<Write> writes) {
+    return deliveries.unanswered().highestOf(writes);
+  }
+
+  @Override
   public RowSource onlooker() {
     return new Reads(/* needsStamp= */ true, tables.owner()::isResumed);
   }

@@ -104,6 +104,10 @@ final class RepeatGuard {
     }
   }
 
+  UnansweredWrites unanswered() {
+    return unanswered;
+  }
+
   Look look(Connection connection, LockedTokens tokens) {
     return new Look(connection, tokens);
   }

@@ -1,5 +1,9 @@
 package io.fencepost.targets.jdbc;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Set;
+import java.util.Queue;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
@@ -20,8 +24,33 @@ final class UnansweredWrites {
   private final Cache<Key, HashCode> known =
       CacheBuilder.newBuilder().maximumSize(MAX_WRITES).build();
 
+  /** A call may run out of time, and be reported as failed, while its commit is still under way. */
+  private final Queue<List<Write>> underWay = new ConcurrentLinkedQueue<>();
+
+  /** Either {@link #answered} or {@link #add} must follow. */
+  void committing(List<Write> writes) {
+    if (!writes.isEmpty()) {
+      underWay.add(writes);
+    }
+  }
+
+  void answered(List<Write> writes) {
+    underWay.remove(writes);
+  }
+
   void add(List<Write> writes) {
     writes.forEach(write -> known.put(keyOf(write), hashOf(write)));
+    underWay.remove(writes);
+  }
+
+  long highestOf(List<Write> writes) {
+    Set<Key> open =
+        underWay.stream().flatMap(List::stream).map(UnansweredWrites::keyOf).collect(Collectors.toSet());
+    return writes.stream()
+        .filter(it -> open.contains(keyOf(it)) || contains(it))
+        .mapToLong(Write::getToken)
+        .max()
+        .orElse(0);
   }
 
   boolean contains(Write write) {
