@@ -6,7 +6,7 @@
 
 **Cause.** The engines keep their notes in different files. The trial's notes outlived the time under the first engine, and showed the converted logs as old copies.
 
-**The fix.** A start that finds another's own note in its folder deletes all the notes there.
+**The fix.** A start on the other engine already has the notes' epoch drawn anew. A replica's note now counts only if the present epoch has counted up from its own.
 
 **Cost.** A change of engine is like a reboot, so that start asks all peers.
 

@@ -334,7 +334,8 @@ final class Merger {
   }
 
   private void giveBack(long shard, MergeReply lent, LoanOutcome.Builder outcome) {
-    outcome.setUnansweredThrough(ports.otherShards().unansweredHere(queue.database(), lent.getWritesList()));
+    outcome.setUnansweredThrough(
+        ports.otherShards().unansweredHere(queue.database(), lent.getWritesList()));
     send(shard, call().setGiveBack(outcome.setLoan(lent.getLoan())), none -> {});
   }
 

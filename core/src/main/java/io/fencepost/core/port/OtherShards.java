@@ -1,9 +1,9 @@
 package io.fencepost.core.port;
 
-import io.fencepost.protocol.Write;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
+import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class LogNotes {
   private static final int END_NUMBERS = 4;
+  private static final long MOST_EPOCHS = 1L << 32;
 
   /** The terms and indexes of one history say nothing of another. */
   private static final Note BOUNDS_NOTHING = new Note(0, Position.NONE, false);
@@ -156,8 +157,16 @@ final class LogNotes {
     return stored.state().term() > note.term() || note.last().isBehind(stored.last());
   }
 
+  /**
+   * Epochs count up from a number that is drawn anew after a start on the other engine. A note from
+   * before that knows nothing of what the replica has done since.
+   */
   private Optional<Kept> keptOf(int group) {
-    return fileOf(group).read().filter(numbers -> numbers.length == Kept.NUMBERS).map(Kept::of);
+    return fileOf(group)
+        .read()
+        .filter(numbers -> numbers.length == Kept.NUMBERS)
+        .map(Kept::of)
+        .filter(it -> Long.compareUnsigned(notes.epoch() - it.epoch, MOST_EPOCHS) < 0);
   }
 
   private NoteFile fileOf(int group) {

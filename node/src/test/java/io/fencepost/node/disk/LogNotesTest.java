@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,14 @@ class LogNotesTest {
     assertThat(start().stored().state().loss())
         .as("the loss of a copy from an earlier history")
         .isEqualTo(ReplicaState.Loss.UNBOUNDED);
+  }
+
+  @Test
+  void notesFromBeforeARunOnTheOtherEngineSayNothing() throws IOException {
+    local.restore(oldCopy);
+    Notes.open(Optional.of(local.notes), 2);
+
+    assertThatItIsGuardedAndNotLost(start());
   }
 
   @ParameterizedTest

@@ -1,9 +1,5 @@
 package io.fencepost.targets.jdbc;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Set;
-import java.util.Queue;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
@@ -11,6 +7,10 @@ import com.google.common.hash.Hashing;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 
 /**
  * The latest writes that passed the fence, and whose commits were not answered. If one of them is
@@ -45,7 +45,10 @@ final class UnansweredWrites {
 
   long highestOf(List<Write> writes) {
     Set<Key> open =
-        underWay.stream().flatMap(List::stream).map(UnansweredWrites::keyOf).collect(Collectors.toSet());
+        underWay.stream()
+            .flatMap(List::stream)
+            .map(UnansweredWrites::keyOf)
+            .collect(Collectors.toSet());
     return writes.stream()
         .filter(it -> open.contains(keyOf(it)) || contains(it))
         .mapToLong(Write::getToken)
