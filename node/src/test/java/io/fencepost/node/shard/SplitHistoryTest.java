@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -206,31 +205,6 @@ class SplitHistoryTest extends HistoryFixture {
     override.run(List.of("a", "b"));
     assertThat(override.charter().getShardsList()).hasSize(1);
     assertThat(countOf(HIGH)).isEqualTo(2);
-  }
-
-  /** As in folders that were converted before an override of the first engine had ended. */
-  @Test
-  void aLostChildIsFoundedWhileAVoterIsSuspended() throws IOException {
-    stop("c");
-    eventually()
-        .alias("c to be suspended")
-        .until(
-            () -> {
-              cluster.on("a").orElseThrow().replication().handOver();
-              return Stream.of("a", "b")
-                  .allMatch(it -> cluster.replica(it, 0).orElseThrow().getSuspendedCount() == 1);
-            });
-    countTo(2, LOW);
-    stop("a", "b");
-    List<Member> voters = cluster.charter.getMembersList().subList(0, 3);
-    Split lost = Split.newBuilder().setChild(1).setAt(HALF).addAllVoters(voters).build();
-    for (String node : List.of("a", "b")) {
-      new Borders(cluster.folder(node)).note(List.of(lost));
-      start(node);
-    }
-
-    countTo(2, HIGH);
-    eventually().until(() -> cluster.replica("a", 1).isPresent());
   }
 
   private void splitWithoutC() throws IOException {

@@ -171,7 +171,9 @@ final class Attempt {
 
   private Answer withDataToken(Answer answer, Write write) {
     Applied applied =
-        answer.getVerdict() == Verdict.STALE ? tokens.applied(write.getEntity()) : null;
+        answer.getVerdict() == Verdict.STALE && write.getMayBeRepeat()
+            ? tokens.applied(write.getEntity())
+            : null;
     return applied == null || applied.token() != answer.getToken()
         ? answer
         : answer.toBuilder().setDataToken(applied.dataToken()).build();

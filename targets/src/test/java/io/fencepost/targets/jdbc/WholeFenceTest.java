@@ -185,7 +185,7 @@ class WholeFenceTest extends OnEachServer {
   void theFenceTellsOfAGiveUpButARowThatWasAdoptedSinceTakesItsNextUpdate() {
     Target target = connect(Way.COLUMNS.options);
     offer(target, withPart("a", 1, 0, "10"), onlyEvents("a", 2, 1));
-    assertThat(offer(target, onlyEvents("a", 2, 1, charge(2))))
+    assertThat(offer(target, repeated(onlyEvents("a", 2, 1, charge(2)))))
         .map(Answer::getDataToken)
         .containsExactly(1L);
     server.execute("UPDATE wards SET bed = 11");
