@@ -5,9 +5,14 @@ from lib.r_disks import *
 
 def copied_bytes(cluster, node):
     try:
-        return sum(map(os.path.getsize, cluster.files(node, "replica/snapshots/temp-*/*")))
+        return sum(map(os.path.getsize, cluster.files(node, "replica/snapshots/temp*/*")))
     except OSError:
         return 0
+
+
+def given_up(cluster: Disks, node: str) -> list[str]:
+    """The default engine logs each copy that it gives up."""
+    return [line[24:] for line in cluster.log(node).splitlines() if "Fail to copy data" in line]
 
 
 def begin_a_copy(cluster):
@@ -25,7 +30,7 @@ def begin_a_copy(cluster):
     while copied_bytes(cluster, node) < 20_000_000:
         need(time.time() < deadline, "no copy began")
         time.sleep(0.01)
-    cluster.early_file = os.open(max(cluster.files(node, "replica/snapshots/temp-*/*.blob"), key=os.path.getsize), os.O_RDONLY)
+    cluster.early_file = os.open(max(cluster.files(node, "replica/snapshots/temp*/*.blob"), key=os.path.getsize), os.O_RDONLY)
     cluster.copier, cluster.disturbed = node, "control" in sys.argv
     return leader, other, node
 
@@ -43,9 +48,10 @@ def expect_one_copy(cluster, leader, node, term, disturbance):
         return os.fstat(cluster.early_file).st_nlink == 0
 
     eventually("the first copy is over", lambda: thrown_away() or not copied_bytes(cluster, node), 120)
-    failed = thrown_away()
-    eventually("the copy ends or fails", lambda: failed or cluster.states().get(node) == "up", 120)
+    unlogged = ["Its first files were thrown away."] * thrown_away()
+    eventually("the copy ends or fails", lambda: unlogged or given_up(cluster, node) or cluster.states().get(node) == "up", 120)
+    failed = given_up(cluster, node) or unlogged
     need(failed or cluster.disturbed, "the copy was over before it was disturbed")
     need(not failed or eventually("a term", lambda: cluster.status(leader)["shards"])[0]["term"] == term, "there was an election, which may end a copy")
-    promise(not failed, f"under one leader, in one term, {disturbance} made the copy throw its first files away")
+    promise(not failed, f"under one leader, in one term, {disturbance} made the copy begin again: {failed[:1]}")
     print("one copy was enough, and it kept what it had before")
