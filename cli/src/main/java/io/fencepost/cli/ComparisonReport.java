@@ -73,7 +73,8 @@ record ComparisonReport(
         });
     return new ComparisonReport(
         database,
-        verified.differences() > 0 || (restoring != null && restoring.count(Standing.LEFT) > 0),
+        verified.differences() > 0
+            || (restoring != null && restoring.count(Standing.LEFT, Standing.REJECTED) > 0),
         heldBack,
         lost,
         counts,

@@ -134,9 +134,15 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
               : ShownSides.ofOne(found -> printWithVersion(fencepost, found));
       Reconciliation work =
           new Reconciliation(fencepost, client.options(), calls, name, reasons, shown);
-      return entity == null
-          ? reconcileAll(calls, work, reasons)
-          : reconcile(entity, fencepost, calls, work);
+      int code =
+          entity == null
+              ? reconcileAll(calls, work, reasons)
+              : reconcile(entity, fencepost, calls, work);
+      if (work.awaitsResuming()) {
+        System.err.printf(
+            "%s is paused. Rows with queued updates change once it is resumed.%n", name);
+      }
+      return code;
     }
   }
 

@@ -14,10 +14,8 @@ import io.fencepost.protocol.Code;
 import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Decision;
-import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ParkedChain.Reason;
-import io.fencepost.protocol.ReconcileRequest;
 import io.fencepost.protocol.ReconcileRequest.Step;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,9 +36,8 @@ import java.util.concurrent.CompletionException;
  * nodes judge each entity anew at every step, so a step may be repeated, and one that was settled
  * meanwhile is left alone. The caller has the parked updates retried afterwards.
  *
- * <p>A decision is an ordinary update, and reaches the database as a resync's write does. The
- * parked updates before it then find a later token of their own chain there, and count as
- * delivered. Those after it are delivered as usual.
+ * <p>A decision is committed as an update, and becomes the state that its chain goes on from. The
+ * parts before it never arrive, but their events do. The updates after it are delivered as usual.
  */
 final class Reconciliation {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -71,7 +68,7 @@ final class Reconciliation {
 
   private final Fencepost client;
   private final Options options;
-  private final ComparisonCalls calls;
+  private final ReconcileCalls steps;
   private final String database;
   private final Set<Reason> reasons;
   private final ShownSides shown;
@@ -90,6 +87,7 @@ final class Reconciliation {
   private final Map<String, Long> laggedAt = new HashMap<>();
 
   private final PageSize batchSize = new PageSize(Comparer.MAX_RECONCILED);
+  private boolean awaitsResuming;
 
   /**
    * @param reasons an entity is changed only while it has one of these
@@ -103,7 +101,7 @@ final class Reconciliation {
       ShownSides shown) {
     this.client = client;
     this.options = options.withLease(LEASE).withAutoRenew(false);
-    this.calls = calls;
+    steps = new ReconcileCalls(calls, database);
     this.database = database;
     this.reasons = reasons;
     this.shown = shown;
@@ -111,12 +109,17 @@ final class Reconciliation {
 
   /** Both sides of each, in any order. It changes nothing. */
   List<ComparedEntity> look(List<String> entities) throws InterruptedException {
-    return ask(Step.LOOK, named(entities), reasons);
+    return steps.look(entities);
   }
 
   /** An entity must be shown before it can be settled. */
   void show(ComparedEntity found) {
     shown.show(found);
+  }
+
+  /** Whether some settled entity's row changes only once its database is resumed. */
+  boolean awaitsResuming() {
+    return awaitsResuming;
   }
 
   boolean hasRefused(String entity) {
@@ -133,7 +136,7 @@ final class Reconciliation {
     long deadlineNanos = System.nanoTime() + ARRIVAL_PATIENCE.toNanos();
     List<ComparedEntity> judged = new ArrayList<>();
     for (List<ComparedEntity> open = found; !open.isEmpty(); ) {
-      open.stream().filter(this::isOpen).forEach(judged::add);
+      open.stream().filter(it -> reasons.contains(it.getReason())).forEach(judged::add);
       List<ComparedEntity> waiting = open.stream().filter(this::awaitsVerdict).toList();
       open = new ArrayList<>();
       Thread.sleep(waiting.isEmpty() ? 0 : PAUSE_MILLIS);
@@ -179,7 +182,7 @@ final class Reconciliation {
    * row as it is.
    */
   void finishEarlier(List<String> entities) throws InterruptedException {
-    ask(Step.FINISH, named(entities), reasons);
+    take(Step.FINISH, ReconcileCalls.named(entities), reasons);
   }
 
   Map<String, String> bridge(List<String> entities) throws InterruptedException {
@@ -190,7 +193,12 @@ final class Reconciliation {
         some ->
             repair(Step.BRIDGE, some, reasons).stream()
                 .filter(this::isOpen)
-                .forEach(it -> leave(it, why, /* mayPass= */ false)));
+                .forEach(
+                    it ->
+                        leave(
+                            it,
+                            it.getResuming() ? ON_THE_WAY : why,
+                            it.getResuming() && it.getStanding() != Standing.REJECTED)));
   }
 
   /** One row may refuse a value only until another has changed, so all that are left go again. */
@@ -255,7 +263,7 @@ final class Reconciliation {
     }
     List<String> saved = entities.stream().filter(decided::containsKey).toList();
     List<ComparedEntity> answers =
-        ask(Step.FINISH, Lists.transform(saved, shown::asShown), reasons);
+        take(Step.FINISH, Lists.transform(saved, shown::asShown), reasons);
     for (ComparedEntity now : answers) {
       if (restsOnRow && now.getStanding() == Standing.OVERTAKEN) {
         decided.remove(now.getEntity());
@@ -318,7 +326,7 @@ final class Reconciliation {
     List<ComparedEntity> found = new ArrayList<>();
     for (boolean again : List.of(false, true)) {
       found.addAll(
-          ask(
+          steps.ask(
               Step.PREPARE,
               intended.stream().filter(it -> outdated.contains(it.getEntity()) == again).toList(),
               again ? EnumSet.complementOf(EnumSet.of(Reason.UNRECOGNIZED)) : reasons));
@@ -341,13 +349,15 @@ final class Reconciliation {
 
   /** If the answer to the write was lost, later updates may already be waiting behind it. */
   private static boolean hasReached(ComparedEntity now, long token) {
-    return now.getStanding() == Standing.RESTORED
+    return (now.getStanding() == Standing.RESTORED && !now.getResuming())
         || now.getStanding() == Standing.IN_STEP
         || (now.getStanding() != Standing.AHEAD && now.getDatabaseToken() >= token);
   }
 
   private boolean isOpen(ComparedEntity found) {
-    return found.getStanding() == Standing.REJECTED || reasons.contains(found.getReason());
+    return found.getStanding() == Standing.REJECTED
+        || found.getResuming()
+        || reasons.contains(found.getReason());
   }
 
   private void leave(ComparedEntity found, String advice, boolean mayPass) {
@@ -358,13 +368,22 @@ final class Reconciliation {
     unsettled.put(found.getEntity(), new Obstacle(why.strip(), mayPass));
   }
 
-  private static List<Decision> named(List<String> entities) {
-    return entities.stream().map(it -> Decision.newBuilder().setEntity(it).build()).toList();
-  }
-
   private List<ComparedEntity> repair(Step step, List<String> entities, Set<Reason> wanted)
       throws InterruptedException {
-    return withoutStopped(ask(step, Lists.transform(entities, shown::asShown), wanted));
+    return withoutStopped(take(step, Lists.transform(entities, shown::asShown), wanted));
+  }
+
+  /** In a pause, an entity that only awaits its courier is settled, and so is left out. */
+  private List<ComparedEntity> take(Step step, List<Decision> entities, Set<Reason> wanted)
+      throws InterruptedException {
+    List<ComparedEntity> found =
+        steps.onceDelivered(
+            steps.ask(step, entities, wanted), Set.of(Reason.REJECTED, Reason.CONFLICT));
+    if (found.stream().anyMatch(ReconcileCalls::awaitsCourier) && steps.isPaused()) {
+      awaitsResuming = true;
+      return found.stream().filter(it -> !ReconcileCalls.awaitsCourier(it)).toList();
+    }
+    return found;
   }
 
   /** Those that a node would not write are unsettled. A row that has changed is shown again. */
@@ -393,38 +412,5 @@ final class Reconciliation {
     Optional<String> objection = shown.objectionTo(entity);
     objection.ifPresent(why -> unsettled.put(entity, new Obstacle(why, false)));
     return objection.isEmpty();
-  }
-
-  private List<ComparedEntity> ask(Step step, List<Decision> entities, Set<Reason> wanted)
-      throws InterruptedException {
-    ReconcileRequest.Builder request =
-        ReconcileRequest.newBuilder().setDatabase(database).setStep(step).addAllReasons(wanted);
-    Map<String, Decision> left = new LinkedHashMap<>();
-    entities.forEach(it -> left.put(it.getEntity(), it));
-    List<ComparedEntity> found = new ArrayList<>();
-    PageSize size = new PageSize(Comparer.MAX_RECONCILED);
-    while (!left.isEmpty()) {
-      List<ComparedEntity> some =
-          calls.persist(() -> askOneShard(request, left, size.get()), why -> size.shrink());
-      size.grow();
-      some.forEach(it -> left.remove(it.getEntity()));
-      found.addAll(some);
-    }
-    return found;
-  }
-
-  private List<ComparedEntity> askOneShard(
-      ReconcileRequest.Builder request, Map<String, Decision> left, int most) {
-    long shard = shardOf(left.keySet().iterator().next());
-    request.clearEntities();
-    left.values().stream()
-        .filter(it -> shardOf(it.getEntity()) == shard)
-        .limit(most)
-        .forEach(request::addEntities);
-    return calls.leaderOf(shard).reconcile(request.build()).getEntitiesList();
-  }
-
-  private long shardOf(String entity) {
-    return calls.shardOf(KeyHash.of(entity)).range().from();
   }
 }

@@ -8,7 +8,7 @@ import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.SeenRow;
-import io.fencepost.targets.SeenRows;
+import io.fencepost.protocol.SeenRows;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -46,6 +46,15 @@ final class Tally {
     }
   }
 
+  /** For an entity that was counted under another standing. */
+  synchronized void correct(Standing counted, ComparedEntity now) {
+    counts.merge(counted, -1L, Long::sum);
+    examples
+        .getOrDefault(counted, new ArrayList<>())
+        .removeIf(it -> it.getEntity().equals(now.getEntity()));
+    add(now);
+  }
+
   synchronized long count(Standing... standings) {
     return Stream.of(standings).mapToLong(it -> counts.getOrDefault(it, 0L)).sum();
   }

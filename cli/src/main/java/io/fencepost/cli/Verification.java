@@ -4,6 +4,7 @@ import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.ParkedChain.Reason;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.RestoreAlarm;
 import java.time.Duration;
@@ -68,11 +69,21 @@ final class Verification {
       if (choices.getOnlyFenceLost()) {
         calls.control(name, QueueControl.newBuilder().setFenceWentBack(true).build());
       }
-      Tally restoring = new Tally(mostExamples);
+      Tally restoring =
+          new Tally(mostExamples, it -> it.getResuming() && it.getStanding() == Standing.RESTORED);
       sweep.records(choices.setRestore(true).build(), restoring);
       retryParked(calls);
+      awaitCouriers(calls, restoring);
       return verify(calls, sweep, restoring, withMessages);
     }
+  }
+
+  /** Only once the database has answered does it show whether it takes their queued updates. */
+  private void awaitCouriers(ComparisonCalls calls, Tally restoring) throws InterruptedException {
+    ReconcileCalls steps = new ReconcileCalls(calls, name);
+    steps.onceDelivered(restoring.chosen(), Set.of(Reason.REJECTED)).stream()
+        .filter(it -> it.getStanding() == Standing.REJECTED)
+        .forEach(it -> restoring.correct(Standing.RESTORED, it));
   }
 
   private ComparisonCalls connect() throws InterruptedException {

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.SeenRows;
 import io.fencepost.protocol.Write;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public final class FenceRule {
    * @param hasRow need only be right for a first write of an entity without a token
    * @param differs whether the write is a restore or {@link #seemsRepeated}, and the database is
    *     known to hold another value. Only that lets a restore pass under the token that the
-   *     database has, and so only once. A queued update or an event never passes twice.
+   *     database has, and so only once.
    */
   public static Answer judge(Write write, long held, boolean hasRow, boolean differs) {
     if (write.getFirst() && write.getPrevious() == 0 && held == 0 && hasRow) {
@@ -48,21 +49,16 @@ public final class FenceRule {
       return answer.setVerdict(Verdict.REJECTED).setMessage(flaw).build();
     }
     boolean restores = write.getKind() == Write.Kind.RESTORE;
-    boolean mayRepeat = restores && differs && !write.getQueued() && write.getEventsCount() == 0;
-    if (mayRepeat ? write.getToken() < held : write.getToken() <= held) {
+    if (restores && differs ? write.getToken() < held : write.getToken() <= held) {
       return answer
           .setVerdict(Verdict.STALE)
           .setHoldsOther(differs && seemsRepeated(write, held))
           .build();
     }
-    if ((!restores || carriesOthersEvents(write)) && write.getPrevious() != held) {
+    if (!restores && write.getPrevious() != held) {
       return answer.setVerdict(Verdict.GAP).build();
     }
     return answer.setVerdict(Verdict.APPLIED).setToken(write.getToken()).build();
-  }
-
-  private static boolean carriesOthersEvents(Write write) {
-    return write.getEventsList().stream().anyMatch(event -> event.getToken() != 0);
   }
 
   private static @Nullable String flawOf(Write write) {

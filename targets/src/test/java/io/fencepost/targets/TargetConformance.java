@@ -17,6 +17,7 @@ import io.fencepost.protocol.Finding.Level;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.SeenRow;
+import io.fencepost.protocol.SeenRows;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.Write.Kind;
 import java.time.Duration;

@@ -32,7 +32,6 @@ import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Says what databases should hold, for one reign. The shard's thread calls it and completes its
@@ -160,7 +159,9 @@ public final class Expectations {
     return answer;
   }
 
-  /** One for each search, or for as many of the first as fit. A repair may then write them. */
+  /**
+   * One for each search, or for as many of the first as fit. A repair may then use their tokens.
+   */
   public CompletableFuture<List<NextUpdate>> nextUpdates(
       String database, List<NextUpdate.Search> searches) {
     ApplyQueue queue = queue(database);
@@ -173,7 +174,7 @@ public final class Expectations {
             () -> NextUpdate.findEach(queue, line, searches, MAX_PAGE_BYTES),
             found -> {
               found.stream()
-                  .flatMap(next -> Stream.concat(next.carried().stream(), next.update().stream()))
+                  .flatMap(next -> next.update().stream())
                   .forEach(update -> mayBeRestored.accept(queue, update.token()));
               fulfil(answer, found);
             });
@@ -297,7 +298,10 @@ public final class Expectations {
                   RecordDraft.isFromUnfencedRow(part),
                   reached,
                   reached < part.getToken() && next != null && !next.first(),
-                  parked));
+                  parked,
+                  reached < part.getToken()
+                      ? queue.resumptions().above(entity, reached)
+                      : Optional.empty()));
         });
     return expected;
   }

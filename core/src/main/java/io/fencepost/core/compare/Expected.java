@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.ParkedChain;
-import io.fencepost.protocol.Write;
+import io.fencepost.protocol.Resumption;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 
@@ -17,6 +17,7 @@ import java.util.function.BiPredicate;
  * @param adopted whether the part began as a row without a token, and so may replace one
  * @param confirmed a token that the database had already confirmed, and so must have reached
  * @param awaitsChange whether the oldest queued update began from a part, and so from its row
+ * @param resumption what an earlier repair has noted about the queued updates
  */
 public record Expected(
     String entity,
@@ -26,7 +27,8 @@ public record Expected(
     boolean adopted,
     long confirmed,
     boolean awaitsChange,
-    Optional<ParkedChain> parked) {
+    Optional<ParkedChain> parked,
+    Optional<Resumption> resumption) {
 
   /**
    * Judges a row that was read after this was made. {@code AHEAD} of the part and {@code DIFFERENT}
@@ -37,6 +39,9 @@ public record Expected(
     long held = row.getToken();
     if (held > token) {
       return Standing.AHEAD;
+    }
+    if (resumptionAt(held).isPresent()) {
+      return whileQueued();
     }
     // Earlier versions took a row that read as null for a deletion, which no update ever made.
     // An entity that has had only events knows as little of its row.
@@ -66,10 +71,18 @@ public record Expected(
     return parked.isPresent() ? Standing.PARKED : Standing.LAGGING;
   }
 
-  /** A database may have a token whose confirmation is still on the way. */
-  public Expected withReached(long held) {
-    return new Expected(
-        entity, token, valueToken, value, adopted, Math.max(confirmed, held), awaitsChange, parked);
+  /** Whether the row's value, or else its token, stays wrong until a queued update has come. */
+  static boolean awaitsCourier(Resumption note) {
+    return note.getPart() > 0 || note.getReason() == ParkedChain.Reason.DATABASE_AHEAD;
+  }
+
+  /** The note of a repair that a queued update is to finish, if the database has that token. */
+  Optional<Resumption> resumptionAt(long held) {
+    return resumption
+        .filter(Expected::awaitsCourier)
+        .filter(
+            note ->
+                held == note.getFollows() || (note.getToken() <= held && held < note.getPart()));
   }
 
   /**
@@ -85,27 +98,8 @@ public record Expected(
     return valueToken > confirmed;
   }
 
-  /** As if nothing were queued. A value that is still queued keeps its later token. */
-  public Expected asConfirmed() {
-    return new Expected(entity, confirmed, valueToken, value, adopted, confirmed, false, parked);
-  }
-
-  /** The same, where the queued updates are to go on from that part. */
-  public Expected asConfirmed(ByteString part) {
-    return new Expected(entity, confirmed, confirmed, part, adopted, confirmed, false, parked);
-  }
-
   public boolean hasNeverHadValue() {
     return valueToken == 0 && value.isEmpty();
-  }
-
-  public Write toRestore() {
-    return Write.newBuilder()
-        .setKind(Write.Kind.RESTORE)
-        .setEntity(entity)
-        .setToken(token)
-        .setValue(value)
-        .build();
   }
 
   /** A row that has only lost its token, and still holds the part, has nothing to lose. */

@@ -14,24 +14,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The queued update that a repair would write for one entity, and what that would go past. Updates
- * that were given up count for neither, since they are on a list of their own.
+ * The queued part that a repair of one entity heads for, and what lies before that. Updates that
+ * were given up count for neither, since they are on a list of their own.
  *
  * @param update empty if none with a part is queued that the search allows
  * @param isDecision whether that is an operator's decision, and so only sets the state
- * @param carried earlier updates whose events must go with the write, since no later state stands
- *     for those
- * @param leavesParts whether those events are too many for one write, so that parts which it should
- *     go past would follow it
+ * @param firstEvents the oldest update before it whose events the database can still take. No
+ *     repair goes past that, since no later state stands for an event
+ * @param confirmed the updates up to this token had left the queue when it was searched
  */
 public record NextUpdate(
     Optional<QueueEntry> update,
     boolean isDecision,
     Passed before,
-    List<QueueEntry> carried,
-    boolean leavesParts) {
+    Optional<QueueEntry> firstEvents,
+    long confirmed) {
   public static final NextUpdate NONE =
-      new NextUpdate(Optional.empty(), false, Passed.NONE, List.of(), false);
+      new NextUpdate(Optional.empty(), false, Passed.NONE, Optional.empty(), 0);
 
   /**
    * Looks for the oldest update above a token. A decision stands for all before it, so none is
@@ -39,15 +38,14 @@ public record NextUpdate(
    *
    * @param delivered the database has had the updates up to this token
    * @param held the database's own token, below which it takes nothing
-   * @param intended the token of a decision that is about to be committed, or 0
    */
-  public record Search(String entity, long delivered, long held, long above, long intended) {}
+  public record Search(String entity, long delivered, long held, long above) {}
 
   /**
    * That many consecutive queued updates, with tokens above {@code after} and up to {@code
    * through}.
    *
-   * @param events how many of their events are not carried
+   * @param events how many of their events do not run
    * @param earlier the run before this one. The updates between the two are not passed over
    */
   public record Passed(
@@ -71,18 +69,17 @@ public record NextUpdate(
     }
   }
 
-  /** The entity's oldest queued update, unless that is to be passed over. */
-  public Optional<QueueEntry> oldest() {
-    return before.updates() > 0 ? Optional.empty() : carried.stream().findFirst().or(() -> update);
+  /** The first that the database is to get. */
+  Optional<QueueEntry> oldest() {
+    return firstEvents.or(() -> update);
   }
 
-  public boolean beginsWithEvents() {
-    return oldest().filter(QueueEntry::keepsValue).isPresent();
-  }
-
-  /** The part that the oldest began from. Few updates keep that. */
-  public Optional<ByteString> replacedPart() {
-    return oldest().map(QueueEntry::replaces).filter(part -> !part.isEmpty());
+  /** The part that the oldest began from, if the queue still tells. Empty bytes stand for none. */
+  Optional<ByteString> replacedPart() {
+    boolean isNextPart = firstEvents.filter(it -> it.token() <= before.through()).isEmpty();
+    return Stream.concat(firstEvents.stream(), update.filter(it -> isNextPart).stream())
+        .flatMap(it -> Stream.ofNullable(it.first() ? ByteString.EMPTY : it.replaces()))
+        .findFirst();
   }
 
   /**
@@ -99,7 +96,7 @@ public record NextUpdate(
       Search search = searches.get(i);
       found.add(find(queue, chains.get(search.entity()), search));
       bytes += found.get(i).update().map(QueueEntry::bytes).orElse(0);
-      bytes += found.get(i).carried().stream().mapToLong(QueueEntry::eventBytes).sum();
+      bytes += found.get(i).firstEvents().map(QueueEntry::bytes).orElse(0);
     }
     return found;
   }

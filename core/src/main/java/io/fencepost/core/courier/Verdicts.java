@@ -108,7 +108,9 @@ final class Verdicts {
   }
 
   private boolean follows(QueueEntry entry, Chain chain, long token) {
-    return Restored.wentOnFrom(queue.database(), entry.token(), token) || isOurs(chain, token);
+    return Restored.wentOnFrom(queue.database(), entry.token(), token)
+        || isOurs(chain, token)
+        || queue.resumptions().goesOnFrom(entry, token);
   }
 
   /** A later entry of the chain cannot have been trimmed while this one is unconfirmed. */

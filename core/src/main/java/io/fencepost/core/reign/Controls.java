@@ -14,6 +14,7 @@ import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.Resumption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -139,6 +140,7 @@ final class Controls {
     return Streams.concat(
             Stream.of(control.getGiveUp().getEntity(), control.getRetryEntity()),
             control.getLossesList().stream().map(Loss::getEntity),
+            control.getResumptionsList().stream().map(Resumption::getEntity),
             control.getDecisionsList().stream().map(Decision::getEntity))
         .allMatch(it -> it.isEmpty() || KeyHash.contains(context.state().range(), KeyHash.of(it)));
   }

@@ -7,6 +7,7 @@ import io.fencepost.core.courier.ProgressLog;
 import io.fencepost.core.marks.MarkLog;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.Formats;
+import io.fencepost.core.state.ReplacedParts;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Intent;
@@ -54,6 +55,7 @@ final class Proposals implements ProgressLog, MarkLog {
   private final long startMillis;
   private final long leaderlessMillis;
   private final RoundGap gap;
+  private final ReplacedParts replacedParts;
   private final IntSupplier allowedFormat;
   private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
@@ -69,6 +71,7 @@ final class Proposals implements ProgressLog, MarkLog {
     this.ports = ports;
     this.term = term;
     this.gap = gap;
+    replacedParts = state.replacedParts();
     reign = state.reign();
     startMillis = state.timeMillis();
     leaderlessMillis = state.leaderlessMillis();
@@ -130,6 +133,9 @@ final class Proposals implements ProgressLog, MarkLog {
   void add(Intent intent, LongConsumer replayed, Runnable ended) {
     Batch batch = batchFor(intent.getSerializedSize());
     batch.entry.addIntents(intent);
+    if (mayLog(Formats.RESUMPTIONS)) {
+      replacedParts.announceEvents(intent, batch.entry);
+    }
     batch.onReplay.add(replayed);
     batch.onEnd.add(ended);
   }

@@ -41,6 +41,7 @@ public final class ApplyQueue {
   private final Witnesses witnesses;
   private final GivenUp givenUp;
   private final RepairNotes repairNotes;
+  private final Resumptions resumptions;
   private final Fates fates;
   private final EarlierOffers earlierOffers;
   private Database database;
@@ -70,6 +71,7 @@ public final class ApplyQueue {
     witnesses = new Witnesses(image);
     givenUp = new GivenUp(storage, image);
     repairNotes = new RepairNotes(storage, database.getId());
+    resumptions = new Resumptions(storage, this, image);
     fates = new Fates(storage, this, image.getHasLinks());
     earlierOffers = new EarlierOffers(backlog, image);
     backlogBytes = image.getBacklogBytes();
@@ -150,8 +152,13 @@ public final class ApplyQueue {
     return givenUp;
   }
 
-  /** What a courier offers for that entry. Only own statements treat a decision otherwise. */
+  /** What a courier offers for that entry. */
   public Write toWrite(QueueEntry entry) {
+    return resumptions.amend(entry, asQueued(entry));
+  }
+
+  /** Only own statements treat a decision otherwise. */
+  private Write asQueued(QueueEntry entry) {
     Write write = earlierOffers.addedTo(givenUp.toWrite(entry));
     Decision decision =
         database.getJdbc().hasStatements() ? repairNotes.decisionOf(entry).orElse(null) : null;
@@ -166,6 +173,10 @@ public final class ApplyQueue {
 
   public EarlierOffers earlierOffers() {
     return earlierOffers;
+  }
+
+  public Resumptions resumptions() {
+    return resumptions;
   }
 
   public Fates fates() {
@@ -254,7 +265,22 @@ public final class ApplyQueue {
 
   /** Slow: for when a database has answered something unexpected. */
   public boolean holds(String entity, long token) {
-    return backlog.holds(entity, token) || line.holds(entity, token);
+    return backlog.holds(entity, token) || line.entry(entity, token) != null;
+  }
+
+  /** Slow. Null if it is not queued. */
+  @Nullable QueueEntry entry(String entity, long token) {
+    QueueEntry shelved = backlog.entry(entity, token);
+    return shelved == null ? line.entry(entity, token) : shelved;
+  }
+
+  /** Whether that update is queued, and has only events. */
+  boolean holdsOnlyEvents(String entity, long token) {
+    if (line.holdsOnlyEvents(token)) {
+      return true;
+    }
+    QueueEntry shelved = backlogCount() == 0 ? null : backlog.entry(entity, token);
+    return shelved != null && shelved.keepsValue();
   }
 
   /** Slow: whether that update, which is its entity's oldest, is known to follow a value. */
@@ -347,6 +373,10 @@ public final class ApplyQueue {
     fates.replay(control);
     earlierOffers.replay(control);
     control.getDecisionsList().forEach(repairNotes::add);
+    control.getResumptionsList().forEach(resumptions::add);
+    if (control.getRetryResumed()) {
+      control.getResumptionsList().forEach(note -> unpark(note.getEntity()));
+    }
   }
 
   /** For a split that is not to read the backlog. */
@@ -389,6 +419,7 @@ public final class ApplyQueue {
     }
     givenUp.drop(givenAway);
     repairNotes.keepOnly(range);
+    resumptions.keepOnly(range);
     fates.keepOnly(range);
   }
 
@@ -420,6 +451,7 @@ public final class ApplyQueue {
     backlog.clear();
     givenUp.drop(entity -> true);
     repairNotes.keepOnly(HashRange.getDefaultInstance());
+    resumptions.keepOnly(HashRange.getDefaultInstance());
     fates.keepOnly(HashRange.getDefaultInstance());
   }
 
@@ -442,6 +474,7 @@ public final class ApplyQueue {
     if (shedTo != null) {
       image.getSheddingBuilder().setKept(backlog.kept()).setTo(shedTo);
     }
+    resumptions.addTo(image);
     witnesses.addTo(image);
     givenUp.addTo(image);
     earlierOffers.addTo(image);

@@ -120,6 +120,9 @@ public final class Formats {
   /** Parts that are compared with their rows after an override. An older node would serve them. */
   public static final int COMPARING_OVERRIDES = 8;
 
+  /** Notes of how a chain goes on after a repair, and the parts that are kept for queued events. */
+  public static final int RESUMPTIONS = 8;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 8;
 
@@ -174,6 +177,9 @@ public final class Formats {
     if (control.getFenceWentBack() || control.getRunUndecided()) {
       return UNDECIDED;
     }
+    if (control.getResumptionsCount() > 0) {
+      return RESUMPTIONS;
+    }
     if (control.getAcceptedLossesCount() + control.getWithdrawnLossesCount() > 0
         || control.getLossesList().stream().anyMatch(Loss::getUnsure)) {
       return FATES;
@@ -214,6 +220,9 @@ public final class Formats {
     int format = entry.hasDigestsAfter() ? CHANGED_ROWS : neededBy(entry.getBeginReign());
     if (entry.getLineageNotesCount() > 0) {
       format = Math.max(format, MARKS);
+    }
+    if (entry.getDatabasesWithEventsCount() > 0) {
+      format = Math.max(format, RESUMPTIONS);
     }
     for (QueueControl control : entry.getControlsList()) {
       format = Math.max(format, neededBy(control));

@@ -2,6 +2,8 @@ package io.fencepost.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryQueue {
   private final List<@Nullable QueueEntry> slots = new ArrayList<>();
+  private final Multiset<Long> withOnlyEvents = HashMultiset.create();
   private long start;
   private long count;
   private long bytes;
@@ -71,13 +74,17 @@ public final class MemoryQueue {
     return null;
   }
 
-  boolean holds(String entity, long token) {
+  @Nullable QueueEntry entry(String entity, long token) {
     for (QueueEntry entry : slots) {
       if (entry != null && entry.token() == token && entry.entity().equals(entity)) {
-        return true;
+        return entry;
       }
     }
-    return false;
+    return null;
+  }
+
+  boolean holdsOnlyEvents(long token) {
+    return withOnlyEvents.contains(token);
   }
 
   void add(QueueEntry entry) {
@@ -92,6 +99,9 @@ public final class MemoryQueue {
       throw new IllegalStateException("Position " + position + " left the line twice");
     }
     slots.set((int) (position - start), null);
+    if (entry.keepsValue()) {
+      withOnlyEvents.remove(entry.token());
+    }
     count--;
     bytes -= entry.bytes();
     return entry;
@@ -109,6 +119,9 @@ public final class MemoryQueue {
   private void put(QueueEntry entry) {
     QueueEntry replaced = slots.set((int) (entry.position() - start), entry);
     checkState(replaced == null, "Position %s was given out twice", entry.position());
+    if (entry.keepsValue()) {
+      withOnlyEvents.add(entry.token());
+    }
     count++;
     bytes += entry.bytes();
   }

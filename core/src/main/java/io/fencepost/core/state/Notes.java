@@ -31,6 +31,7 @@ final class Notes<T extends Message> {
     DECISIONS(2),
     ACCEPTED_LOSSES(3),
     LINKS(4),
+    RESUMPTIONS(9),
     LOOSE_ENDS(5);
 
     private final byte stored;

@@ -7,6 +7,8 @@ import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.Step;
 import io.fencepost.protocol.StepPart;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * someone else has changed a row, but has none for a row that was imported, or that was last
  * written by an earlier version or under another mapping. That entity's next update lets it compare
  * the row with the part instead. See journal/changed-rows.md.
+ *
+ * <p>A part that follows a queued update with only events keeps it too. Those events must find that
+ * part, and if the database loses it, no other copy is left.
  */
 public final class ReplacedParts {
   private static final long NOT_BEGUN = -1;
@@ -21,12 +26,15 @@ public final class ReplacedParts {
   private final ApplyQueues queues;
   private final Records records;
 
+  private final Set<Integer> databasesWithEvents = new TreeSet<>();
+
   /** The parts with higher tokens were committed under the present list, and get their digests. */
   private long digestsAfter;
 
   ReplacedParts(ApplyQueues queues, Records records, ShardImage image) {
     this.queues = queues;
     this.records = records;
+    databasesWithEvents.addAll(image.getDatabasesWithEventsList());
     digestsAfter = image.hasDigestsAfter() ? image.getDigestsAfter() : NOT_BEGUN;
   }
 
@@ -36,7 +44,19 @@ public final class ReplacedParts {
         && queues.all().stream().anyMatch(queue -> keepsDigests(queue.database()));
   }
 
+  /** For a leader whose replicas can all follow: adds what must be logged with that intent. */
+  public void announceEvents(Intent intent, LogEntry.Builder entry) {
+    for (Step step : intent.getStepsList()) {
+      for (StepPart part : step.getPartsList()) {
+        if (part.getKeepsValue() && !databasesWithEvents.contains(part.getDatabase())) {
+          entry.addDatabasesWithEvents(part.getDatabase());
+        }
+      }
+    }
+  }
+
   void replay(LogEntry entry) {
+    databasesWithEvents.addAll(entry.getDatabasesWithEventsList());
     if (entry.hasDigestsAfter()) {
       digestsAfter = entry.getDigestsAfter();
     }
@@ -51,35 +71,52 @@ public final class ReplacedParts {
 
   /** The record that the intent is about to change. It is read only if some update needs it. */
   @Nullable RecordDraft before(Intent intent) {
+    boolean hasEvents = false;
     for (Step step : intent.getStepsList()) {
       for (StepPart part : step.getPartsList()) {
-        if (isNeededBy(part)) {
+        if (isNeededBy(intent.getEntity(), part) || (hasEvents && mayFollowEvents(part))) {
           return new RecordDraft(records.read(intent.getEntity()));
         }
+        hasEvents |= part.getKeepsValue();
       }
     }
     return null;
   }
 
   /** Takes the result of {@link #before} and each of the intent's parts in turn. */
-  @Nullable ByteString replace(@Nullable RecordDraft record, long token, StepPart part) {
+  @Nullable ByteString replace(
+      @Nullable RecordDraft record, String entity, long token, StepPart part) {
     if (record == null) {
       return null;
     }
     ByteString replaced = record.value(part.getDatabase());
     record.put(token, part);
     // A copy, since the value would keep its whole record in memory.
-    return isNeededBy(part) ? ByteString.copyFrom(replaced.asReadOnlyByteBuffer()) : null;
+    return isNeededBy(entity, part) ? ByteString.copyFrom(replaced.asReadOnlyByteBuffer()) : null;
   }
 
   void addTo(ShardImage.Builder image) {
+    image.addAllDatabasesWithEvents(databasesWithEvents);
     if (digestsAfter != NOT_BEGUN) {
       image.setDigestsAfter(digestsAfter);
     }
   }
 
-  private boolean isNeededBy(StepPart part) {
-    if (digestsAfter == NOT_BEGUN || part.getFirst() || part.getAdopted()) {
+  private boolean isNeededBy(String entity, StepPart part) {
+    if (part.getFirst() || part.getAdopted()) {
+      return false;
+    }
+    return mayLackDigest(part)
+        || (mayFollowEvents(part)
+            && queues.withId(part.getDatabase()).holdsOnlyEvents(entity, part.getPrevious()));
+  }
+
+  private boolean mayFollowEvents(StepPart part) {
+    return !part.getKeepsValue() && databasesWithEvents.contains(part.getDatabase());
+  }
+
+  private boolean mayLackDigest(StepPart part) {
+    if (digestsAfter == NOT_BEGUN) {
       return false;
     }
     Database database = queues.withId(part.getDatabase()).database();

@@ -374,7 +374,8 @@ public final class ShardState {
     long queuedMillis = timeMillis + leaderlessMillis;
     for (Step step : intent.getStepsList()) {
       for (StepPart part : step.getPartsList()) {
-        ByteString replaced = replacedParts.replace(before, step.getToken(), part);
+        ByteString replaced =
+            replacedParts.replace(before, intent.getEntity(), step.getToken(), part);
         if (part.getAdopted()) {
           noteAdoption(part, step.getToken());
           continue;

@@ -12,7 +12,16 @@ final class ExpectedTest {
   @Test
   void aRowThatAnEarlierVersionAdoptedAsADeletionIsNotForResyncToDelete() {
     Expected deleted =
-        new Expected("patient/7", 0, 0, ByteString.EMPTY, true, 0, false, Optional.empty());
+        new Expected(
+            "patient/7",
+            0,
+            0,
+            ByteString.EMPTY,
+            true,
+            0,
+            false,
+            Optional.empty(),
+            Optional.empty());
     HeldRow row = HeldRow.newBuilder().setValue(ByteString.copyFromUtf8("{}")).build();
 
     assertThat(deleted.standingOf(row, ByteString::equals)).isEqualTo(Standing.UNADOPTED);

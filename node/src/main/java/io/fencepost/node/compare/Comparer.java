@@ -8,6 +8,8 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.fencepost.core.compare.Expectations.Page;
 import io.fencepost.core.compare.Expected;
+import io.fencepost.core.compare.Pair;
+import io.fencepost.core.compare.Resync;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.ComparedEntity.Standing;
@@ -150,11 +152,17 @@ public final class Comparer {
       restorer.requireRestorable();
     }
     Target target = leader.target(page.database());
+    Resync resync = new Resync(request, page.database());
     return judge(page, request.getAsOnlooker() ? target.onlooker() : target)
         .thenComposeAsync(
             pairs ->
-                new Resync(request, page.database())
-                    .run(pairs, restorer, target)
+                restorer
+                    .repair(
+                        pairs.stream()
+                            .filter(it -> request.getRestore() && resync.isWrong(it))
+                            .toList(),
+                        Pair::held,
+                        resync::plan)
                     .thenApply(open -> summarize(page, pairs, doneOf(pairs, open), request)),
             worker);
   }
@@ -183,21 +191,18 @@ public final class Comparer {
   /** It asks even about none, so that a deposed leader's page is never taken for the whole. */
   private CompletableFuture<Void> lookAgain(Database database, List<Pair> pairs) {
     List<Pair> suspects = pairs.stream().filter(Pair::isSuspect).toList();
-    List<String> entities = suspects.stream().map(it -> it.expected.entity()).toList();
+    List<String> entities = suspects.stream().map(Pair::entity).toList();
     return leader
         .ask(it -> it.latest(database.getName(), entities))
         .thenAcceptAsync(
-            latest ->
-                suspects.forEach(it -> it.settle(requireNonNull(latest.get(it.expected.entity())))),
+            latest -> suspects.forEach(it -> it.settle(requireNonNull(latest.get(it.entity())))),
             worker)
         .thenCompose(done -> findForeign(database, pairs));
   }
 
   private CompletableFuture<Void> findForeign(Database database, List<Pair> pairs) {
     Map<String, Long> held = new LinkedHashMap<>();
-    pairs.stream()
-        .filter(Pair::mayBeForeign)
-        .forEach(it -> held.put(it.expected.entity(), it.row.getToken()));
+    pairs.stream().filter(Pair::mayBeForeign).forEach(it -> held.put(it.entity(), it.held()));
     if (held.isEmpty()) {
       return CompletableFuture.allOf();
     }
@@ -206,7 +211,7 @@ public final class Comparer {
         .thenAcceptAsync(
             foreign ->
                 pairs.stream()
-                    .filter(it -> foreign.contains(it.expected.entity()))
+                    .filter(it -> foreign.contains(it.entity()))
                     .forEach(it -> it.standAs(Standing.AHEAD)),
             worker);
   }
@@ -234,13 +239,13 @@ public final class Comparer {
         .filter(it -> !it.is(Standing.IN_STEP))
         .forEach(it -> summary.addOthers(it.result()));
     summary.setInStep(done - summary.getOthersCount());
-    summary.setTokensOnly(!pairs.stream().allMatch(it -> it.row.hasValue()));
+    summary.setTokensOnly(!pairs.stream().allMatch(Pair::hasValue));
     if (done == pairs.size()) {
       return summary.setNext(page.next()).setRecords(page.records()).build();
     }
     RecordCursor next = request.getFrom();
     if (done > 0) {
-      String last = pairs.get(done - 1).expected.entity();
+      String last = pairs.get(done - 1).entity();
       next = RecordCursor.newBuilder().setHash(KeyHash.of(last)).setAfter(last).build();
     }
     pairs.stream()

@@ -66,7 +66,7 @@ class EventRepairTest {
     run.shards.retryParked();
     run.pass(5_000);
     assertEachEventFoundItsOwnPart(run, backup);
-    Sets.union(own.left, rival.left).forEach(it -> keepPartOfOneThatWasLeft(run, it));
+    assertThat(Sets.union(own.left, rival.left)).as("Entities that were left").isEmpty();
     run.drain();
 
     List<Loss> losses = losses(run);
@@ -97,7 +97,10 @@ class EventRepairTest {
     reconcile(run, Step.PASS_OVER, ENTITY, Reason.DATABASE_BEHIND);
     run.drain();
 
-    assertThat(database.history).extracting(Write::getToken).containsExactly(withPart, last);
+    assertThat(database.history)
+        .filteredOn(it -> it.getKind() == Write.Kind.UPDATE && !it.getDecision())
+        .extracting(Write::getToken)
+        .containsExactly(withPart, last);
     assertThat(eventsOf(ENTITY, database.history)).containsExactly(alone, withPart);
     assertPassedOver(run, 1, passed, 0);
   }
@@ -120,7 +123,7 @@ class EventRepairTest {
     reconcile(run, Step.FINISH, ENTITY, Reason.DATABASE_AHEAD);
     run.drain();
 
-    assertThat(database.history).extracting(Write::getValue).containsExactly(json(9));
+    assertOnlyTheDecisionWasWritten(database);
     assertThat(eventsOf(ENTITY, database.history))
         .as("Events before a decision")
         .containsExactly(withPart, alone);
@@ -144,7 +147,7 @@ class EventRepairTest {
   }
 
   @Test
-  void eventsThatDoNotFitOneWriteFollowTheDecisionsState() {
+  void eventsThatDoNotFitOneBatchFollowTheDecisionsState() {
     Run run = quiet(1);
     PaperDatabase database = run.shards.database;
     List<Long> queued = parkLargeEvents(run, n -> n == 0);
@@ -153,24 +156,24 @@ class EventRepairTest {
     reconcile(run, Step.FINISH, ENTITY, Reason.DATABASE_AHEAD);
     run.drain();
 
-    assertThat(database.history.get(0).getEventsCount()).isEqualTo(2);
+    assertOnlyTheDecisionWasWritten(database);
     assertThat(eventsOf(ENTITY, database.history)).isEqualTo(queued);
     assertThat(database.row(ENTITY).getValue()).isEqualTo(json(9));
     assertPassedOver(run, 1, queued.get(0), 0);
   }
 
   @Test
-  void aDecisionIsRefusedIfAPartThatItPassesOverWouldFollowIt() {
+  void noPartThatADecisionPassesOverFollowsIt() {
     Run run = quiet(1);
     List<Long> queued = parkLargeEvents(run, n -> n % 2 == 0);
 
-    assertThat(decide(run, json(9))).isFalse();
-    assertThat(run.shards.database.history).isEmpty();
-
-    reconcile(run, Step.KEEP_PART, ENTITY, Reason.DATABASE_AHEAD);
+    assertThat(decide(run, json(9))).isTrue();
+    reconcile(run, Step.FINISH, ENTITY, Reason.DATABASE_AHEAD);
     run.drain();
+
+    assertOnlyTheDecisionWasWritten(run.shards.database);
     assertThat(eventsOf(ENTITY, run.shards.database.history)).isEqualTo(queued);
-    assertThat(losses(run)).isEmpty();
+    assertThat(losses(run)).hasSize(3);
   }
 
   @Test
@@ -262,16 +265,14 @@ class EventRepairTest {
     return true;
   }
 
-  /** Unless the rival has restored it, the write shows that its oldest update had only events. */
-  private static void keepPartOfOneThatWasLeft(Run run, String entity) {
-    List<Write> history = run.shards.database.history;
-    if (history.stream().noneMatch(it -> it.getEntity().equals(entity) && it.hasSeen())) {
-      reconcile(run, Step.KEEP_PART, entity, Reason.DATABASE_BEHIND);
-      assertThat(history)
-          .filteredOn(it -> it.getEntity().equals(entity) && it.hasSeen())
-          .singleElement()
-          .matches(it -> it.getEventsCount() > 0 && it.getEvents(0).getToken() > 0);
-    }
+  private static void assertOnlyTheDecisionWasWritten(PaperDatabase database) {
+    assertThat(database.history)
+        .filteredOn(it -> it.getKind() != Write.Kind.TOKEN_ONLY)
+        .extracting(Write::getValue, Write::getDecision)
+        .containsOnly(tuple(json(9), true));
+    assertThat(database.foundByEvents.values())
+        .as("Events before a decision")
+        .containsOnly(json(9));
   }
 
   private static void assertEachEventFoundItsOwnPart(Run run, Map<String, HeldRow> backup) {
@@ -289,7 +290,7 @@ class EventRepairTest {
     }
   }
 
-  /** Five updates with events, of which only two fit one write, find the database ahead. */
+  /** Five updates with events, of which only two fit one batch, find the database ahead. */
   private static List<Long> parkLargeEvents(Run run, IntPredicate hasPart) {
     run.eventPadding = 600_000;
     PaperDatabase database = run.shards.database;

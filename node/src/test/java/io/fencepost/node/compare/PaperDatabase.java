@@ -1,5 +1,9 @@
 package io.fencepost.node.compare;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding;
@@ -13,6 +17,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,7 +38,14 @@ final class PaperDatabase implements Target {
   /** The rest of a batch gets no verdict, as when time runs short. */
   int mostAnswers = Integer.MAX_VALUE;
 
+  /** It runs before each write of a repair. */
   Runnable beforeRestore = () -> {};
+
+  /** What a write with a part makes of a row. */
+  BiFunction<Write, ByteString, ByteString> writing = (write, row) -> write.getValue();
+
+  /** By the token of each update with events, the row that those found. */
+  final ListMultimap<Long, ByteString> foundByEvents = ArrayListMultimap.create();
 
   private final Executor later;
 
@@ -74,10 +86,12 @@ final class PaperDatabase implements Target {
   }
 
   private Answer apply(Write write) {
-    if (write.getKind() == Write.Kind.RESTORE) {
+    boolean isRepair = !StampedTarget.hasUpdates(List.of(write));
+    if (isRepair) {
+      assertThat(write.getEventsList()).as("The events of a repair").isEmpty();
       beforeRestore.run();
     }
-    if (refusesUpdates && StampedTarget.hasUpdates(List.of(write))) {
+    if (refusesUpdates && !isRepair) {
       throw new IllegalStateException("It is down");
     }
     HeldRow row = row(write.getEntity());
@@ -95,9 +109,14 @@ final class PaperDatabase implements Target {
           row.toBuilder()
               .setToken(write.getToken())
               .setValue(
-                  write.getKind() == Write.Kind.TOKEN_ONLY ? row.getValue() : write.getValue())
+                  write.getKind() == Write.Kind.TOKEN_ONLY
+                      ? row.getValue()
+                      : writing.apply(write, row.getValue()))
               .build());
-      restores += write.getKind() == Write.Kind.RESTORE ? 1 : 0;
+      restores += isRepair ? 1 : 0;
+      if (write.getEventsCount() > 0) {
+        foundByEvents.put(write.getToken(), row(write.getEntity()).getValue());
+      }
     }
     return answer;
   }

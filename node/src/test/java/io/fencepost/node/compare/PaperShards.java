@@ -216,6 +216,14 @@ final class PaperShards {
       replica.shard.split(Split.newBuilder().setAt(middle).build(), failure -> {});
       return;
     }
+    depose(replica);
+  }
+
+  void electEverywhere() {
+    replicas.stream().filter(it -> !it.deposed).toList().forEach(this::depose);
+  }
+
+  private void depose(Replica replica) {
     replica.deposed = true;
     replica.copyAs(replica.shard.image().get());
     after(

@@ -13,11 +13,12 @@ import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.ListLossesRequest;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.LossPage;
+import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedChain.Reason;
 import io.fencepost.protocol.ReconcileRequest;
 import io.fencepost.protocol.ReconcileRequest.Step;
+import io.fencepost.protocol.SeenRows;
 import io.fencepost.protocol.Write;
-import io.fencepost.targets.SeenRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -81,11 +82,18 @@ class RepairTest {
     String entity = ENTITIES.get(0);
     database.rows.remove(entity);
     List<Long> queued = update(run, entity, 3);
-    database.rejects = write -> write.getToken() == queued.get(0);
+    database.rejects = write -> write.getToken() <= queued.get(0);
 
     assertThat(run.sweep(/* restore= */ true)).containsOnlyOnce(Standing.REJECTED);
     assertThat(database.row(entity).getToken()).isZero();
     assertThat(losses(run)).as("Losses of a write that was refused").isEmpty();
+
+    database.rejects = write -> write.getToken() == queued.get(0);
+    run.sweep(/* restore= */ true);
+    run.pass(3_000);
+    assertThat(reconcile(run, Step.LOOK, entity, Reason.DATABASE_BEHIND).getStoppedBy())
+        .extracting(ParkedChain::getToken, ParkedChain::getReason)
+        .containsExactly(queued.get(0), Reason.REJECTED);
 
     reconcile(run, Step.PASS_OVER, entity, Reason.DATABASE_BEHIND);
     run.drain();

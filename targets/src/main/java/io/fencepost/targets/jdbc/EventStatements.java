@@ -40,12 +40,9 @@ final class EventStatements {
   /** Queues the events of a write that has passed the fence, in their order. */
   void run(Connection connection, Write write) throws SQLException {
     List<StatementRunner.Run> runs = new ArrayList<>();
-    long lastToken = 0;
-    int index = 0;
     for (QueuedEvent event : write.getEventsList()) {
       Write own = asWrite(event, write);
-      index = own.getToken() == lastToken ? index + 1 : 0;
-      lastToken = own.getToken();
+      int index = runs.size();
       NamedStatement statement = statementFor(event);
       runs.add(new StatementRunner.Run(statement, statement.arguments(own, index)));
     }
@@ -64,13 +61,12 @@ final class EventStatements {
     return statement;
   }
 
-  /** An event has its own update's tokens, also where a repair carries it. */
-  private static Write asWrite(QueuedEvent event, Write carrier) {
-    boolean isCarried = event.getToken() != 0;
+  /** An event has its own update's tokens. */
+  private static Write asWrite(QueuedEvent event, Write update) {
     return Write.newBuilder()
-        .setEntity(carrier.getEntity())
-        .setToken(isCarried ? event.getToken() : carrier.getToken())
-        .setPrevious(isCarried ? event.getPrevious() : carrier.getPrevious())
+        .setEntity(update.getEntity())
+        .setToken(update.getToken())
+        .setPrevious(update.getPrevious())
         .setValue(event.getValue())
         .build();
   }

@@ -3,8 +3,8 @@ package io.fencepost.targets.jdbc;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.SeenRows;
 import io.fencepost.protocol.Write;
-import io.fencepost.targets.SeenRows;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -37,7 +37,7 @@ final class Restores {
     values =
         read(
             writes.stream()
-                .filter(it -> isRestore(it) || it.hasSeen())
+                .filter(it -> setsState(it) || it.hasSeen())
                 .map(Write::getEntity)
                 .toList());
     unguarded = new HashMap<>(strategy.applied().isEmpty() ? values : Map.of());
@@ -73,9 +73,9 @@ final class Restores {
     return SeenRows.refusal(write, heldToken, values.get(write.getEntity()), strategy::matches);
   }
 
-  /** Whether the write is a restore, and the database is known to hold another value. */
+  /** Whether the write only sets the state, and the database is known to hold another value. */
   boolean differs(Write write) {
-    ByteString held = isRestore(write) ? values.get(write.getEntity()) : null;
+    ByteString held = setsState(write) ? values.get(write.getEntity()) : null;
     return held != null && !strategy.matches(write.getValue(), held);
   }
 
@@ -97,12 +97,13 @@ final class Restores {
         repaired.put(write.getEntity(), before);
       }
     }
-    if (!isRestore(write)) {
+    if (!setsState(write)) {
       return true;
     }
-    boolean isNeeded = before == null || differs || write.getQueued();
+    boolean isNeeded = before == null || differs;
     return write.getValue().isEmpty()
-        ? strategy.deletesStrangers() || (isNeeded && (heldToken > 0 || write.getMayBeHeld()))
+        ? strategy.deletesStrangers()
+            || (isNeeded && (heldToken > 0 || differs || write.getMayBeHeld()))
         : isNeeded;
   }
 
@@ -144,7 +145,8 @@ final class Restores {
     return found;
   }
 
-  private static boolean isRestore(Write write) {
-    return write.getKind() == Write.Kind.RESTORE;
+  private static boolean setsState(Write write) {
+    return write.getKind() == Write.Kind.RESTORE
+        || (write.getKind() == Write.Kind.UPDATE && write.getDecision());
   }
 }

@@ -84,9 +84,9 @@ final class RowVerdict {
     return refused > 0;
   }
 
-  /** A restore is an operator's decision, and always passes. */
+  /** An operator has allowed a restore, and an update that names the row which it replaces. */
   boolean refuses(Write write) {
-    return refused == write.getToken() && !isRestore(write);
+    return refused == write.getToken() && !isRestore(write) && !write.hasSeen();
   }
 
   String why() {

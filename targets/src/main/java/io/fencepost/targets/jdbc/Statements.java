@@ -95,7 +95,7 @@ final class Statements implements WriteStrategy {
       @Override
       public void write(List<Write> withData) throws SQLException {
         List<StatementRunner.Run> runs = new ArrayList<>();
-        for (Write each : withUpdatesApart(withData)) {
+        for (Write each : withRestoresApart(withData)) {
           NamedStatement needed = statementFor(each);
           runs.add(new StatementRunner.Run(needed, needed.arguments(each)));
         }
@@ -185,20 +185,17 @@ final class Statements implements WriteStrategy {
     return reads == null ? tokens : reads.withValues(connection, tokens);
   }
 
-  /**
-   * A queued update that a repair brings is written as any other. That may have built on updates
-   * which the database lacks, so the restore follows, unless it would run the same statement.
-   */
-  private List<Write> withUpdatesApart(List<Write> writes) throws RejectedValue {
+  /** The restore follows the update that owes it, unless it would run the same statement. */
+  private List<Write> withRestoresApart(List<Write> writes) throws RejectedValue {
     List<Write> steps = new ArrayList<>(writes.size());
     for (Write each : writes) {
-      if (each.getQueued()) {
-        Write update = each.toBuilder().setKind(Write.Kind.UPDATE).build();
-        if (!statementFor(update).equals(statementFor(each))) {
-          steps.add(update);
+      steps.add(each);
+      if (each.getAlsoRestores()) {
+        Write state = each.toBuilder().setKind(Write.Kind.RESTORE).build();
+        if (!statementFor(state).equals(statementFor(each))) {
+          steps.add(state);
         }
       }
-      steps.add(each);
     }
     return steps;
   }

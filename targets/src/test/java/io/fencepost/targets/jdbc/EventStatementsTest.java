@@ -2,7 +2,6 @@ package io.fencepost.targets.jdbc;
 
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.protocol.Answer.Verdict.CONFLICT;
-import static io.fencepost.protocol.Answer.Verdict.GAP;
 import static io.fencepost.protocol.Answer.Verdict.REJECTED;
 import static io.fencepost.protocol.Answer.Verdict.ROW_CHANGED;
 import static io.fencepost.protocol.Answer.Verdict.STALE;
@@ -213,20 +212,18 @@ class EventStatementsTest extends OnEachServer {
 
   @ParameterizedTest
   @EnumSource
-  void aRepairRunsTheEventsThatItCarriesOnlyIfNothingHasArrivedMeanwhile(Way way) {
+  void anUpdateThatBringsADecisionRunsItsEventsOnlyIfItHasNotArrivedMeanwhile(Way way) {
     Target target = connect(way.options);
-    QueuedEvent second = charge(2).toBuilder().setToken(2).setPrevious(1).build();
-    QueuedEvent third = charge(3).toBuilder().setToken(3).setPrevious(2).build();
     offer(target, onlyEvents("a", 1, 0, charge(1)), onlyEvents("a", 2, 1, charge(2)));
+    Write overtaken = withPart("a", 2, 1, "90", charge(2)).toBuilder().setDecision(true).build();
+    Write decided = withPart("a", 3, 2, "90", charge(3)).toBuilder().setDecision(true).build();
 
-    assertThat(verdicts(target, restoring(withPart("a", 9, 1, "90", second, third))))
-        .as("A repair that was overtaken")
-        .containsExactly(GAP);
-
-    Write repair = restoring(withPart("a", 9, 2, "90", third));
+    assertThat(verdicts(target, overtaken)).containsExactly(STALE);
     assertThat(
             verdicts(
-                target, repair, repair.toBuilder().setValue(ByteString.copyFromUtf8("91")).build()))
+                target,
+                decided,
+                decided.toBuilder().setValue(ByteString.copyFromUtf8("91")).build()))
         .containsExactly(APPLIED, STALE);
     assertThat(charges("a"))
         .containsExactly("1/0 charge 1 in -", "2/0 charge 2 in -", "3/0 charge 3 in 90");

@@ -60,10 +60,10 @@ class OnceTest extends OnEachServer {
   }
 
   @Test
-  void aQueuedUpdateThatAResyncBringsIsWrittenOnceAndThenSetsTheState() {
+  void theFirstUpdateAfterAResyncIsWrittenOnceAndThenSetsTheState() {
     offer(connect(OWN), write("a", 1, 0), write("b", 1, 0));
 
-    offerAtOnce(OWN, queued("a", 5, "5"), queued("b", 6, ""));
+    offerAtOnce(OWN, queued("a", 5, 1, "5"), queued("b", 6, 1, ""));
 
     assertThat(effects())
         .as("Effects of queued updates")
@@ -74,7 +74,7 @@ class OnceTest extends OnEachServer {
   void aStatementThatBothWritesAndRestoresRunsOnceForAQueuedUpdate() {
     String both = "{statements: {write: \"%1$s\", restore: \"%1$s\"}}".formatted(noting("set"));
 
-    offer(connect(both), queued("a", 5, "5"));
+    offer(connect(both), queued("a", 5, 0, "5"));
 
     assertThat(effects()).containsExactly("set a");
   }
@@ -84,12 +84,12 @@ class OnceTest extends OnEachServer {
     Target target = watchedParts();
     offer(target, write("a", 1, 0));
 
-    offer(target, queued("a", 5, "1"));
+    offer(target, queued("a", 5, 1, "1"));
     server.execute("UPDATE fencepost_parts SET value = '7'");
     List<String> before = effects();
 
     assertThat(before).as("Effects of an equal value").startsWith("a 1", "a 5").hasSize(3);
-    assertThat(verdicts(target, queued("a", 5, "1"))).containsExactly(STALE);
+    assertThat(verdicts(target, queued("a", 5, 1, "1"))).containsExactly(STALE);
     assertThat(effects()).isEqualTo(before);
   }
 
@@ -315,8 +315,8 @@ class OnceTest extends OnEachServer {
     return of(Write.Kind.RESTORE, write(entity, token, 0, value));
   }
 
-  private static Write queued(String entity, long token, String value) {
-    return restore(entity, token, value).toBuilder().setQueued(true).build();
+  private static Write queued(String entity, long token, long previous, String value) {
+    return write(entity, token, previous, value).toBuilder().setAlsoRestores(true).build();
   }
 
   private static Write givenUp(String entity, long token, long previous) {

@@ -7,8 +7,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.SeenRows;
 import io.fencepost.protocol.Write;
-import io.fencepost.targets.SeenRows;
 import io.fencepost.targets.Target;
 import java.sql.Connection;
 import java.sql.SQLException;

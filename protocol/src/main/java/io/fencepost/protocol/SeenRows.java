@@ -1,11 +1,8 @@
-package io.fencepost.targets;
+package io.fencepost.protocol;
 
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.fencepost.protocol.Answer;
-import io.fencepost.protocol.HeldRow;
-import io.fencepost.protocol.SeenRow;
-import io.fencepost.protocol.Write;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +26,7 @@ public final class SeenRows {
    * The answer to a write that has passed the fence, if it was made for another row than this.
    *
    * @param value as it is under the write's own lock, or null if the database gives none back
-   * @param matches see {@link Target#matches}
+   * @param matches whether writing a part leaves a value
    */
   public static Optional<Answer> refusal(
       Write write,
@@ -56,6 +53,12 @@ public final class SeenRows {
   }
 
   private static ByteString hashOf(ByteString value) {
-    return ByteString.copyFrom(Hashing.sha256().hashBytes(value.asReadOnlyByteBuffer()).asBytes());
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(value.asReadOnlyByteBuffer());
+      return ByteString.copyFrom(digest.digest());
+    } catch (NoSuchAlgorithmException missing) {
+      throw new IllegalStateException(missing);
+    }
   }
 }

@@ -1,22 +1,15 @@
-package io.fencepost.node.compare;
-
-import static java.util.concurrent.CompletableFuture.completedFuture;
+package io.fencepost.core.compare;
 
 import com.google.protobuf.ByteString;
-import io.fencepost.core.compare.NextUpdate;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.CompareRequest.Deletions;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
-import io.fencepost.protocol.OwnStatements;
-import io.fencepost.targets.Target;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /** Decides what a resync does for each entity of a page, and which it leaves to an operator. */
-record Resync(CompareRequest request, Database database) {
+public record Resync(CompareRequest request, Database database) {
   private static final String RECONCILE = "`database reconcile --all --reason behind`";
 
   private static final String MAY_BE_CHANGED =
@@ -27,35 +20,20 @@ record Resync(CompareRequest request, Database database) {
   private static final String PART_IS_GONE =
       "The part that its queued events should find is lost, and a later one is queued. Decide with "
           + RECONCILE
-          + ": after `--keep part` they find the later one.";
+          + ": after `--keep part` they find the row as it is.";
 
   private static final String ROW_IS_GONE =
       "Its row is missing, and the part that its queued events should find is no longer known. Insert the row by hand, or they will find none.";
 
-  private static final String OUT_OF_ORDER =
-      "Keys tie its queued updates to other entities', and `restore` would have to write one out of their order. Allow that with "
-          + RECONCILE
-          + " and `--keep part`.";
-
-  /** Does nothing unless the request says so. It answers as {@link Restorer#repair} does. */
-  CompletableFuture<List<Pair>> run(List<Pair> pairs, Restorer restorer, Target target) {
-    List<Pair> wrong = pairs.stream().filter(it -> request.getRestore() && isWrong(it)).toList();
-    CompletableFuture<Boolean> ties =
-        wrong.stream().anyMatch(Pair::hasQueued) ? target.isTied() : completedFuture(false);
-    return ties.thenCompose(
-        isTied ->
-            restorer.repair(
-                wrong, it -> it.row.getToken(), (pair, next) -> plan(pair, next, isTied)));
-  }
-
-  Optional<Repair> plan(Pair pair, NextUpdate next, boolean isTied) {
+  /** For one that {@link #isWrong}, with its oldest queued part. */
+  public Optional<Repair> plan(Pair pair, NextUpdate next) {
     if (pair.mayHaveRowWithoutPart()) {
       return pair.leave(Pair.NO_PART);
     }
-    return repairOf(pair, next, isTied).flatMap(repair -> ifAllowed(repair, next));
+    return repairOf(pair, next).flatMap(repair -> ifAllowed(repair, next));
   }
 
-  private boolean isWrong(Pair pair) {
+  public boolean isWrong(Pair pair) {
     return pair.is(Standing.BEHIND)
         || lagsWithoutItsRow(pair)
         || (pair.is(Standing.DIFFERENT) && !pair.isSparedItsPart())
@@ -65,7 +43,7 @@ record Resync(CompareRequest request, Database database) {
   /** Only an operator can tell whose a row is. What the database says may come from a backup. */
   private boolean isOwn(Pair pair) {
     return request.getOnlyFenceLost()
-        && pair.row.getToken() == 0
+        && pair.held() < pair.expected.confirmed()
         && pair.expected.isOwnAndOutdated();
   }
 
@@ -73,38 +51,25 @@ record Resync(CompareRequest request, Database database) {
   private static boolean lagsWithoutItsRow(Pair pair) {
     return (pair.is(Standing.LAGGING) || pair.is(Standing.PARKED))
         && pair.row.getToken() == pair.expected.confirmed()
+        && pair.resumption().isEmpty()
         && pair.expected.awaitsChange()
         && pair.expected.hasQueuedPart()
         && pair.holds(ByteString.EMPTY)
         && pair.row.getSince() != HeldRow.Since.UNCHANGED;
   }
 
-  private Optional<Repair> repairOf(Pair pair, NextUpdate next, boolean isTied) {
-    boolean wentBack = pair.row.getToken() < pair.expected.confirmed();
-    if (next.beginsWithEvents() && (wentBack || !pair.is(Standing.UNADOPTED))) {
-      return Repair.resuming(pair, next, database, request)
-          .or(() -> pair.leave(wentBack ? PART_IS_GONE : ROW_IS_GONE));
-    }
+  private Optional<Repair> repairOf(Pair pair, NextUpdate next) {
+    RepairPlan plan = new RepairPlan(pair, next, database, request);
     // An imported row never had a token, so it seems only to lag. Any other is its courier's.
     boolean isImported =
-        pair.row.getToken() == 0 && pair.expected.adopted() && !database.getJdbc().hasStatements();
-    if (lagsWithoutItsRow(pair) && !isImported) {
+        pair.held() == 0 && pair.expected.adopted() && !database.getJdbc().hasStatements();
+    if (lagsWithoutItsRow(pair) && next.firstEvents().isEmpty() && !isImported) {
       return Optional.empty();
     }
-    if (isTied && wentBack && next.update().isPresent() && !next.isDecision()) {
-      return setsWholeState(next)
-          ? Optional.of(Repair.resumingFromRow(pair, database, request))
-          : pair.leave(OUT_OF_ORDER);
-    }
-    return Optional.of(Repair.restoring(pair, next, /* asEvent= */ true, database, request));
-  }
-
-  /** Whether that update leaves the right row whatever it finds, when its courier delivers it. */
-  private boolean setsWholeState(NextUpdate next) {
-    OwnStatements own = database.getJdbc().getStatements();
-    boolean runsDelete =
-        !own.getDelete().isBlank() && next.update().orElseThrow().value().isEmpty();
-    return own.getWrite().equals(own.getRestore()) && !runsDelete;
+    String whyLeft = lagsWithoutItsRow(pair) ? ROW_IS_GONE : PART_IS_GONE;
+    return next.isDecision()
+        ? Optional.of(plan.deciding())
+        : plan.resuming().or(() -> pair.leave(whyLeft));
   }
 
   private Optional<Repair> ifAllowed(Repair repair, NextUpdate next) {
@@ -117,7 +82,7 @@ record Resync(CompareRequest request, Database database) {
         pair.row.hasValue()
             || request.getOnlyFenceLost()
             || request.getDeletions() == Deletions.SKIP;
-    if (repair.skipsDeletion(database) && !isDecided) {
+    if (repair.skipsDeletion() && !isDecided) {
       pair.standAs(Standing.UNDECIDED);
       return Optional.empty();
     }
@@ -127,7 +92,7 @@ record Resync(CompareRequest request, Database database) {
   private boolean mayReplace(Repair repair, NextUpdate next) {
     Pair pair = repair.pair();
     return !pair.mayHoldAnothersValues()
-        || pair.holds(repair.write().getValue())
+        || pair.holds(repair.value())
         || next.replacedPart().filter(pair::holds).isPresent()
         || isOwn(pair)
         || (pair.is(Standing.UNADOPTED)

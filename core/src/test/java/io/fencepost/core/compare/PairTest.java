@@ -1,10 +1,9 @@
-package io.fencepost.node.compare;
+package io.fencepost.core.compare;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.compare.Expectations.Latest;
-import io.fencepost.core.compare.Expected;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HeldRow;
@@ -19,7 +18,16 @@ class PairTest {
   void aRowThatAnUpdateReachedBetweenTheTwoReadsIsJudgedByItsDigest(
       HeldRow.Since since, Standing standing) {
     Expected part =
-        new Expected("a", 5, 5, ByteString.copyFromUtf8("1"), false, 5, false, Optional.empty());
+        new Expected(
+            "a",
+            5,
+            5,
+            ByteString.copyFromUtf8("1"),
+            false,
+            5,
+            false,
+            Optional.empty(),
+            Optional.empty());
     HeldRow row =
         HeldRow.newBuilder()
             .setEntity("a")
@@ -58,7 +66,16 @@ class PairTest {
   /** A suspect, whose part came with the token 5. */
   private static Pair pairWith(long token, HeldRow.Builder row) {
     Expected part =
-        new Expected("a", token, 5, ByteString.copyFromUtf8("1"), false, 5, true, Optional.empty());
+        new Expected(
+            "a",
+            token,
+            5,
+            ByteString.copyFromUtf8("1"),
+            false,
+            5,
+            true,
+            Optional.empty(),
+            Optional.empty());
     Pair pair = new Pair(part, row.build(), ByteString::equals);
     assertThat(pair.isSuspect()).isTrue();
     return pair;

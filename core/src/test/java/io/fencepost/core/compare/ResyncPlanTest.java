@@ -1,10 +1,8 @@
-package io.fencepost.node.compare;
+package io.fencepost.core.compare;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.fencepost.core.compare.Expected;
-import io.fencepost.core.compare.NextUpdate;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity.Standing;
@@ -12,6 +10,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRow.Since;
 import io.fencepost.protocol.QueuedEvent;
+import io.fencepost.protocol.Resumption;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +31,6 @@ class ResyncPlanTest {
   private final Database.Builder database = Database.newBuilder();
   private Expected expected = expecting(5, 5, CONFIRMED);
   private NextUpdate next = NextUpdate.NONE;
-  private boolean isTied;
 
   @Test
   void aLostEventDoesNotHaveThePartWrittenAgain() {
@@ -53,7 +51,8 @@ class ResyncPlanTest {
 
   @Test
   void anImportedRowThatHasLostItsTokenMayBeAnothers() {
-    expected = new Expected("a", 5, 5, CONFIRMED, true, 5, false, Optional.empty());
+    expected =
+        new Expected("a", 5, 5, CONFIRMED, true, 5, false, Optional.empty(), Optional.empty());
     row.setToken(0);
     word.setOnlyFenceLost(true);
 
@@ -96,13 +95,23 @@ class ResyncPlanTest {
   }
 
   @Test
-  void aTiedDatabaseGetsNoQueuedUpdateOutOfItsOrder() {
-    isTied = true;
+  void aQueuedPartIsLeftToItsCourierAndOwesTheRestore() {
     queue(part(6), List.of());
-    assertWritesOnly(Write.Kind.TOKEN_ONLY, ByteString.EMPTY);
 
-    database.getJdbcBuilder().getStatementsBuilder().setWrite("add").setRestore("set");
-    assertLeft();
+    assertWritesOnly(Write.Kind.TOKEN_ONLY, ByteString.EMPTY);
+    assertThat(plan(pair()).flatMap(Repair::resumptionBeforeWrite).orElseThrow())
+        .extracting(Resumption::getPart, Resumption::getManner)
+        .containsExactly(6L, Resumption.Manner.RESTORES);
+  }
+
+  @Test
+  void theWordThatOnlyTheFenceWasLostCountsForAnOlderTokenUnlessTheRowIsOlderToo() {
+    word.setOnlyFenceLost(true);
+    row.setSince(Since.UNCHANGED);
+    assertThat(plan(pair()).orElseThrow().losses()).hasSize(1);
+
+    expected = expecting(5, 4, HELD);
+    assertThat(plan(pair()).orElseThrow().losses()).isEmpty();
   }
 
   private void queueAnEventAndAPart(@Nullable ByteString replaces) {
@@ -115,7 +124,9 @@ class ResyncPlanTest {
 
   private void queue(QueueEntry part, List<QueueEntry> eventsBefore) {
     expected = expecting(part.token(), part.token(), QUEUED);
-    next = new NextUpdate(Optional.of(part), false, NextUpdate.Passed.NONE, eventsBefore, false);
+    next =
+        new NextUpdate(
+            Optional.of(part), false, NextUpdate.Passed.NONE, eventsBefore.stream().findFirst(), 0);
   }
 
   private static QueueEntry part(long token) {
@@ -123,11 +134,12 @@ class ResyncPlanTest {
   }
 
   private static Expected expecting(long token, long valueToken, ByteString value) {
-    return new Expected("a", token, valueToken, value, false, 5, token > 5, Optional.empty());
+    return new Expected(
+        "a", token, valueToken, value, false, 5, token > 5, Optional.empty(), Optional.empty());
   }
 
   private void assertWritesOnly(Write.Kind kind, ByteString value) {
-    assertThat(plan(pair()).orElseThrow().write())
+    assertThat(plan(pair()).flatMap(Repair::write).orElseThrow())
         .extracting(Write::getKind, Write::getToken, Write::getValue, Write::getEventsCount)
         .containsExactly(kind, 5L, value, 0);
   }
@@ -143,6 +155,6 @@ class ResyncPlanTest {
   }
 
   private Optional<Repair> plan(Pair pair) {
-    return new Resync(word.build(), database.build()).plan(pair, next, isTied);
+    return new Resync(word.build(), database.build()).plan(pair, next);
   }
 }

@@ -1,9 +1,8 @@
-package io.fencepost.node.compare;
+package io.fencepost.core.compare;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.compare.Expectations.Latest;
-import io.fencepost.core.compare.Expected;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.ComparedEntity.Standing;
@@ -11,12 +10,16 @@ import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedChain.Reason;
+import io.fencepost.protocol.Resumption;
+import io.fencepost.protocol.SeenRow;
+import io.fencepost.protocol.SeenRows;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 
 /** One entity's part and its row, and how they stand. One step of a call at a time works on it. */
-final class Pair {
+public final class Pair {
   static final String NO_PART =
       "No update has ever written or deleted its part, so its row is not deleted. Reconcile it with `--keep row`, or delete it with `--value null`.";
 
@@ -28,7 +31,7 @@ final class Pair {
   private final ComparedEntity.Builder result;
   private boolean isGivenUp;
 
-  Pair(Expected expected, HeldRow row, BiPredicate<ByteString, ByteString> matches) {
+  public Pair(Expected expected, HeldRow row, BiPredicate<ByteString, ByteString> matches) {
     this.expected = expected;
     this.row = row;
     this.matches = matches;
@@ -37,38 +40,73 @@ final class Pair {
             .setEntity(expected.entity())
             .setToken(expected.token())
             .setDatabaseToken(row.getToken())
+            .setResuming(resumption().isPresent())
             .setStanding(expected.standingOf(row, matches));
   }
 
-  boolean is(Standing standing) {
+  public String entity() {
+    return expected.entity();
+  }
+
+  /** The database's token. */
+  public long held() {
+    return row.getToken();
+  }
+
+  public boolean hasValue() {
+    return row.hasValue();
+  }
+
+  public SeenRow seen() {
+    return SeenRows.of(row);
+  }
+
+  /** Of both sides' values. */
+  public long bytes() {
+    return (long) expected.value().size() + row.getValue().size();
+  }
+
+  /** For its next part above a token. A foreign token says nothing of what the database has had. */
+  public NextUpdate.Search search(long above) {
+    return new NextUpdate.Search(entity(), is(Standing.AHEAD) ? 0 : held(), held(), above);
+  }
+
+  /** Whether its chain has gone on since it was read, so that a repair would rest on the past. */
+  public boolean isOutdatedBy(NextUpdate next) {
+    return next.confirmed() > Math.max(expected.confirmed(), held());
+  }
+
+  public boolean is(Standing standing) {
     return result.getStanding() == standing;
   }
 
-  void standAs(Standing standing) {
+  public void standAs(Standing standing) {
     result.setStanding(standing);
+    result.setResuming(result.getResuming() && standing != Standing.AHEAD);
   }
 
   /** Whether the queue held an update of it when the part was read. */
-  boolean hasQueued() {
+  public boolean hasQueued() {
     return expected.confirmed() < expected.token();
   }
 
   /** Where only tokens are compared, the right one may have come without its data. */
-  boolean isSuspect() {
+  public boolean isSuspect() {
     return row.getToken() > expected.token()
         || is(Standing.DIFFERENT)
         || (is(Standing.IN_STEP) && !row.hasValue());
   }
 
   /** It may be an update whose confirmation is on the way. */
-  boolean mayBeForeign() {
+  public boolean mayBeForeign() {
     return (is(Standing.LAGGING) || is(Standing.PARKED) || is(Standing.DIFFERENT))
         && expected.confirmed() < row.getToken()
-        && row.getToken() < expected.token();
+        && row.getToken() < expected.token()
+        && resumption().filter(note -> note.getFollows() == held()).isEmpty();
   }
 
   /** The second look at a suspect. */
-  void settle(Latest latest) {
+  public void settle(Latest latest) {
     long held = row.getToken();
     result.setToken(latest.token());
     if (held > latest.token()) {
@@ -120,7 +158,7 @@ final class Pair {
   }
 
   /** Why it needs a decision, if it does. */
-  Reason reason() {
+  public Reason reason() {
     return switch (result.getStanding()) {
       case AHEAD -> Reason.DATABASE_AHEAD;
       case UNADOPTED -> Reason.UNADOPTED_ROW;
@@ -136,13 +174,21 @@ final class Pair {
               .filter(chain -> chain.getToken() > row.getToken())
               .map(ParkedChain::getReason)
               .filter(it -> it == Reason.ROW_CHANGED || it == Reason.CONFLICT)
+              .or(() -> resumption().map(Resumption::getReason))
               .orElse(Reason.REASON_UNSPECIFIED);
       default -> Reason.REASON_UNSPECIFIED;
     };
   }
 
+  /** The reason of a repair that has stopped halfway still counts, whatever has stopped it. */
+  public boolean hasAnyOf(List<Reason> reasons) {
+    return reasons.contains(reason())
+        || (is(Standing.PARKED)
+            && resumption().filter(it -> reasons.contains(it.getReason())).isPresent());
+  }
+
   /** Takes the answer to a repair's write. */
-  void take(Answer answer) {
+  public void take(Answer answer) {
     switch (answer.getVerdict()) {
       case APPLIED -> standAs(Standing.RESTORED);
       // A later update, or another repair, came first.
@@ -152,6 +198,16 @@ final class Pair {
       case ROW_CHANGED -> noteOvertaken(answer.getMessage());
       default -> {}
     }
+  }
+
+  /** Its queued updates may now go on by that note. */
+  public void noteResumed(Resumption note) {
+    result.setStanding(Standing.RESTORED).setResuming(Expected.awaitsCourier(note));
+  }
+
+  /** The note of an earlier repair, if a queued update is yet to finish that. */
+  Optional<Resumption> resumption() {
+    return expected.resumptionAt(held());
   }
 
   private void reject(String why) {
@@ -168,16 +224,16 @@ final class Pair {
     result.setStanding(Standing.OVERTAKEN).setMessage(why);
   }
 
-  void notePrepared() {
+  public void notePrepared() {
     result.setPrepared(true);
   }
 
-  ComparedEntity result() {
+  public ComparedEntity result() {
     return result.setReason(reason()).build();
   }
 
   /** The same with both sides' values, as they were before any repair. */
-  ComparedEntity resultWithValues(LongPredicate predatesMapping) {
+  public ComparedEntity resultWithValues(LongPredicate predatesMapping) {
     ComparedEntity.Builder shown =
         result().toBuilder()
             .setPart(expected.value())
@@ -186,6 +242,9 @@ final class Pair {
                 predatesMapping.test(Math.min(expected.valueToken(), row.getToken())))
             .addAllUnwrittenColumns(row.getUnwrittenColumnsList())
             .addAllChangedColumns(row.getChangedColumnsList());
+    if (result.getResuming() && is(Standing.PARKED)) {
+      expected.parked().ifPresent(shown::setStoppedBy);
+    }
     if (row.hasValue()) {
       shown.setRow(row.getValue());
     }

@@ -1,0 +1,40 @@
+package io.fencepost.core.compare;
+
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Loss;
+import io.fencepost.protocol.Resumption;
+import io.fencepost.protocol.Write;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What puts one entity's row right. It runs no event and delivers no queued update.
+ *
+ * @param write sets the state that the chain goes on from, and holds only for the row that was read
+ * @param resumption tells the courier how to go on from there
+ * @param value what the write, or else the first queued part, leaves in the row
+ * @param losses acknowledged updates that the database will never get once it has taken the write
+ * @param skipsDeletion whether it brings a deletion's token without running the department's {@code
+ *     delete}, which need not be right for an entity that the database does not have
+ */
+public record Repair(
+    Pair pair,
+    Optional<Write> write,
+    Optional<Resumption> resumption,
+    ByteString value,
+    List<Loss> losses,
+    boolean skipsDeletion) {
+
+  /**
+   * The note, if it must be logged before the write, since the write lets the chain go on. Past a
+   * foreign token only the note does that, and so it comes afterwards.
+   */
+  public Optional<Resumption> resumptionBeforeWrite() {
+    return resumption.filter(note -> write.isPresent() && note.getFollows() > pair.held());
+  }
+
+  /** Whether the note makes those updates void, whatever becomes of the write. */
+  public boolean isVoid(Loss loss) {
+    return resumption.filter(note -> loss.getThrough() >= note.getToken()).isPresent();
+  }
+}
