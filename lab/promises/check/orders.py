@@ -278,30 +278,20 @@ class Rules:
     def arrivals(self, name: str, e: str, rows: list[tuple], parts: list[str]) -> None:
         decided = any(each["database"] == name and e in each["entities"] for each in self.notes["decided"])
         due, due_parts, spare, finds, present = [], [], set(), {}, None
-        left = any(each["database"] == name and e in each["entities"] for each in self.notes["left by a resync"])
-        repair = set()  # if an operator has said so: from a loss to the next part, events may also find the row as the restore or that part left it
         for token, order in self.chains[e]:
-            if (fate := self.fate(name, token, order)) == "lost" and left and not repair:
-                repair = {present}
+            fate = self.fate(name, token, order)
             if name in order["parts"] and fate != "given_up":
                 present = order["id"] if order["parts"][name] else None
-                if repair and not fate:
-                    repair.add(present)
-                    repair = set()
                 if present:
                     spare.add(present) if fate else due_parts.append(present)  # a resync brings a lost state back
             if not fate:
                 due += [(token, place, *event(order["id"], place)) for place in range(order["events"].get(name, 0))]
-                finds[token] = present, repair
+                finds[token] = present
         got, repaired = [row[:-1] for row in rows], ["P109"] * bool(decided or self.losses[name, e])
         self.court.count(["P106", "P107", *repaired], len(due))
         self.court.count(["P108"], len(parts))
         self.court.counts["events in the databases"] += len(rows)
         breach = lambda rule, promise, **more: self.court.breach(rule, [promise, *repaired], database=name, entity=e, losses=self.losses[name, e], **more)
-        last_lost = max((line["through"] for line in self.losses[name, e] if line["cause"] == "went_back"), default=0)
-        queued = [order for token, order in self.chains[e] if token > last_lost and (name in order["parts"] or order["events"].get(name))]
-        if left and (not any(name in order["parts"] for order in queued) or name in queued[0]["parts"]):
-            breach("a resync left an entity that had no event queued ahead of a part", "P51")
         if len(set(got)) < len(got):
             breach("an event ran twice", "P106", event=collections.Counter(got).most_common(1))
         elif set(got) - set(due):
@@ -310,8 +300,8 @@ class Rules:
             breach("a saved event never ran, and is not listed as lost", "P106", event=min(set(due) - set(got)))
         elif got != due:
             breach("events ran out of order", "P106", event=next(pair for pair in zip(got, due) if pair[0] != pair[1]))
-        elif odd := [row for row in rows if row[-1] not in {finds[row[0]][0], *finds[row[0]][1]} and not (decided and row[-1] == STRANGER)]:
-            breach("an event did not find the row as its own update left it" + ", after a repair" * len(repaired), "P107", event=odd[0], expected=finds[odd[0][0]][0])
+        elif odd := [row for row in rows if row[-1] != finds[row[0]] and not (decided and row[-1] == STRANGER)]:
+            breach("an event did not find the row as its own update left it" + ", after a repair" * len(repaired), "P107", event=odd[0], expected=finds[odd[0][0]])
         if not decided and (written := [write for write in parts if write not in spare]) != due_parts:
             how = "twice" if [write for write, _ in itertools.groupby(written)] == due_parts else "out of order, or not at all"
             breach(f"amid events, a part was written {how}" + ", after a repair" * len(repaired), "P108", got=parts[-8:], due=due_parts[-8:])

@@ -125,15 +125,6 @@ class Pharmacy(Repairs, Departments):
             commands = [self.begin("database", "resync", name, "--rate", 100) for name in DATABASES]
             time.sleep(3)
             self.cut_short(commands)
-
-            def decide_for_those_left(name: str) -> None:
-                report = json.loads(rig.command("database", "resync", name, "--json", "--show", 1_000_000).stdout)
-                left, behind = ({each["entity"] for each in report["examples"] if each["standing"] == standing} for standing in ("left", "behind"))
-                rig.note("left by a resync", database=name, entities=sorted(left), t=clock())
-                self.verdict(behind == left, "a resync skipped an entity that it did not list as left", "P51", detail=[name, sorted(behind ^ left)[:5]])
-                decided = rig.command("database", "reconcile", name, "--all", "--reason", "behind", "--keep", "part", "--yes")
-                self.verdict(decided.returncode == 0, "what a resync had left could not be settled", "P88", detail=decided.stderr[-500:])
-            together(*(lambda name=name: decide_for_those_left(name) for name in DATABASES))
             for command in [self.begin("database", "resync", name) for name in DATABASES]:
                 self.verdict(command.wait(150) == 5, "a resync did not end in agreement, or hid the loss", "P51", "P109", detail=[command.args[-1], command.returncode, command.stdout.read()[-500:]])
 

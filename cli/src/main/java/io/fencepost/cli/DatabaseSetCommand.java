@@ -103,7 +103,7 @@ final class DatabaseSetCommand implements Callable<Integer> {
                   .setClosed(before.getClosed() && !reopen)
                   .clearAdoptingColumns()
                   .addAllAdoptingColumns(adoptColumns));
-      after = RenamedColumns.noted(before, after);
+      after = RenamedColumns.notedBesideEmpty(before, after, mustBeEmpty(before, after));
       if (DatabaseSpec.mapsOtherRows(before, after)) {
         // Without that option, the check passes only a table that is empty.
         boolean isEmpty = after.getJdbc().hasColumns() && !overwriteColumns;
@@ -160,12 +160,18 @@ final class DatabaseSetCommand implements Callable<Integer> {
     }
   }
 
-  private void check(Charter charter, Database before, Database after) throws InterruptedException {
+  /** The columns that the check passes only if they are NULL in every row. */
+  private List<String> mustBeEmpty(Database before, Database after) {
     List<String> atRisk =
         new ArrayList<>(overwriteColumns ? List.of() : DatabaseSpec.newlyMapped(before, after));
     // An update would take a column that only gets another field for its own, and clear it.
     atRisk.removeIf(
         it -> adoptColumns.contains(it) && !before.getJdbc().getColumns().containsFields(it));
+    return atRisk;
+  }
+
+  private void check(Charter charter, Database before, Database after) throws InterruptedException {
+    List<String> atRisk = mustBeEmpty(before, after);
     DatabaseCheckRequest request =
         DatabaseCheckRequest.newBuilder().setDatabase(after).addAllNewlyMapped(atRisk).build();
     boolean passed = checks.pass(charter, request);

@@ -23,7 +23,7 @@ final class Verification {
   private static final int HELD_BACK = 4;
   private static final int LOST = 5;
   private static final Set<String> REFUSALS =
-      Set.of("REJECTED", "FAILING", "CONFLICT", "ROW_CHANGED");
+      Set.of("REJECTED", "FAILING", "CONFLICT", "ROW_CHANGED", "UNDECIDED");
   private static final Duration RETRY_PATIENCE = Duration.ofSeconds(10);
   private static final long PAUSE_MILLIS = 100;
   private static final QueueControl RETRY_PARKED =
@@ -81,7 +81,11 @@ final class Verification {
   /** Only once the database has answered does it show whether it takes their queued updates. */
   private void awaitCouriers(ComparisonCalls calls, Tally restoring) throws InterruptedException {
     ReconcileCalls steps = new ReconcileCalls(calls, name);
-    steps.onceDelivered(restoring.chosen(), Set.of(Reason.REJECTED)).stream()
+    List<ComparedEntity> outcomes =
+        steps.onceDelivered(restoring.chosen(), Set.of(Reason.REJECTED));
+    hasRetriedRefused |=
+        outcomes.stream().anyMatch(it -> REFUSALS.contains(it.getStoppedBy().getReason().name()));
+    outcomes.stream()
         .filter(it -> it.getStanding() == Standing.REJECTED)
         .forEach(it -> restoring.correct(Standing.RESTORED, it));
   }

@@ -50,6 +50,11 @@ public interface FenceOwner {
     return false;
   }
 
+  /** Whether this database was imported from the fence of that one, which has been removed. */
+  default boolean isHeirOf(int database) {
+    return false;
+  }
+
   /**
    * Whether every update will follow the token that the fence holds, and lie above it. It may wait.
    */

@@ -183,11 +183,6 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
-  public CompletableFuture<Boolean> isTied() {
-    return fence.isTied();
-  }
-
-  @Override
   public CompletableFuture<Boolean> holdsAnything() {
     return fence.holdsAnything();
   }
@@ -415,7 +410,11 @@ public final class OwnedTarget implements Target {
       if (other.getFounding() != own.getFounding() || !owner.hasRemoved(other.getDatabase())) {
         return Standing.FOREIGN;
       }
-      return !state.getHasTokens() || owner.adoptsTokens() ? Standing.FREE : Standing.FOREIGN;
+      // A backup from before the second add has the earlier part of this very fence's history.
+      boolean wentBack = owner.isHeirOf(other.getDatabase()) && owner.usage() == Usage.USED;
+      return !state.getHasTokens() || wentBack || owner.adoptsTokens()
+          ? Standing.FREE
+          : Standing.FOREIGN;
     }
     if (state.getHasTokens() ? owner.predatesStamps() : !fence.isTable()) {
       return Standing.FREE;

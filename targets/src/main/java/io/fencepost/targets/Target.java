@@ -94,13 +94,6 @@ public interface Target extends RowSource, AutoCloseable {
     return CompletableFuture.completedFuture(false);
   }
 
-  /**
-   * Whether keys tie its entities together, so that updates must arrive in their commits' order.
-   */
-  default CompletableFuture<Boolean> isTied() {
-    return CompletableFuture.completedFuture(false);
-  }
-
   /** Whether it has any row or token, whoever wrote it. It makes no table. */
   default CompletableFuture<Boolean> holdsAnything() {
     return page("", 1, /* withValues= */ false).thenApply(rows -> !rows.isEmpty());

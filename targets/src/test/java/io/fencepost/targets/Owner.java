@@ -17,6 +17,7 @@ public final class Owner implements FenceOwner {
   public boolean isRestored;
   public boolean onlyImported;
   public int removed;
+  public int heirOf;
   private final FenceStamp stamp;
 
   public Owner(long founding, int database) {
@@ -46,6 +47,11 @@ public final class Owner implements FenceOwner {
   @Override
   public boolean predatesStamps() {
     return predatesStamps;
+  }
+
+  @Override
+  public boolean isHeirOf(int database) {
+    return database == heirOf;
   }
 
   @Override

@@ -82,6 +82,19 @@ public interface Ownership {
   }
 
   @Test
+  default void aBackupWithARemovedDatabasesStampIsUsedOnlyByItsHeir() {
+    assertApplies(connectAs(new Owner(7, 1)), write("a", 1, 0));
+    Owner later = new Owner(7, 2);
+    later.removed = 1;
+    later.usage = Usage.USED;
+    assertShutOut(connectAs(later));
+
+    later.heirOf = 1;
+
+    assertApplies(connectAs(later), write("a", 2, 1));
+  }
+
+  @Test
   default void aLeaderThatMissedAPauseOnlyReadsAndRestoresUntilTheDatabaseIsResumed() {
     Owner owner = new Owner(7, 1);
     Target deposed = connectAs(owner);

@@ -1,6 +1,8 @@
 package io.fencepost.core.compare;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Failures;
+import io.fencepost.core.courier.Courier;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.GivenUp;
@@ -28,9 +30,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -83,7 +85,7 @@ public final class Expectations {
   private final Ports ports;
   private final long term;
   private final LongConsumer raiseTokens;
-  private final ObjLongConsumer<ApplyQueue> mayBeRestored;
+  private final Function<ApplyQueue, Courier> couriers;
   private final Set<CompletableFuture<?>> unanswered = new LinkedHashSet<>();
 
   /** No callback of the ports may come once the reign has ended. */
@@ -91,10 +93,10 @@ public final class Expectations {
       ShardState state,
       Ports ports,
       long term,
-      ObjLongConsumer<ApplyQueue> mayBeRestored,
+      Function<ApplyQueue, Courier> couriers,
       LongConsumer raiseTokens) {
     this.raiseTokens = raiseTokens;
-    this.mayBeRestored = mayBeRestored;
+    this.couriers = couriers;
     this.state = state;
     this.ports = ports;
     this.term = term;
@@ -175,7 +177,7 @@ public final class Expectations {
             found -> {
               found.stream()
                   .flatMap(next -> next.update().stream())
-                  .forEach(update -> mayBeRestored.accept(queue, update.token()));
+                  .forEach(update -> couriers.apply(queue).expectRestores(update.token()));
               fulfil(answer, found);
             });
     return answer;
@@ -240,7 +242,12 @@ public final class Expectations {
     return parts;
   }
 
+  /** An update that the database has confirmed is not offered again, though it is still queued. */
   private void readQueue(ApplyQueue queue, Parts parts, CompletableFuture<Page> answer) {
+    couriers.apply(queue).afterProgress(() -> readTrimmedQueue(queue, parts, answer));
+  }
+
+  private void readTrimmedQueue(ApplyQueue queue, Parts parts, CompletableFuture<Page> answer) {
     List<QueueEntry> line = queue.line().between(0, queue.line().end());
     boolean onDisk = queue.backlogCount() > 0 || queue.parked() > 0;
     ports
@@ -250,7 +257,7 @@ public final class Expectations {
             expected -> {
               expected.stream()
                   .filter(part -> part.confirmed() < part.token())
-                  .forEach(part -> mayBeRestored.accept(queue, part.token()));
+                  .forEach(part -> couriers.apply(queue).expectRestores(part.token()));
               fulfil(
                   answer,
                   new Page(
@@ -301,9 +308,19 @@ public final class Expectations {
                   parked,
                   reached < part.getToken()
                       ? queue.resumptions().above(entity, reached)
-                      : Optional.empty()));
+                      : Optional.empty(),
+                  next == null ? ByteString.EMPTY : baseOf(queue, next)));
         });
     return expected;
+  }
+
+  /** A part replaces a table's whole row, so only events and statements build on what is there. */
+  private static ByteString baseOf(ApplyQueue queue, QueueEntry oldest) {
+    ByteString part = oldest.replaces();
+    boolean buildsOnRow = oldest.keepsValue() || queue.database().getJdbc().hasStatements();
+    return part == null || !buildsOnRow || queue.givenUp().hasAnyOf(oldest.entity())
+        ? ByteString.EMPTY
+        : part;
   }
 
   private static Set<String> findForeign(

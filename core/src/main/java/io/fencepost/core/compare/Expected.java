@@ -18,6 +18,7 @@ import java.util.function.BiPredicate;
  * @param confirmed a token that the database had already confirmed, and so must have reached
  * @param awaitsChange whether the oldest queued update began from a part, and so from its row
  * @param resumption what an earlier repair has noted about the queued updates
+ * @param base the part that the oldest queued update builds on, if it does and the queue tells
  */
 public record Expected(
     String entity,
@@ -28,7 +29,8 @@ public record Expected(
     long confirmed,
     boolean awaitsChange,
     Optional<ParkedChain> parked,
-    Optional<Resumption> resumption) {
+    Optional<Resumption> resumption,
+    ByteString base) {
 
   /**
    * Judges a row that was read after this was made. {@code AHEAD} of the part and {@code DIFFERENT}
@@ -63,7 +65,19 @@ public record Expected(
       return Standing.AHEAD;
     }
     boolean differs = held >= valueToken && row.hasValue() && !matches.test(value, row.getValue());
-    return differs ? Standing.DIFFERENT : whileQueued();
+    return differs || lacksBase(row, matches) ? Standing.DIFFERENT : whileQueued();
+  }
+
+  /** Whether the queued updates would go on from the wrong row. A digest may vouch for it. */
+  boolean lacksBase(HeldRow row, BiPredicate<ByteString, ByteString> matches) {
+    boolean isAsWritten =
+        row.getSince() == HeldRow.Since.UNCHANGED && row.getUnwrittenColumnsCount() == 0;
+    return hasQueuedPart()
+        && row.getToken() == confirmed
+        && !base.isEmpty()
+        && row.hasValue()
+        && !isAsWritten
+        && !matches.test(base, row.getValue());
   }
 
   /** How it stands if the database lacks only what is queued. */

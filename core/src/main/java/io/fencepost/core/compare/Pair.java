@@ -93,7 +93,7 @@ public final class Pair {
   /** Where only tokens are compared, the right one may have come without its data. */
   public boolean isSuspect() {
     return row.getToken() > expected.token()
-        || is(Standing.DIFFERENT)
+        || (is(Standing.DIFFERENT) && !expected.lacksBase(row, matches))
         || (is(Standing.IN_STEP) && !row.hasValue());
   }
 

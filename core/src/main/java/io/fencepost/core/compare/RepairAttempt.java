@@ -1,6 +1,5 @@
 package io.fencepost.core.compare;
 
-import com.google.common.collect.Iterables;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.Database;
@@ -79,7 +78,7 @@ public record RepairAttempt(Database database, List<Repair> repairs, long number
       if (notes++ % Expectations.LOSSES_PER_PAGE == 0) {
         all.add(QueueControl.newBuilder().setDatabase(database.getName()));
       }
-      return Iterables.getLast(all);
+      return all.get(all.size() - 1);
     }
   }
 }

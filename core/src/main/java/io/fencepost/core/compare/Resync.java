@@ -61,8 +61,7 @@ public record Resync(CompareRequest request, Database database) {
   private Optional<Repair> repairOf(Pair pair, NextUpdate next) {
     RepairPlan plan = new RepairPlan(pair, next, database, request);
     // An imported row never had a token, so it seems only to lag. Any other is its courier's.
-    boolean isImported =
-        pair.held() == 0 && pair.expected.adopted() && !database.getJdbc().hasStatements();
+    boolean isImported = pair.held() == 0 && pair.expected.adopted();
     if (lagsWithoutItsRow(pair) && next.firstEvents().isEmpty() && !isImported) {
       return Optional.empty();
     }

@@ -134,7 +134,7 @@ final class Proposals implements ProgressLog, MarkLog {
     Batch batch = batchFor(intent.getSerializedSize());
     batch.entry.addIntents(intent);
     if (mayLog(Formats.RESUMPTIONS)) {
-      replacedParts.announceEvents(intent, batch.entry);
+      replacedParts.announce(intent, batch.entry);
     }
     batch.onReplay.add(replayed);
     batch.onEnd.add(ended);

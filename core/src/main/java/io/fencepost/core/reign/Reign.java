@@ -120,7 +120,7 @@ public final class Reign {
     awaits = new Awaits(context, watches);
     gate = new DeliveryGate(context, grants, watches, this::isDelivering);
     expectations =
-        new Expectations(state, ports, term, this::expectRestores, context.tokens()::takeAbove);
+        new Expectations(state, ports, term, this::courierOf, context.tokens()::takeAbove);
     intake = new Intake(ports.nanoClock(), settings.maxWaiters(), this::begun, this::begin);
     imports = new Imports(context, intake::offer, patches::patch);
     markers = marking.map(it -> new Markers(state, term, ports, it, proposals));
@@ -318,10 +318,6 @@ public final class Reign {
       case READ -> reads.read(call);
       default -> throw new IllegalArgumentException("An unchecked request reached the shard");
     }
-  }
-
-  private void expectRestores(ApplyQueue queue, long token) {
-    courierOf(queue).expectRestores(token);
   }
 
   private Courier courierOf(ApplyQueue queue) {

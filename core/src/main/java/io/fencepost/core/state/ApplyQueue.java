@@ -154,7 +154,13 @@ public final class ApplyQueue {
 
   /** What a courier offers for that entry. */
   public Write toWrite(QueueEntry entry) {
-    return resumptions.amend(entry, asQueued(entry));
+    Write write = resumptions.amend(entry, asQueued(entry));
+    if (!write.hasReplaces()) {
+      return write;
+    } else if (entry.previous() == 0) {
+      return write.toBuilder().setRowMayBeOlder(witnesses.alarm().isPresent()).build();
+    }
+    return ReplacedParts.keepsDigests(database) ? write : write.toBuilder().clearReplaces().build();
   }
 
   /** Only own statements treat a decision otherwise. */

@@ -123,6 +123,9 @@ public final class Formats {
   /** Notes of how a chain goes on after a repair, and the parts that are kept for queued events. */
   public static final int RESUMPTIONS = 8;
 
+  /** A charter that says whose fence a database has inherited. */
+  public static final int FORMER_FENCES = 8;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 8;
 
@@ -221,7 +224,7 @@ public final class Formats {
     if (entry.getLineageNotesCount() > 0) {
       format = Math.max(format, MARKS);
     }
-    if (entry.getDatabasesWithEventsCount() > 0) {
+    if (entry.getKeepingPartsCount() > 0) {
       format = Math.max(format, RESUMPTIONS);
     }
     for (QueueControl control : entry.getControlsList()) {

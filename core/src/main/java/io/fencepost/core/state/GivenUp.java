@@ -41,6 +41,11 @@ public final class GivenUp {
         .map(stored -> Stored.parse(GiveUp.parser(), stored));
   }
 
+  /** Workers may ask. */
+  public boolean hasAnyOf(String entity) {
+    return !of(entity).isEmpty();
+  }
+
   List<GiveUp> of(String entity) {
     List<GiveUp> found = new ArrayList<>();
     storage.scan(

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * the row with the part instead. See journal/changed-rows.md.
  *
  * <p>A part that follows a queued update with only events keeps it too. Those events must find that
- * part, and if the database loses it, no other copy is left.
+ * part, and if the database loses it, no other copy is left. The same goes for an imported row that
+ * a department's statement is to build on.
  */
 public final class ReplacedParts {
   private static final long NOT_BEGUN = -1;
@@ -26,7 +27,7 @@ public final class ReplacedParts {
   private final ApplyQueues queues;
   private final Records records;
 
-  private final Set<Integer> databasesWithEvents = new TreeSet<>();
+  private final Set<Integer> keepingParts = new TreeSet<>();
 
   /** The parts with higher tokens were committed under the present list, and get their digests. */
   private long digestsAfter;
@@ -34,7 +35,7 @@ public final class ReplacedParts {
   ReplacedParts(ApplyQueues queues, Records records, ShardImage image) {
     this.queues = queues;
     this.records = records;
-    databasesWithEvents.addAll(image.getDatabasesWithEventsList());
+    keepingParts.addAll(image.getKeepingPartsList());
     digestsAfter = image.hasDigestsAfter() ? image.getDigestsAfter() : NOT_BEGUN;
   }
 
@@ -45,18 +46,19 @@ public final class ReplacedParts {
   }
 
   /** For a leader whose replicas can all follow: adds what must be logged with that intent. */
-  public void announceEvents(Intent intent, LogEntry.Builder entry) {
+  public void announce(Intent intent, LogEntry.Builder entry) {
     for (Step step : intent.getStepsList()) {
       for (StepPart part : step.getPartsList()) {
-        if (part.getKeepsValue() && !databasesWithEvents.contains(part.getDatabase())) {
-          entry.addDatabasesWithEvents(part.getDatabase());
+        if ((part.getKeepsValue() || buildsOnImportedRow(part))
+            && !keepingParts.contains(part.getDatabase())) {
+          entry.addKeepingParts(part.getDatabase());
         }
       }
     }
   }
 
   void replay(LogEntry entry) {
-    databasesWithEvents.addAll(entry.getDatabasesWithEventsList());
+    keepingParts.addAll(entry.getKeepingPartsList());
     if (entry.hasDigestsAfter()) {
       digestsAfter = entry.getDigestsAfter();
     }
@@ -96,7 +98,7 @@ public final class ReplacedParts {
   }
 
   void addTo(ShardImage.Builder image) {
-    image.addAllDatabasesWithEvents(databasesWithEvents);
+    image.addAllKeepingParts(keepingParts);
     if (digestsAfter != NOT_BEGUN) {
       image.setDigestsAfter(digestsAfter);
     }
@@ -107,12 +109,20 @@ public final class ReplacedParts {
       return false;
     }
     return mayLackDigest(part)
+        || (buildsOnImportedRow(part) && keepingParts.contains(part.getDatabase()))
         || (mayFollowEvents(part)
             && queues.withId(part.getDatabase()).holdsOnlyEvents(entity, part.getPrevious()));
   }
 
+  private boolean buildsOnImportedRow(StepPart part) {
+    return part.getPrevious() == 0
+        && !part.getFirst()
+        && !part.getAdopted()
+        && queues.withId(part.getDatabase()).database().getJdbc().hasStatements();
+  }
+
   private boolean mayFollowEvents(StepPart part) {
-    return !part.getKeepsValue() && databasesWithEvents.contains(part.getDatabase());
+    return !part.getKeepsValue() && keepingParts.contains(part.getDatabase());
   }
 
   private boolean mayLackDigest(StepPart part) {
@@ -124,7 +134,7 @@ public final class ReplacedParts {
         && keepsDigests(database);
   }
 
-  private static boolean keepsDigests(Database database) {
+  static boolean keepsDigests(Database database) {
     return database.getAddress().startsWith("jdbc:") && !database.getJdbc().hasStatements();
   }
 }

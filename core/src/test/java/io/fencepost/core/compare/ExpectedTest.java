@@ -21,7 +21,8 @@ final class ExpectedTest {
             0,
             false,
             Optional.empty(),
-            Optional.empty());
+            Optional.empty(),
+            ByteString.EMPTY);
     HeldRow row = HeldRow.newBuilder().setValue(ByteString.copyFromUtf8("{}")).build();
 
     assertThat(deleted.standingOf(row, ByteString::equals)).isEqualTo(Standing.UNADOPTED);

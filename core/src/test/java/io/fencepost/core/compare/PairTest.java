@@ -27,7 +27,8 @@ class PairTest {
             5,
             false,
             Optional.empty(),
-            Optional.empty());
+            Optional.empty(),
+            ByteString.EMPTY);
     HeldRow row =
         HeldRow.newBuilder()
             .setEntity("a")
@@ -75,7 +76,8 @@ class PairTest {
             5,
             true,
             Optional.empty(),
-            Optional.empty());
+            Optional.empty(),
+            ByteString.EMPTY);
     Pair pair = new Pair(part, row.build(), ByteString::equals);
     assertThat(pair.isSuspect()).isTrue();
     return pair;

@@ -52,7 +52,17 @@ class ResyncPlanTest {
   @Test
   void anImportedRowThatHasLostItsTokenMayBeAnothers() {
     expected =
-        new Expected("a", 5, 5, CONFIRMED, true, 5, false, Optional.empty(), Optional.empty());
+        new Expected(
+            "a",
+            5,
+            5,
+            CONFIRMED,
+            true,
+            5,
+            false,
+            Optional.empty(),
+            Optional.empty(),
+            ByteString.EMPTY);
     row.setToken(0);
     word.setOnlyFenceLost(true);
 
@@ -135,7 +145,16 @@ class ResyncPlanTest {
 
   private static Expected expecting(long token, long valueToken, ByteString value) {
     return new Expected(
-        "a", token, valueToken, value, false, 5, token > 5, Optional.empty(), Optional.empty());
+        "a",
+        token,
+        valueToken,
+        value,
+        false,
+        5,
+        token > 5,
+        Optional.empty(),
+        Optional.empty(),
+        ByteString.EMPTY);
   }
 
   private void assertWritesOnly(Write.Kind kind, ByteString value) {

@@ -1,5 +1,6 @@
 package io.fencepost.node.placement;
 
+import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Restored;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
@@ -68,9 +69,12 @@ public final class DatabaseChanges {
       }
       highestId = Math.max(highestId, listed.getId());
     }
+    int id = highestId + 1;
     Charter.Builder next = nextList(charter);
-    return next.addDatabases(
-            wish.toBuilder().setId(highestId + 1).setChangedIn(next.getDatabasesVersion()))
+    next.getFormerFencesBuilderList().stream()
+        .filter(it -> wish.getImporting() && it.getPlacesList().equals(DatabaseSpec.fences(wish)))
+        .forEach(it -> it.setHeir(id));
+    return next.addDatabases(wish.toBuilder().setId(id).setChangedIn(next.getDatabasesVersion()))
         .build();
   }
 
@@ -97,8 +101,15 @@ public final class DatabaseChanges {
       return charter;
     }
     checkUnchanged(charter.getDatabases(index), wish);
-    return nextList(charter)
-        .removeDatabases(index)
+    Charter.Builder next = nextList(charter);
+    if (Formats.reachedBy(charter) >= Formats.FORMER_FENCES) {
+      List<String> places = DatabaseSpec.fences(charter.getDatabases(index));
+      next.addFormerFencesBuilder().setDatabase(wish.getId()).setHeir(wish.getId());
+      next.getFormerFencesBuilderList().stream()
+          .filter(it -> it.getHeir() == wish.getId())
+          .forEach(it -> it.clearPlaces().addAllPlaces(places));
+    }
+    return next.removeDatabases(index)
         .setLastRemovedDatabase(Math.max(charter.getLastRemovedDatabase(), wish.getId()))
         .build();
   }

@@ -146,6 +146,12 @@ public final class FenceOwners {
       return id <= now.getLastRemovedDatabase() && listed(now, id).isEmpty();
     }
 
+    @Override
+    public boolean isHeirOf(int id) {
+      return charter.get().getFormerFencesList().stream()
+          .anyMatch(it -> it.getDatabase() == id && it.getHeir() == database.getId());
+    }
+
     /** An update that is queued already has its token, and follows none of the fence's. */
     @Override
     public boolean adoptsTokens() {

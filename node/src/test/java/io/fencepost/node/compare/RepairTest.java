@@ -191,7 +191,12 @@ class RepairTest {
       ListLossesRequest request =
           ListLossesRequest.newBuilder().setDatabase(DATABASE).setFromHash(hash).build();
       LossPage page = ask(run, hash, it -> it.losses(request));
-      losses.addAll(page.getLossesList());
+      while (page.getLossesCount() > 0) {
+        losses.addAll(page.getLossesList());
+        ListLossesRequest rest =
+            request.toBuilder().setAfter(losses.get(losses.size() - 1)).build();
+        page = ask(run, hash, it -> it.losses(rest));
+      }
       hash = page.getNextHash();
     }
     return losses;

@@ -82,7 +82,9 @@ record Checkup(
       findings.add(
           Findings.warning(
               "mapping",
-              "The key column has changed, and the table of deleted keys must follow. Fencepost tries that by itself. If deletions or verify fail, have its owner run: "
+              (strategy.mayAwaitAlterations()
+                      ? "The fence has no column for what was written, so a resync must leave more to you. Fencepost tries to add it. If it may not, have its owner run: "
+                      : "The key column has changed, and the table of deleted keys must follow. Fencepost tries that by itself. If deletions or verify fail, have its owner run: ")
                   + String.join("; ", alterations)));
     }
     FenceTable givenUp = strategy.givenUpTokens().orElse(null);

@@ -51,6 +51,13 @@ interface FenceTable {
   /** The last of those, but with a column for what was {@link Applied}. */
   String definitionWithApplied();
 
+  /** All of those, with that as the last. */
+  default List<String> definitionsWithApplied() {
+    List<String> statements = new ArrayList<>(definition());
+    statements.set(statements.size() - 1, definitionWithApplied());
+    return statements;
+  }
+
   /** The statement that adds that column. An earlier version goes on working beside it. */
   String addApplied();
 

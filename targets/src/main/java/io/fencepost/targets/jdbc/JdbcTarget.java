@@ -195,7 +195,8 @@ public final class JdbcTarget implements StampedTarget {
     Delivery delivery = new Delivery(deliveries, repeatGuard, writes, mayLead);
     return call(connection -> {
           repeatGuard.prepareFor(writes, tables.owner());
-          if (writes.stream().anyMatch(JdbcTarget::meetsDeletedKeys)) {
+          if (writes.stream()
+              .anyMatch(it -> meetsDeletedKeys(it) || strategy.mayAwaitAlterations())) {
             alterations.make(connection);
           }
           tables.prepareFor(connection, writes);
@@ -280,11 +281,6 @@ public final class JdbcTarget implements StampedTarget {
           reading.begin(connection);
           return nullKeys.exist(connection);
         });
-  }
-
-  @Override
-  public CompletableFuture<Boolean> isTied() {
-    return calls.submit(connection -> !deliveries.ties().get(connection).between().isEmpty());
   }
 
   @Override

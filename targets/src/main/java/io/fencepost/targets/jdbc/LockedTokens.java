@@ -228,13 +228,13 @@ final class LockedTokens {
   }
 
   /**
-   * Whether its token goes into the second table, where the fence holds values. A restore with
+   * Whether its token goes into the second table, where the fence holds values. A decision with
    * events goes into both, so that it meets a courier with the same events even if the entity has
    * no row to lock.
    */
   static boolean goesBesideValue(Write write) {
     return write.getKind() == Write.Kind.TOKEN_ONLY
-        || write.getKind() == Write.Kind.RESTORE && write.getEventsCount() > 0;
+        || write.getDecision() && write.getEventsCount() > 0;
   }
 
   /** Any other entity has a row, or was listed when it got its first token or lost its row. */

@@ -91,8 +91,7 @@ final class MappedTable implements WriteStrategy {
 
   @Override
   public List<String> definition() {
-    List<String> statements = new ArrayList<>(fence.definition());
-    statements.set(statements.size() - 1, fence.definitionWithApplied());
+    List<String> statements = new ArrayList<>(fence.definitionsWithApplied());
     statements.add(0, dialect.defineDeleted(layout));
     return statements;
   }

@@ -1,6 +1,8 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.collect.Maps;
 import io.fencepost.protocol.Database;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,6 +28,19 @@ public final class RenamedColumns {
           });
     }
     return after.toBuilder().clearFormerColumns().putAllFormerColumns(former).build();
+  }
+
+  /** The same where the new columns are known to be empty, so that none is an old one renamed. */
+  public static Database notedBesideEmpty(
+      Database before, Database after, Collection<String> empty) {
+    Database noted = noted(before, after);
+    Collection<String> fields =
+        Maps.filterKeys(after.getJdbc().getColumns().getFieldsMap(), empty::contains).values();
+    return noted.toBuilder()
+        .clearFormerColumns()
+        .putAllFormerColumns(
+            Maps.filterValues(noted.getFormerColumnsMap(), it -> !fields.contains(it)))
+        .build();
   }
 
   static List<String> formerNamesOf(String column, Database database) {

@@ -145,7 +145,7 @@ final class Restores {
     return found;
   }
 
-  private static boolean setsState(Write write) {
+  static boolean setsState(Write write) {
     return write.getKind() == Write.Kind.RESTORE
         || (write.getKind() == Write.Kind.UPDATE && write.getDecision());
   }

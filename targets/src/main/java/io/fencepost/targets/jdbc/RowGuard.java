@@ -45,6 +45,7 @@ final class RowGuard implements RowChanges {
             .collect(groupingBy(Write::getEntity));
     List<String> toWrite = new ArrayList<>();
     List<String> toRead = new ArrayList<>();
+    List<String> toFind = new ArrayList<>();
     chains.forEach(
         (entity, chain) -> {
           Applied applied = tokens.applied(entity);
@@ -52,12 +53,17 @@ final class RowGuard implements RowChanges {
             toWrite.add(entity);
           } else if (applied == null || chain.stream().anyMatch(RowGuard::renewsDigest)) {
             toRead.add(entity);
+          } else if (chain.stream().anyMatch(it -> it.getEventsCount() > 0 && !it.getFirst())
+              && !(tokens.areWithValues() && tokens.hashOfValue(entity) != null)) {
+            toFind.add(entity);
           } else {
             looks.put(entity, RowVerdict.unread(rows, applied));
           }
         });
     read.addAll(toWrite);
     read.addAll(toRead);
+    // Those need only be there, so they are not read again before each event.
+    toRead.addAll(toFind);
     LockedRows.Visitor visitor =
         (entity, row) -> looks.put(entity, judge(entity, row, requireNonNull(chains.get(entity))));
     if (!toWrite.isEmpty()) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowVerdict {
   private static final int MAX_NAMED_COLUMNS = 5;
+
+  static final String LACKS_PART =
+      "The row lacks the part that this update builds on. `fencepost database resync` brings that back.";
 
   private final LockedRows rows;
   private final RowDigest found;
@@ -116,6 +120,13 @@ final class RowVerdict {
       boolean beganEmpty, LockedRows.Found row, @Nullable Applied applied, List<Write> following)
       throws SQLException {
     RowDigest noted = applied == null ? null : applied.row();
+    Write next = following.stream().dropWhile(LockedTokens::isGivenUp).findFirst().orElse(null);
+    if (next != null && hasOnlyEvents(next) && lacksPartOf(next, row, applied)) {
+      expected = noted;
+      refused = next.getToken();
+      why = LACKS_PART;
+      return;
+    }
     if (found.equals(noted)) {
       expected = noted;
       return;
@@ -126,7 +137,8 @@ final class RowVerdict {
     }
     if (noted != null || part != null) {
       Baseline baseline = Baseline.of(row, noted, part, beganEmpty);
-      expected = baseline.expected();
+      // A row that a new table still awaits must not be noted as one that is rightly missing.
+      expected = baseline.isCertain() ? baseline.expected() : noted;
       judge(baseline, row, following.stream().filter(RowVerdict::isUpdate).toList());
     } else if (following.get(0).getRepair()) {
       // The chain goes on from this row, so it is guarded as it stands.
@@ -211,6 +223,33 @@ final class RowVerdict {
   private String names(Collection<Integer> places) {
     return places.stream().limit(MAX_NAMED_COLUMNS).map(rows::nameOfColumn).collect(joining(", "))
         + (places.size() > MAX_NAMED_COLUMNS ? " and other columns" : "");
+  }
+
+  /**
+   * Events pass a change of someone else's. They wait for a row that is gone, for a column that was
+   * never filled, and for an imported row that a restore may have replaced.
+   */
+  private boolean lacksPartOf(Write events, LockedRows.Found row, @Nullable Applied applied)
+      throws SQLException {
+    RowDigest noted = applied == null ? null : applied.row();
+    boolean knowsPart =
+        !events.getReplaces().isEmpty()
+            && !events.getAfterGiveUp()
+            && (applied == null || !applied.isGivenUp());
+    if (events.hasSeen() || events.getFirst()) {
+      return false;
+    } else if (!found.hasRow() || !knowsPart) {
+      return !found.hasRow() && (knowsPart || (noted != null && noted.hasRow()));
+    }
+    RowDigest part = row.digestWith(events.getReplaces());
+    return IntStream.range(0, found.cells().size())
+        .filter(place -> found.valueAt(place) != part.valueAt(place))
+        .filter(place -> noted == null || Baseline.notesOn(row, found, place, noted).isEmpty())
+        .anyMatch(place -> found.valueAt(place) == 0 || events.getRowMayBeOlder());
+  }
+
+  private static boolean hasOnlyEvents(Write write) {
+    return write.getKind() == Write.Kind.TOKEN_ONLY && write.getEventsCount() > 0;
   }
 
   private static boolean isUpdate(Write write) {

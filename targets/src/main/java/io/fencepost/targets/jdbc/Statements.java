@@ -1,6 +1,10 @@
 package io.fencepost.targets.jdbc;
 
+import static io.fencepost.targets.jdbc.Restores.setsState;
+
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.OwnStatements;
@@ -10,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +32,7 @@ final class Statements implements WriteStrategy {
   private final StatementRunner runner;
   private final Dialect dialect;
   private final FenceTable fence;
+  private final WrittenParts written;
   private final NamedStatement write;
   private final @Nullable NamedStatement delete;
   private final @Nullable NamedStatement restore;
@@ -36,6 +42,7 @@ final class Statements implements WriteStrategy {
     this.dialect = dialect;
     runner = new StatementRunner(dialect);
     fence = dialect.fenceTable(fenceName, false);
+    written = new WrittenParts(fence);
     write = NamedStatement.parse(dialect, own.getWrite());
     delete = own.getDelete().isBlank() ? null : NamedStatement.parse(dialect, own.getDelete());
     restore = own.getRestore().isBlank() ? null : NamedStatement.parse(dialect, own.getRestore());
@@ -45,6 +52,26 @@ final class Statements implements WriteStrategy {
   @Override
   public FenceTable fence() {
     return fence;
+  }
+
+  @Override
+  public List<String> definition() {
+    return fence.definitionsWithApplied();
+  }
+
+  @Override
+  public List<String> alterations(Connection connection) throws SQLException {
+    return keepsNotes() && fence.isReadable(connection) ? written.migration(connection) : List.of();
+  }
+
+  @Override
+  public boolean mayAwaitAlterations() {
+    return keepsNotes() && written.mayLackColumn();
+  }
+
+  /** Only these two statements give a use to what was written. */
+  private boolean keepsNotes() {
+    return reads != null || delete != null;
   }
 
   @Override
@@ -67,10 +94,24 @@ final class Statements implements WriteStrategy {
             .toList();
     Set<String> withRows =
         reads == null || firsts.isEmpty() ? Set.of() : reads.present(connection, firsts);
+    Set<String> baseless = withoutImportedRow(connection, tokens, writes);
+    Optional<WrittenParts.Notes> notes =
+        keepsNotes() ? written.begin(connection, writes) : Optional.empty();
     return new RowChanges() {
       @Override
       public Set<String> doubted() {
-        return withRows;
+        return Sets.union(withRows, baseless);
+      }
+
+      @Override
+      public Optional<Answer> refusal(Write each, long heldToken) {
+        return heldToken == 0 && baseless.contains(each.getEntity())
+            ? Optional.of(
+                Answer.newBuilder()
+                    .setVerdict(Answer.Verdict.ROW_CHANGED)
+                    .setMessage(RowVerdict.LACKS_PART)
+                    .build())
+            : Optional.empty();
       }
 
       @Override
@@ -96,15 +137,26 @@ final class Statements implements WriteStrategy {
       public void write(List<Write> withData) throws SQLException {
         List<StatementRunner.Run> runs = new ArrayList<>();
         for (Write each : withRestoresApart(withData)) {
+          if (each.getValue().isEmpty()
+              && setsState(each)
+              && reads == null
+              && notes.isPresent()
+              && notes.get().isDeleted(each.getEntity())) {
+            continue;
+          }
+          notes.ifPresent(it -> it.add(each));
           NamedStatement needed = statementFor(each);
           runs.add(new StatementRunner.Run(needed, needed.arguments(each)));
         }
         runner.run(connection, runs);
       }
 
-      /** The department changes its rows itself, so no digest of them would last. */
+      /** The department changes its rows itself, so no digest guards them against an update. */
       @Override
       public SortedMap<String, Applied> finish(List<Write> passed) throws SQLException {
+        if (notes.isPresent()) {
+          notes.get().store(passed);
+        }
         runner.finish(connection);
         return Collections.emptySortedMap();
       }
@@ -121,7 +173,9 @@ final class Statements implements WriteStrategy {
   public List<HeldRow> read(Connection connection, List<String> entities, boolean withValues)
       throws SQLException {
     List<HeldRow> tokens = fence.readEach(connection, entities, false);
-    return withValues ? withValues(connection, tokens) : tokens;
+    return withValues && reads != null
+        ? written.judge(connection, withValues(connection, tokens))
+        : tokens;
   }
 
   @Override
@@ -185,6 +239,28 @@ final class Statements implements WriteStrategy {
     return reads == null ? tokens : reads.withValues(connection, tokens);
   }
 
+  /** No token shows that an imported row has gone, or gone back. Returns such entities. */
+  private Set<String> withoutImportedRow(
+      Connection connection, LockedTokens tokens, List<Write> writes) throws SQLException {
+    Set<String> lacking = new HashSet<>();
+    for (Write each : writes) {
+      boolean buildsOnRow = each.getEventsCount() > 0 || !each.getValue().isEmpty();
+      if (reads != null
+          && each.hasReplaces()
+          && each.getPrevious() == 0
+          && tokens.of(each.getEntity()) == 0
+          && buildsOnRow
+          && !setsState(each)) {
+        HeldRow named = HeldRow.newBuilder().setEntity(each.getEntity()).build();
+        ByteString row = reads.withValues(connection, List.of(named)).get(0).getValue();
+        if (row.isEmpty() || (each.getRowMayBeOlder() && !matches(each.getReplaces(), row))) {
+          lacking.add(each.getEntity());
+        }
+      }
+    }
+    return lacking;
+  }
+
   /** The restore follows the update that owes it, unless it would run the same statement. */
   private List<Write> withRestoresApart(List<Write> writes) throws RejectedValue {
     List<Write> steps = new ArrayList<>(writes.size());
@@ -201,8 +277,7 @@ final class Statements implements WriteStrategy {
   }
 
   private NamedStatement statementFor(Write each) throws RejectedValue {
-    boolean setsState = each.getKind() == Write.Kind.RESTORE || each.getDecision();
-    NamedStatement usual = setsState ? restore : write;
+    NamedStatement usual = setsState(each) ? restore : write;
     if (usual == null) {
       throw new RejectedValue("This database has no restore statement. Add one to its options.");
     }

@@ -23,6 +23,11 @@ interface WriteStrategy {
     return List.of();
   }
 
+  /** Whether any delivery is to look for {@link #alterations} first. */
+  default boolean mayAwaitAlterations() {
+    return false;
+  }
+
   /** Where the tokens of updates that were given up go, if not into the fence. */
   default Optional<FenceTable> givenUpTokens() {
     return Optional.empty();

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
@@ -227,6 +228,39 @@ class EventStatementsTest extends OnEachServer {
         .containsExactly(APPLIED, STALE);
     assertThat(charges("a"))
         .containsExactly("1/0 charge 1 in -", "2/0 charge 2 in -", "3/0 charge 3 in 90");
+  }
+
+  @Test
+  void anEventWaitsWhileItsRowIsGoneAndPassesOneThatHasChanged() {
+    Target target = connect(Way.COLUMNS.options);
+    offer(target, withPart("a", 1, 0, "10"), withPart("b", 1, 0, "10"));
+    server.execute("DELETE FROM wards WHERE id = 'a'", "UPDATE wards SET bed = 7");
+    Write charge = onlyEvents("a", 2, 1, charge(1));
+
+    assertThat(verdicts(target, charge, onlyEvents("b", 2, 1, charge(1))))
+        .containsExactly(Verdict.ROW_CHANGED, APPLIED);
+
+    offer(target, restoring(withPart("a", 1, 0, "10")));
+    offer(target, charge);
+    assertThat(charges("a")).containsExactly("2/0 charge 1 in 10");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COLUMNS", "STATEMENTS"})
+  void anEventWaitsForAnImportedRowThatIsGoneOrMayBeOlder(Way way) {
+    String reads =
+        "read: 'SELECT bed FROM wards WHERE id = :entity', keys: 'SELECT id FROM wards WHERE id > :after ORDER BY id', write:";
+    Target target = connect(way.options.replace("write:", reads));
+    server.execute("INSERT INTO wards VALUES ('older', 7), ('changed', 7), ('sound', 10)");
+    Write[] charges =
+        Stream.of("gone", "older", "changed", "sound")
+            .map(it -> onlyEvents(it, 1, 0, charge(1)).toBuilder().clearFirst())
+            .map(it -> it.setReplaces(ByteString.copyFromUtf8("10")))
+            .map(it -> it.setRowMayBeOlder(!it.getEntity().equals("changed")).build())
+            .toArray(Write[]::new);
+
+    assertThat(verdicts(target, charges))
+        .containsExactly(Verdict.ROW_CHANGED, Verdict.ROW_CHANGED, APPLIED, APPLIED);
   }
 
   @Test

@@ -12,6 +12,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.HeldRow.Since;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import java.sql.Connection;
@@ -91,6 +92,33 @@ class OnceTest extends OnEachServer {
     assertThat(before).as("Effects of an equal value").startsWith("a 1", "a 5").hasSize(3);
     assertThat(verdicts(target, queued("a", 5, 1, "1"))).containsExactly(STALE);
     assertThat(effects()).isEqualTo(before);
+  }
+
+  @Test
+  void aResyncDeletesNoEntityThatTheFenceShowsToBeGone() {
+    Target target = connect(OWN);
+    offer(target, write("a", 1, 0), write("b", 1, 0), write("a", 2, 1, ""));
+    offer(target, givenUp("a", 3, 2));
+
+    assertThat(verdicts(target, restore("a", 5, ""), restore("b", 5, ""))).containsOnly(APPLIED);
+    assertThat(effects()).containsExactly("write a", "write b", "delete a", "delete b");
+  }
+
+  @Test
+  void theFenceOfOwnStatementsTellsWhetherARowHasChangedOnceItHasItsColumn() {
+    String options =
+        "{statements: {write: 'INSERT INTO doses VALUES (:entity, :value)', read: 'SELECT mg FROM doses WHERE id = :entity', keys: 'SELECT id FROM doses WHERE id > :after ORDER BY id LIMIT :limit'}}";
+    offer(connect(options), write("a", 1, 0));
+    server.execute("ALTER TABLE fencepost_fence DROP COLUMN applied");
+    Target target = connect(options);
+    offer(target, write("b", 1, 0), write("c", 1, 0));
+    offer(target, givenUp("b", 2, 1));
+
+    server.execute("UPDATE doses SET mg = 7 WHERE id = 'c'");
+
+    assertThat(target.read(List.of("a", "b", "c"), true).join())
+        .extracting(HeldRow::getSince)
+        .containsExactly(Since.UNRECORDED, Since.UNCHANGED, Since.CHANGED);
   }
 
   @Test

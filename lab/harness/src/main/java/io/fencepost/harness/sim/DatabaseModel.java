@@ -8,6 +8,7 @@ import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.RestoreAlarm;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.FenceRule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -115,11 +116,18 @@ final class DatabaseModel {
     tamperedWith.forEach(entity -> tokens.put(entity, expected.appliedToken(entity, 0)));
   }
 
-  /** What a resync or a decision does. */
-  void leapTo(String entity, long token, Set<Long> carried) {
-    expected.leapt(entity, tokenOf(entity), token, carried);
-    tamperedWith.add(entity);
-    tokens.put(entity, token);
+  /** The write of a resync or a decision. */
+  Answer takeRepair(Write write) {
+    String entity = write.getEntity();
+    Rule.ORDER.require(write.getEventsCount() == 0, "a repair of %s runs an event", name());
+    Answer answer =
+        FenceRule.judge(write, tokenOf(entity), /* hasRow= */ false, /* differs= */ false);
+    if (answer.getVerdict() == Answer.Verdict.APPLIED) {
+      expected.leapt(entity, tokenOf(entity), write.getToken());
+      tamperedWith.add(entity);
+      tokens.put(entity, write.getToken());
+    }
+    return answer;
   }
 
   long tokenOf(String entity) {

@@ -20,6 +20,10 @@ final class Deliveries {
   record Lag(long entries, long valueBytes, long oldestLogMillis) {}
 
   private record Due(Write write, Chain chain, int place, int logSize, long logMillis) {
+    boolean isBeforeDecision() {
+      return write.getToken() < chain.decision;
+    }
+
     boolean isApplied() {
       return place < chain.applied;
     }
@@ -33,6 +37,9 @@ final class Deliveries {
 
     /** The updates whose token the database took, or went past, without their data. */
     final Set<Long> missed = new HashSet<>();
+
+    /** The token of the latest decision, which makes the parts before it void. */
+    long decision;
 
     int applied;
     boolean hasValue;
@@ -75,9 +82,15 @@ final class Deliveries {
 
   void checkCommitted(Write write, boolean givenUp) {
     Write due = dueFor(write).write();
+    if (dueFor(write).isBeforeDecision()) {
+      checkPassedOver(write, due);
+      return;
+    }
     Rule.ORDER.require(
         write.toBuilder()
             .clearCouldBeOrdered()
+            .clearAlsoRestores()
+            .clearDecision()
             .build()
             .equals(
                 givenUp
@@ -92,6 +105,23 @@ final class Deliveries {
         write.getToken());
   }
 
+  private void checkPassedOver(Write write, Write due) {
+    Write decision =
+        dueFor(write.toBuilder().setToken(dueFor(write).chain().decision).build()).write();
+    Rule.ORDER.require(
+        write.getEventsList().equals(due.getEventsList())
+            && (dueFor(write).isApplied()
+                || write.getKind() == Write.Kind.TOKEN_ONLY
+                || write.getValue().equals(decision.getValue())),
+        "%s was offered update %d without its events, or with a part that is void",
+        database,
+        write.getToken());
+  }
+
+  void decided(String entity, long token) {
+    requireNonNull(chains.get(entity)).decision = token;
+  }
+
   int logSizeWith(Write write) {
     return dueFor(write).logSize();
   }
@@ -99,7 +129,8 @@ final class Deliveries {
   /** Only a database that went back in time may apply an update again. */
   void applied(Write write, boolean mayRepeat) {
     Due due = dueFor(write);
-    if (write.getKind() == Write.Kind.TOKEN_ONLY && write.getEventsCount() == 0) {
+    boolean isVoid = due.isBeforeDecision() && due.write().getKind() == Write.Kind.UPDATE;
+    if (isVoid || write.getKind() == Write.Kind.TOKEN_ONLY && write.getEventsCount() == 0) {
       due.chain().missed.add(write.getToken());
     } else {
       due.chain().missed.remove(write.getToken());
@@ -113,11 +144,11 @@ final class Deliveries {
     }
   }
 
-  /** A repair takes the database from one token to another, with the data of only some updates. */
-  void leapt(String entity, long from, long to, Set<Long> carried) {
+  /** A repair takes the database from one token to another, with no update but a decision. */
+  void leapt(String entity, long from, long to) {
     Chain chain = requireNonNull(chains.get(entity));
     chain.tokens.stream()
-        .filter(token -> from < token && token <= to && !carried.contains(token))
+        .filter(token -> from < token && token <= to && token != chain.decision)
         .forEach(chain.missed::add);
     chain.applied = chain.tokens.indexOf(to) + 1;
   }

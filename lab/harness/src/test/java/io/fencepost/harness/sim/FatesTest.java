@@ -5,12 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.Lists;
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.compare.NextUpdate;
+import io.fencepost.core.compare.Pair;
+import io.fencepost.core.compare.Reconciling;
+import io.fencepost.core.compare.Repair;
+import io.fencepost.core.compare.RepairAttempt;
+import io.fencepost.core.compare.Resync;
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.DatabaseDelivery.State;
+import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,8 +28,11 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -144,16 +157,17 @@ class FatesTest {
 
     /** It passes over two runs of parts, and not over the event between them. */
     private void decide() {
-      long before = pharmacy.tokenOf(PATIENT);
       control(QueueControl.newBuilder().setPaused(true));
-      List<Long> firstRun = List.of(part(PHARMACY), part("records"), part(PHARMACY));
-      long event = event(1);
-      long secondRun = part(PHARMACY);
+      List.of(PHARMACY, "records", PHARMACY).forEach(this::part);
+      event(1);
+      part(PHARMACY);
       long decision = part(PHARMACY);
-      hospital.compare(PHARMACY, PATIENT);
-      note(loss(Loss.Cause.PASSED_OVER, before, firstRun.get(2)).setUpdates(2));
-      note(loss(Loss.Cause.PASSED_OVER, event, secondRun).setUpdates(1));
-      pharmacy.leapTo(PATIENT, decision, Set.of(event, decision));
+      control(
+          QueueControl.newBuilder()
+              .addDecisions(Decision.newBuilder().setEntity(PATIENT).setToken(decision)));
+      pharmacy.expected.decided(PATIENT, decision);
+      finish(
+          begin(new Reconciling(pharmacy.listing(), Pair::seen)::keepPart), pharmacy::takeRepair);
       control(QueueControl.newBuilder().setPaused(false));
     }
 
@@ -168,28 +182,36 @@ class FatesTest {
         return;
       }
       long held = pharmacy.tokenOf(PATIENT);
-      Loss.Builder loss = loss(Loss.Cause.WENT_BACK, held, confirmed());
-      control(QueueControl.newBuilder().addLosses(loss.setUnsure(true)));
+      RepairAttempt attempt =
+          begin(new Resync(CompareRequest.getDefaultInstance(), pharmacy.listing())::plan);
       if (how == Step.RESYNC) {
-        pharmacy.leapTo(PATIENT, confirmed(), Set.of());
-        note(loss.setUnsure(false));
+        finish(attempt, pharmacy::takeRepair);
       } else if (how == Step.REFUSED_RESYNC) {
-        control(QueueControl.newBuilder().addWithdrawnLosses(loss));
+        finish(attempt, write -> Answer.newBuilder().setVerdict(Answer.Verdict.REJECTED).build());
       } else {
-        unaccepted.add(loss.build());
         versions.stream().filter(it -> held < it).forEach(unknowable::add);
         unsureEnd = confirmed();
       }
     }
 
-    private Loss.Builder loss(Loss.Cause cause, long after, long through) {
-      Loss.Builder loss = Loss.newBuilder().setEntity(PATIENT).setAttempt(++attempts);
-      return loss.setCause(cause).setAfter(after).setThrough(through);
+    private RepairAttempt begin(BiFunction<Pair, NextUpdate, Optional<Repair>> rules) {
+      List<Repair> repairs = List.of(hospital.plan(PHARMACY, PATIENT, rules));
+      RepairAttempt attempt = new RepairAttempt(pharmacy.listing(), repairs, ++attempts, 0);
+      attempt.beforeWriting().forEach(this::note);
+      return attempt;
     }
 
-    private void note(Loss.Builder loss) {
-      control(QueueControl.newBuilder().addLosses(loss));
-      unaccepted.add(loss.build());
+    private void finish(RepairAttempt attempt, Function<Write, Answer> database) {
+      List<Answer> answers = attempt.writes().stream().map(database).toList();
+      attempt.afterWriting(answers, open -> {}).forEach(this::note);
+    }
+
+    private void note(QueueControl.Builder notes) {
+      control(notes);
+      unaccepted.addAll(notes.getLossesList());
+      notes
+          .getWithdrawnLossesList()
+          .forEach(loss -> unaccepted.removeIf(it -> it.getAttempt() == loss.getAttempt()));
     }
 
     private long part(String database) {

@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.compare.Expectations;
+import io.fencepost.core.compare.Expected;
+import io.fencepost.core.compare.NextUpdate;
+import io.fencepost.core.compare.Pair;
+import io.fencepost.core.compare.Repair;
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.EntityRecord;
 import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Lock;
 import io.fencepost.protocol.Patch;
@@ -23,8 +29,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Future;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated shard for stories. Every check watches them too. */
@@ -157,15 +166,22 @@ final class Hospital {
     group.control(node, control);
   }
 
-  /** As a repair does first, so that the leader knows which tokens may arrive by another way. */
-  void compare(String database, String entity) {
-    List<Future<?>> pages = new ArrayList<>();
-    node.later(
-        1,
-        () ->
-            pages.add(node.shard().expectations().orElseThrow().pageOf(database, List.of(entity))));
+  /** What a repair that goes by those rules would do now. */
+  Repair plan(
+      String database, String entity, BiFunction<Pair, NextUpdate, Optional<Repair>> rules) {
+    Expected part = ask(it -> it.pageOf(database, List.of(entity))).expected().get(0);
+    HeldRow row = HeldRow.newBuilder().setToken(group.database(database).tokenOf(entity)).build();
+    Pair pair = new Pair(part, row, ByteString::equals);
+    NextUpdate next = ask(it -> it.nextUpdates(database, List.of(pair.search(pair.held())))).get(0);
+    return rules.apply(pair, next).orElseThrow();
+  }
+
+  private <T> T ask(Function<Expectations, CompletableFuture<T>> question) {
+    List<CompletableFuture<T>> answers = new ArrayList<>();
+    node.later(1, () -> answers.add(question.apply(node.shard().expectations().orElseThrow())));
     pass(Duration.ofMillis(100));
-    assertThat(pages.get(0)).isDone();
+    assertThat(answers.get(0)).isDone();
+    return answers.get(0).join();
   }
 
   /** What the leader reports, which is checked against the database itself. */

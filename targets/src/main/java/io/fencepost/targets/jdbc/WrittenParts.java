@@ -1,0 +1,132 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.HeldRow.Since;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.FenceTable.Detail;
+import io.fencepost.targets.jdbc.FenceTable.Entry;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Keeps the {@link PartDigest} of what a department's own statements were last given, beside each
+ * token. It goes back with a restore, and so tells what the backup should hold. An earlier
+ * version's fence has no column for it, and is used without until that has been added.
+ */
+final class WrittenParts {
+  /** One transaction's view. */
+  final class Notes {
+    private final Connection connection;
+    private final Sql.Reply<Map<String, Entry>> before;
+    private final Map<String, ByteString> written = new HashMap<>();
+
+    private Notes(Connection connection, List<String> entities) throws SQLException {
+      this.connection = connection;
+      before = fence.entries(connection, entities, Detail.APPLIED, /* locking= */ false);
+    }
+
+    boolean isDeleted(String entity) throws SQLException {
+      return digestOf(entity).filter(PartDigest.DELETED::equals).isPresent();
+    }
+
+    void add(Write write) {
+      if (write.getKind() != Write.Kind.TOKEN_ONLY) {
+        written.put(write.getEntity(), write.getValue());
+      }
+    }
+
+    /** Takes the writes that have advanced their tokens, each entity's in order. */
+    void store(List<Write> passed) throws SQLException {
+      Map<String, Long> tokens = new TreeMap<>();
+      passed.forEach(it -> tokens.put(it.getEntity(), it.getToken()));
+      passed.forEach(this::add);
+      List<Write> notes = new ArrayList<>();
+      for (Map.Entry<String, Long> each : tokens.entrySet()) {
+        long token = each.getValue();
+        Write.Builder note =
+            Write.newBuilder().setEntity(each.getKey()).setToken(token).setPrevious(token);
+        digestOf(each.getKey())
+            .map(digest -> ByteString.copyFromUtf8(prefixFor(token) + digest))
+            .ifPresent(text -> notes.add(note.setValue(text).build()));
+      }
+      fence.update(connection, notes, Applied.COLUMN);
+    }
+
+    private Optional<String> digestOf(String entity) throws SQLException {
+      ByteString part = written.get(entity);
+      return part == null ? digestIn(before.get(), entity) : Optional.of(PartDigest.of(part));
+    }
+  }
+
+  private final FenceTable fence;
+  private final CachedCheck column = new CachedCheck();
+  private volatile boolean mayLackColumn = true;
+
+  WrittenParts(FenceTable fence) {
+    this.fence = fence;
+  }
+
+  /** The statements that add the column. None, if it is there. */
+  List<String> migration(Connection connection) throws SQLException {
+    List<String> statements = new AppliedTable(fence, /* isFence= */ true).migration(connection);
+    mayLackColumn = !statements.isEmpty();
+    if (mayLackColumn) {
+      column.forget();
+    }
+    return statements;
+  }
+
+  boolean mayLackColumn() {
+    return mayLackColumn;
+  }
+
+  /** Once the writes' tokens are locked. Empty if the fence has no place for notes. */
+  Optional<Notes> begin(Connection connection, List<Write> writes) throws SQLException {
+    List<String> entities = writes.stream().map(Write::getEntity).sorted().distinct().toList();
+    return entities.isEmpty()
+            || column.fault(connection, it -> migration(it).stream().findAny()).isPresent()
+        ? Optional.empty()
+        : Optional.of(new Notes(connection, entities));
+  }
+
+  /** Adds to each row whether it has changed since it was written. */
+  List<HeldRow> judge(Connection connection, List<HeldRow> rows) throws SQLException {
+    Map<String, Entry> entries =
+        rows.isEmpty() || !migration(connection).isEmpty()
+            ? Map.of()
+            : fence
+                .entries(
+                    connection, Lists.transform(rows, HeldRow::getEntity), Detail.APPLIED, false)
+                .get();
+    return rows.stream()
+        .map(row -> row.toBuilder().setSince(sinceOf(row, entries)).build())
+        .toList();
+  }
+
+  private static Since sinceOf(HeldRow row, Map<String, Entry> entries) {
+    return digestIn(entries, row.getEntity())
+        .map(digest -> PartDigest.since(digest, row.getValue()))
+        .orElse(Since.UNRECORDED);
+  }
+
+  /** An earlier version advances the token and leaves the note, which then says nothing. */
+  private static Optional<String> digestIn(Map<String, Entry> entries, String entity) {
+    Entry entry = entries.getOrDefault(entity, Entry.NONE);
+    String prefix = prefixFor(entry.token());
+    return Optional.ofNullable(entry.detail())
+        .filter(text -> text.startsWith(prefix))
+        .map(text -> text.substring(prefix.length()));
+  }
+
+  private static String prefixFor(long token) {
+    return token + ":";
+  }
+}
