@@ -258,6 +258,22 @@ final class CommitOrderTest {
   }
 
   @Test
+  void aValidHistoryKeepsItsOrderHoweverWrongTheWallClocksAre() {
+    forEachSeed(
+        seed -> {
+          Wards wards = new Wards(seed, 2 + seed % 3, seed % 2 == 0 ? 200_000 : HOUR_MICROS);
+          IntStream.range(0, 20).forEach(i -> wards.move("before" + i, NOWHERE));
+          wards.awaitAllDelivered(15_000);
+          wards.table.down = true;
+          wards.run("w", 150);
+          wards.awaitClerks();
+          wards.table.down = false;
+          wards.awaitAllDelivered(20_000);
+          assertThat(wards.table.conflicts).isZero();
+        });
+  }
+
+  @Test
   void clocksThatAreHoursApartHoldNobodyUp() {
     forEachSeed(
         seed -> {

@@ -3,6 +3,7 @@ package io.fencepost.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.MemoryTables;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Shards of two replicas each, with seeded delays. A deposed leader hears of it late. */
 final class SeededShards {
   private static final long MILLISECOND = 1_000_000;
+  private static final long LEAST_READING_AGE_MICROS = 15_000;
 
   private record Event(long nanos, long order, Runnable action) {}
 
@@ -84,6 +86,7 @@ final class SeededShards {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
   private final List<Group> groups = new ArrayList<>();
+  private final List<Couriers> nodes = new ArrayList<>();
   private final List<Database> databases = new ArrayList<>();
   private long nowNanos;
   private long scheduled;
@@ -114,6 +117,23 @@ final class SeededShards {
         events.remove().action().run();
       }
       groups.forEach(group -> group.replicas.forEach(Shard::tick));
+      if (nowNanos / MILLISECOND % CommitClock.SWAP_MILLIS == 0) {
+        swapReadings(/* mostMillis= */ 20);
+      }
+    }
+  }
+
+  /** A reading is older than any commit when it arrives, so the clocks never quite agree. */
+  private void swapReadings(int mostMillis) {
+    if (mostSkewMicros == 0) {
+      return;
+    }
+    for (Couriers caller : nodes) {
+      for (Couriers peer : nodes) {
+        peer.clock.advanceTo(caller.clock.now() - LEAST_READING_AGE_MICROS);
+        long reading = peer.clock.now();
+        within(mostMillis, () -> caller.clock.heard("node " + nodes.indexOf(peer), reading));
+      }
     }
   }
 
@@ -186,6 +206,21 @@ final class SeededShards {
     private static final long EPOCH_MICROS = 1L << 50;
 
     private final long skewMicros = mostSkewMicros == 0 ? 0 : random.nextLong(mostSkewMicros);
+
+    private final CommitClock clock = new CommitClock(() -> nowNanos / 1_000, wallMicros());
+
+    /** As on a node that is running already, it has heard the time before it leads. */
+    Couriers() {
+      nodes.forEach(other -> clock.advanceTo(other.clock.now()));
+      nodes.add(this);
+      clock.noteSet();
+      swapReadings(/* mostMillis= */ 1);
+    }
+
+    @Override
+    public CommitClock commitClock() {
+      return clock;
+    }
 
     @Override
     public long wallMicros() {

@@ -2,6 +2,7 @@ package io.fencepost.node;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.api.ApiServer;
 import io.fencepost.node.api.Host;
@@ -73,6 +74,8 @@ public final class Node implements Host, AutoCloseable {
   private final CompletableFuture<Void> openingQueued = new CompletableFuture<>();
 
   /** Joins, and then takes in each newer charter: the stamp first, and then those who go by it. */
+  private final ClockSwaps clockSwaps = new ClockSwaps();
+
   private final ScheduledThreadPoolExecutor keeper =
       new ScheduledThreadPoolExecutor(
           1,
@@ -209,6 +212,11 @@ public final class Node implements Host, AutoCloseable {
             this::heard,
             other -> keeper.execute(orEnd(() -> membership.yieldTo(other))));
     Duration replaceAfter = Duration.ofMillis(config.settings().replaceAfterMillis());
+    keeper.scheduleWithFixedDelay(
+        orEnd(() -> clockSwaps.swap(identity().getCharter(), config.member().getName(), peers)),
+        0,
+        CommitClock.SWAP_MILLIS,
+        TimeUnit.MILLISECONDS);
     long intervalMillis = Gossip.INTERVAL.toMillis();
     keeper.scheduleWithFixedDelay(
         orEnd(
@@ -279,7 +287,8 @@ public final class Node implements Host, AutoCloseable {
     Router started =
         router != null ? router : Router.start(charter, config.member(), shards, peers, sampler);
     started.replaceShards(shards);
-    shards.findLeadersWith(new RoutedLeaders(started, config.member().getName()));
+    shards.findLeadersWith(
+        new RoutedLeaders(started, config.member().getName(), clockSwaps.clock()));
     Placement placing =
         new Placement(
             config.member().getName(),

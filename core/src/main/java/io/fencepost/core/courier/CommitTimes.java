@@ -3,7 +3,7 @@ package io.fencepost.core.courier;
 import io.fencepost.core.port.OtherShards;
 import io.fencepost.core.state.QueueEntry;
 
-/** When updates were committed, by the wall clock. */
+/** When updates were committed, by the commit clock. */
 record CommitTimes(OtherShards shards, ProgressLog log) {
   long micros(QueueEntry entry) {
     return micros(Agenda.Step.of(entry));
@@ -13,6 +13,6 @@ record CommitTimes(OtherShards shards, ProgressLog log) {
   long micros(Agenda.Step step) {
     return step.wallMicros() > 0
         ? step.wallMicros()
-        : Math.max(1, shards.wallMicros() - 1_000 * (log.queueTimeMillis() - step.timeMillis()));
+        : Math.max(1, shards.commitClock().now() - 1_000 * (log.queueTimeMillis() - step.timeMillis()));
   }
 }

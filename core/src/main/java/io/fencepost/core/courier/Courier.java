@@ -8,7 +8,9 @@ import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
+import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.MergeCall;
@@ -159,6 +161,21 @@ public final class Courier {
 
   public boolean isDelivering() {
     return !queue.isPaused() && !health.isDown();
+  }
+
+  /** Only a department's own tables have keys and code. */
+  public static boolean mayHaveTies(Database database) {
+    return database.getAddress().startsWith("jdbc:");
+  }
+
+  /** Whether its newest update is of that time by the commit clock, and may have to go in order. */
+  public boolean mayOrderUpdateOf(long micros) {
+    boolean isUnknown = mayHaveTies(queue.database()) && (mayBeDown() || queue.isPaused());
+    if (!(isUnknown || isOrdered()) || queue.line().count() == 0) {
+      return false;
+    }
+    QueueEntry newest = queue.line().get(queue.line().end() - 1);
+    return newest != null && newest.wallMicros() == micros;
   }
 
   private boolean isOrdered() {

@@ -16,8 +16,10 @@ public interface OtherShards {
   /** A call that takes longer is answered as unavailable. */
   int CALL_MILLIS = 2_000;
 
-  /** The wall clock by which different shards' commits are compared. It may be wrong, and jump. */
+  /** It may be wrong, and jump. */
   long wallMicros();
+
+  CommitClock commitClock();
 
   /** Of the shards that this node has heard of. */
   List<Long> firstHashes();
@@ -42,7 +44,13 @@ public interface OtherShards {
 
   /** For a shard that has all the keys. */
   static OtherShards none(LongSupplier wallMillis) {
+    CommitClock clock = CommitClock.alone(() -> wallMillis.getAsLong() * 1_000);
     return new OtherShards() {
+      @Override
+      public CommitClock commitClock() {
+        return clock;
+      }
+
       @Override
       public long wallMicros() {
         return wallMillis.getAsLong() * 1_000;

@@ -194,7 +194,7 @@ final class Commits {
     accepted -= turn.size();
     for (Write write : turn) {
       reign.counts().setSavedUpdates(reign.counts().getSavedUpdates() + write.steps().size());
-      write.call().answer(Response.newBuilder().setSaved(write.saved()));
+      reign.acknowledgements().send(write.call(), Response.newBuilder().setSaved(write.saved()));
     }
     beginTurn(lock);
     if (lock.grant == null) {

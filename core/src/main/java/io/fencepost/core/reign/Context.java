@@ -18,6 +18,7 @@ record Context(
     ShardState state,
     Timers timers,
     Proposals proposals,
+    Acknowledgements acknowledgements,
     Confirmations confirmations,
     Tokens tokens,
     LockTable locks,

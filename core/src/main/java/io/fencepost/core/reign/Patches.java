@@ -457,6 +457,6 @@ final class Patches implements Turns {
   }
 
   private void answer(Call call, Response.Builder response) {
-    call.answer(response.setLogTimeMs(reign.proposals().timeMillis()));
+    reign.acknowledgements().send(call, response.setLogTimeMs(reign.proposals().timeMillis()));
   }
 }

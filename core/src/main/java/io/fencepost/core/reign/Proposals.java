@@ -3,8 +3,10 @@ package io.fencepost.core.reign;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fencepost.core.base.Beat;
+import io.fencepost.core.courier.Courier;
 import io.fencepost.core.courier.ProgressLog;
 import io.fencepost.core.marks.MarkLog;
+import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ReplacedParts;
@@ -40,6 +42,9 @@ final class Proposals implements ProgressLog, MarkLog {
   /** An idle log must still show its time, by which receipts go. */
   private static final long IDLE_ENTRY_NANOS = 1_000_000_000;
 
+  /** So long into a reign, entries wait for a node that has just started to ask for the time. */
+  private static final long CLOCK_PATIENCE_NANOS = 3_000_000_000L;
+
   private static final class Batch {
     final LogEntry.Builder entry = LogEntry.newBuilder();
     final List<LongConsumer> onReplay = new ArrayList<>();
@@ -54,6 +59,7 @@ final class Proposals implements ProgressLog, MarkLog {
   private final long reign;
   private final long startMillis;
   private final long leaderlessMillis;
+  private final boolean mayNeedClock;
   private final RoundGap gap;
   private final ReplacedParts replacedParts;
   private final IntSupplier allowedFormat;
@@ -75,6 +81,12 @@ final class Proposals implements ProgressLog, MarkLog {
     reign = state.reign();
     startMillis = state.timeMillis();
     leaderlessMillis = state.leaderlessMillis();
+    mayNeedClock = state.queues().all().stream().anyMatch(it -> Courier.mayHaveTies(it.database()));
+    CommitClock clock = ports.otherShards().commitClock();
+    if (clock.now() < state.commitMicros()) {
+      // All nodes have started anew, and another shard's log may end some idle entries later.
+      clock.advanceTo(state.commitMicros() + 5 * IDLE_ENTRY_NANOS / 1_000);
+    }
     lastProposedNanos = -gap.usualNanos();
     idleEntryNanos = lastProposedNanos + IDLE_ENTRY_NANOS;
   }
@@ -200,6 +212,9 @@ final class Proposals implements ProgressLog, MarkLog {
     if (waiting.isEmpty() || inFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
       return Long.MAX_VALUE;
     }
+    if (mayNeedClock && !ports.otherShards().commitClock().isSet()) {
+      return Math.min(CLOCK_PATIENCE_NANOS, ports.nanoClock().getAsLong() + PROMPT_NANOS);
+    }
     boolean gathering = waiting.size() == 1 && !waiting.getLast().hurried;
     return gathering ? lastProposedNanos + gapNanos(latencyNanos()) : 0;
   }
@@ -240,6 +255,7 @@ final class Proposals implements ProgressLog, MarkLog {
   }
 
   private void propose(Batch batch, long nowNanos) {
+    CommitClock clock = ports.otherShards().commitClock();
     long wallMicros = ports.otherShards().wallMicros();
     batch
         .entry
@@ -247,7 +263,7 @@ final class Proposals implements ProgressLog, MarkLog {
         .setSequence(nextSequence++)
         .setTimeMs(timeMillis())
         .setWallMs(Math.floorDiv(wallMicros, 1_000))
-        .setWallMoreUs(Math.floorMod(wallMicros, 1_000));
+        .setWallMoreUs(clock.now() - 1_000 * Math.floorDiv(wallMicros, 1_000));
     batch.proposedNanos = nowNanos;
     lastProposedNanos = nowNanos;
     // On one beat, the entries of all idle shards share a packet and a sync.

@@ -103,6 +103,7 @@ public final class Reign {
             state,
             timers,
             proposals,
+            new Acknowledgements(ports.otherShards()),
             new Confirmations(ports, readAhead, term, proposals),
             new Tokens(state, proposals, begin.getReserveTokens(), ports.noise().getAsLong()),
             new LockTable(settings, share, timers, this::turnsFor, this::previewIsWaitedFor),
@@ -232,6 +233,11 @@ public final class Reign {
   /** The state has just replayed that entry of this reign. */
   public void replayed(LogEntry entry) {
     markers.ifPresent(it -> it.replayed(entry));
+    long micros = context.state().commitMicros();
+    boolean orderMatters =
+        entry.getIntentsCount() > 0
+            && couriers.stream().anyMatch(it -> it.mayOrderUpdateOf(micros));
+    context.acknowledgements().keepUntil(orderMatters ? micros : 0);
     context.proposals().replayed(entry.getSequence());
     watches.replayed(entry);
   }
@@ -246,6 +252,7 @@ public final class Reign {
     patches.resumeTurns();
     previews.flush();
     long nextTimer = Math.min(pulse.advance(nowNanos), context.timers().nextNanos());
+    nextTimer = Math.min(nextTimer, context.acknowledgements().flush(nowNanos));
     long nextRound =
         Math.min(context.confirmations().flush(nowNanos), context.proposals().flush(nowNanos));
     return intake.wantsTick() ? 0 : Math.min(nextRound, nextTimer) - nowNanos;
@@ -258,6 +265,7 @@ public final class Reign {
     imports.end();
     intake.end();
     context.confirmations().end();
+    context.acknowledgements().end();
     context.proposals().end();
     context.locks().end();
     watches.end();

@@ -1,6 +1,7 @@
 package io.fencepost.core.reign;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.OtherShards;
@@ -47,6 +48,11 @@ final class ReignPorts {
 
   private OtherShards guard(OtherShards others) {
     return new OtherShards() {
+      @Override
+      public CommitClock commitClock() {
+        return others.commitClock();
+      }
+
       @Override
       public long wallMicros() {
         return others.wallMicros();

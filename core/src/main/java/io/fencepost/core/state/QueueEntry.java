@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the token of this entity's last update for this database
  * @param first whether the record had no part for this database, so that it must have no row
  * @param timeMillis when it was committed: log time, plus the gaps between reigns
- * @param wallMicros the same by its leader's wall clock, or 0 if an earlier version queued it
+ * @param wallMicros the same by its leader's commit clock, or 0 if an earlier version queued it
  * @param replaces the part that it began from, if {@link ReplacedParts} keeps that
  * @param keepsValue whether it has only events, so that its empty value is no deletion
  */

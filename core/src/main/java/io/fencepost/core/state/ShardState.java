@@ -54,6 +54,7 @@ public final class ShardState {
   private long timeMillis;
   private long tokenCeiling;
   private long wallMillis;
+  private long commitMicros;
   private long leaderlessMillis;
   private long lastLeap;
   private long firstTokenOfReign;
@@ -78,6 +79,7 @@ public final class ShardState {
     timeMillis = image.getTimeMs();
     tokenCeiling = image.getTokenCeiling();
     wallMillis = image.getWallMs();
+    commitMicros = image.getCommitUs();
     leaderlessMillis = image.getLeaderlessMs();
     lastLeap = image.getLastLeap();
     refusedAnIntent = image.getRefusedAnIntent();
@@ -161,6 +163,11 @@ public final class ShardState {
     return lastLeap;
   }
 
+  /** The latest reading of the commit clock in the log. */
+  public long commitMicros() {
+    return commitMicros;
+  }
+
   /** The newest of any entry so far. A replica that cannot read it cannot have come this far. */
   public int format() {
     return format;
@@ -192,9 +199,11 @@ public final class ShardState {
     timeMillis = Math.max(timeMillis, entry.getTimeMs());
     reserve(entry.getReserveTokens());
     replacedParts.replay(entry);
+    long stampMicros = entry.getWallMs() * 1_000 + entry.getWallMoreUs();
+    commitMicros = Math.max(commitMicros, stampMicros);
     boolean allSaved = true;
     for (Intent intent : entry.getIntentsList()) {
-      if (!save(intent, entry.getWallMs() * 1_000 + entry.getWallMoreUs())) {
+      if (!save(intent, stampMicros)) {
         noteRefusal(intent);
         allSaved = false;
       }
@@ -223,6 +232,7 @@ public final class ShardState {
             .setTimeMs(timeMillis)
             .setTokenCeiling(tokenCeiling)
             .setWallMs(wallMillis)
+            .setCommitUs(commitMicros)
             .setLeaderlessMs(leaderlessMillis)
             .setLastLeap(lastLeap)
             .setRemovedADatabase(removedADatabase)

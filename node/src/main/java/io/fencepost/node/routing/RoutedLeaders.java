@@ -1,5 +1,6 @@
 package io.fencepost.node.routing;
 
+import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.OtherShards;
 import io.fencepost.node.shard.ShardLeaders;
 import io.fencepost.protocol.MergeCall;
@@ -11,7 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends a courier's call to the node that the directory takes for that shard's leader. */
-public record RoutedLeaders(Router router, String self) implements ShardLeaders {
+public record RoutedLeaders(Router router, String self, CommitClock commitClock)
+    implements ShardLeaders {
   private static final Duration TIMEOUT = Duration.ofMillis(OtherShards.CALL_MILLIS);
 
   @Override

@@ -2,6 +2,7 @@ package io.fencepost.node.shard;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
+import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.Commons;
 import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Log;
@@ -75,6 +76,11 @@ final class RealPorts {
 
   private static OtherShards otherShards(Surroundings node, Lane shardThread) {
     return new OtherShards() {
+      @Override
+      public CommitClock commitClock() {
+        return node.leaders.commitClock();
+      }
+
       @Override
       public long wallMicros() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());

@@ -1,5 +1,6 @@
 package io.fencepost.node.shard;
 
+import io.fencepost.core.port.CommitClock;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import java.util.List;
@@ -9,6 +10,14 @@ import java.util.concurrent.CompletableFuture;
 public interface ShardLeaders {
   ShardLeaders UNKNOWN =
       new ShardLeaders() {
+        private final CommitClock clock =
+            CommitClock.alone(() -> System.currentTimeMillis() * 1_000);
+
+        @Override
+        public CommitClock commitClock() {
+          return clock;
+        }
+
         @Override
         public List<Long> firstHashes() {
           return List.of();
@@ -21,6 +30,8 @@ public interface ShardLeaders {
       };
 
   List<Long> firstHashes();
+
+  CommitClock commitClock();
 
   /** It may fail, or never complete. */
   CompletableFuture<MergeReply> call(MergeCall call);

@@ -2,6 +2,7 @@ package io.fencepost.node.shard;
 
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.request.Caller;
 import io.fencepost.core.request.RequestCheck;
@@ -150,6 +151,12 @@ public final class Shards implements AutoCloseable {
 
   /** It may never complete, if the shard's reign ends. */
   public CompletableFuture<MergeReply> merge(MergeCall call) {
+    if (call.hasClockUs()) {
+      CommitClock clock = node.leaders.commitClock();
+      clock.advanceTo(call.getClockUs());
+      return CompletableFuture.completedFuture(
+          MergeReply.newBuilder().setClockUs(clock.now()).build());
+    }
     return Optional.ofNullable(holdings.ownerOf(call.getLender()))
         .map(replica -> replica.operatorCalls().merge(call))
         .orElseGet(() -> CompletableFuture.completedFuture(MergeReply.getDefaultInstance()));
