@@ -64,24 +64,30 @@ final class PostgresKeys implements KeyCatalogue {
             AND namesake.connamespace = k.connamespace AND NOT namesake.condeferrable)
         THEN format('%s.%I', k.connamespace::regnamespace, k.conname) ELSE '' END""";
 
-  /** With those that a partition or a child table has of its own. */
+  /**
+   * With those that a partition or a child table has of its own. A key's columns are only those in
+   * which two rows must be equal to conflict.
+   */
   private static final String UNIQUE =
       """
       %s, indexes AS (
         SELECT indexrelid, indrelid, (indkey::int2[])[0:indnkeyatts - 1] AS places,
+          ARRAY(SELECT place FROM unnest((indkey::int2[])[0:indnkeyatts - 1], (SELECT conexclop
+              FROM pg_constraint WHERE conindid = indexrelid AND contype = 'x')) AS term(place, test)
+            WHERE test IS NULL OR (SELECT oprname = '=' FROM pg_operator WHERE oid = test)) AS equals,
           concat(indexprs, indpred) AS terms,
           indexprs IS NOT NULL OR pg_get_indexdef(indexrelid) ~ 'NULLS NOT DISTINCT' AS counts_nulls
         FROM pg_index JOIN tree ON indrelid = member WHERE indisunique OR indisexclusion)
       SELECT relname, %s, %s, ARRAY(
           SELECT lower(attname) FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-          WHERE attrelid = indrelid AND attnum = ANY (places)
+          WHERE attrelid = indrelid AND attnum = ANY (equals)
             AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '^(nextval|\\w*uuid\\w*)[(]')),
         ARRAY(SELECT lower(attname) FROM pg_attribute WHERE attrelid = indrelid AND (attnum = ANY (places)
           OR terms ~ (':varattno (0|' || attnum || ') ') OR counts_nulls AND attname = 'ctid'))
       FROM indexes JOIN pg_class ON pg_class.oid = indexrelid
         LEFT JOIN pg_constraint k ON conindid = indexrelid AND contype <> 'f'
       WHERE NOT relispartition OR indrelid = ?::int8::oid ORDER BY 1"""
-          .formatted(TREE, COLUMNS.formatted("indrelid", "places"), DEFERRABLE);
+          .formatted(TREE, COLUMNS.formatted("indrelid", "equals"), DEFERRABLE);
 
   private static final String FOREIGN =
       """

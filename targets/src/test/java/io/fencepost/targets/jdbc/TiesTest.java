@@ -46,6 +46,15 @@ class TiesTest extends OnEachServer {
   }
 
   @Test
+  void aKeyTiesEntitiesAlthoughItDemandsThatTheirOwnKeysDiffer() {
+    server.execute(
+        server.either(
+            "CREATE EXTENSION btree_gist; CREATE TABLE stays (id int PRIMARY KEY, bed int, CONSTRAINT one_a_bed EXCLUDE USING gist (bed WITH =, id WITH <>))",
+            "CREATE TABLE stays (id int PRIMARY KEY, bed int, CONSTRAINT one_a_bed UNIQUE (bed))"));
+    assertThat(found(MAPPED)).contains("key one_a_bed of stays (bed)");
+  }
+
+  @Test
   void aTriggerIsFollowed() {
     server.execute(
         "CREATE TABLE stays (id int PRIMARY KEY, bed varchar(9))",
