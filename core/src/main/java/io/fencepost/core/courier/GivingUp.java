@@ -36,7 +36,8 @@ final class GivingUp {
 
   void advance() {
     for (Held held : List.copyOf(waiting)) {
-      if (!held.chain.inFlight || retries.hasUnsent(held.chain)) {
+      retries.withdraw(held.chain);
+      if (!held.chain.inFlight) {
         waiting.remove(held);
         held.action.accept(() -> release(held.chain));
       }

@@ -101,8 +101,17 @@ final class Retries {
     return batch;
   }
 
-  boolean hasUnsent(Chain chain) {
-    return ready != null && ready.items.stream().anyMatch(item -> item.chain() == chain);
+  /**
+   * Takes the chain out of a batch that has not been sent. The caller must see that it is filed.
+   */
+  void withdraw(Chain chain) {
+    if (ready != null && ready.items.removeIf(item -> item.chain() == chain)) {
+      chain.inFlight = false;
+      if (ready.items.isEmpty()) {
+        ready = null;
+        rest();
+      }
+    }
   }
 
   void judge(Batch batch, List<Answer> answers) {
