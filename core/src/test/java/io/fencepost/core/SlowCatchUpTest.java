@@ -173,6 +173,28 @@ class SlowCatchUpTest {
   }
 
   @Test
+  void norDoesAChangeOfLeader() {
+    pause(true);
+    pileUp();
+    shard.delayAnswers("pharmacy", ofSeconds(5));
+    shard.reachOnly(100);
+    pause(false);
+    shard.pass(ofSeconds(6));
+    for (int n = 0; n < 600; n++) {
+      write("the sweep's last/" + n);
+    }
+    shard.pass(ofSeconds(3));
+
+    shard.restartFrom(image -> {});
+    shard.pass(ofSeconds(50));
+
+    assertThat(
+            shard.delivered().stream().filter(it -> it.startsWith("the sweep's last/")).distinct())
+        .as("live updates that the next leader delivered")
+        .hasSize(600);
+  }
+
+  @Test
   void theBacklogFillsFourBatchesButLeavesAPlaceWhileLiveUpdatesCome() {
     pause(true);
     pileUp();

@@ -3,14 +3,10 @@ package io.fencepost.core.courier;
 import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Workers;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Backlog;
 import io.fencepost.core.state.QueueEntry;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Set;
 
 /**
@@ -27,8 +23,8 @@ final class Agenda {
   private static final int LEAST_ROOM = 20_000;
   private static final int MOST_ROOM = 400_000;
 
-  /** A queue's own time never goes back. The wall clock tells apart what shares a millisecond. */
-  private static final Comparator<Step> OLDEST_FIRST =
+  /** A queue's own time never goes back. The commit clock tells apart what shares a millisecond. */
+  static final Comparator<Step> OLDEST_FIRST =
       Comparator.comparingLong(Step::timeMillis)
           .thenComparingLong(Step::wallMicros)
           .thenComparingLong(Step::token);
@@ -91,7 +87,7 @@ final class Agenda {
       whole = true;
       if (queue.backlogCount() > 0) {
         scanning = true;
-        goOn(new Scan(queue.backlog(), room()));
+        new BacklogScan(queue.backlog(), room(), OLDEST_FIRST).run(fetchers, this::scanned);
       }
     }
     return !scanning;
@@ -101,11 +97,7 @@ final class Agenda {
     return (int) Longs.constrainToRange(queue.backlogCount() / SCANS, LEAST_ROOM, MOST_ROOM);
   }
 
-  private void goOn(Scan scan) {
-    if (!scan.isOver) {
-      fetchers.run(scan::readSome, this::goOn);
-      return;
-    }
+  private void scanned(BacklogScan scan) {
     scanning = false;
     whole &= !scan.hasLeftOut;
     if (whole) {
@@ -114,70 +106,5 @@ final class Agenda {
       scan.found.addAll(steps);
     }
     steps = scan.found;
-  }
-
-  /** One reading of the backlog, in short stretches. A worker has it to itself for each. */
-  private static final class Scan {
-    private static final int STRETCH_ENTRIES = 20_000;
-    private static final int STRETCH_BYTES = 16 << 20;
-
-    final Set<Step> found = new LinkedHashSet<>();
-    boolean isOver;
-    boolean hasLeftOut;
-
-    private final PriorityQueue<Step> youngestFirst = new PriorityQueue<>(OLDEST_FIRST.reversed());
-    private final Backlog backlog;
-    private final int room;
-    private String entity = "";
-    private long token;
-    private int entries;
-    private long bytes;
-
-    Scan(Backlog backlog, int room) {
-      this.backlog = backlog;
-      this.room = room;
-    }
-
-    Scan readSome() {
-      entries = 0;
-      bytes = 0;
-      boolean anyParked = !backlog.parkedChains(1).isEmpty();
-      while (!isOver && hasTime()) {
-        isOver = backlog.readAfter(entity, token, entry -> take(entry, anyParked) && hasTime());
-      }
-      if (isOver) {
-        List<Step> sorted = new ArrayList<>(youngestFirst);
-        sorted.sort(OLDEST_FIRST);
-        found.addAll(sorted);
-      }
-      return this;
-    }
-
-    /** Returns false if the rest of the entity's chain is to be leapt over. */
-    private boolean take(QueueEntry entry, boolean anyParked) {
-      entries++;
-      bytes += entry.bytes();
-      boolean isFirst = !entry.entity().equals(entity);
-      entity = entry.entity();
-      token = entry.token();
-      if (isFirst && (backlog.isForeign(entity) || anyParked && backlog.isParked(entity))) {
-        token = Long.MAX_VALUE - 1;
-        return false;
-      }
-      Step step = Step.of(entry);
-      if (youngestFirst.size() == room) {
-        hasLeftOut = true;
-        if (OLDEST_FIRST.compare(step, youngestFirst.element()) > 0) {
-          return true;
-        }
-        youngestFirst.remove();
-      }
-      youngestFirst.add(step);
-      return true;
-    }
-
-    private boolean hasTime() {
-      return entries < STRETCH_ENTRIES && bytes < STRETCH_BYTES;
-    }
   }
 }

@@ -45,6 +45,15 @@ final class Batch {
     return items.size() >= MAX_ENTRIES || bytes >= FULL_BYTES;
   }
 
+  boolean isHalfFull() {
+    return 2 * items.size() >= MAX_ENTRIES || 2 * bytes >= FULL_BYTES;
+  }
+
+  /** Whether it is mostly of updates that have waited already. */
+  boolean isCatchingUp() {
+    return hasBacklog || kind == Kind.REPEAT;
+  }
+
   List<Write> writes(ApplyQueue queue) {
     return items.stream().map(Item::entry).map(queue::toWrite).toList();
   }

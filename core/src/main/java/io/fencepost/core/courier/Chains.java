@@ -29,7 +29,7 @@ final class Chains {
   private static final int FETCH_GROWTH = 8;
 
   /** Live chains have this much room of their own. The database may be hanging, so no more. */
-  private static final int ROOM_FOR_MISSED = 5_000;
+  static final int ROOM_FOR_MISSED = 5_000;
 
   private final Turns turns = new Turns();
   private final ApplyQueue queue;
@@ -63,11 +63,12 @@ final class Chains {
   }
 
   int ready() {
-    return turns.count(Wait.PASSED_OVER, Wait.LIVE_BATCH, Wait.BACKLOG_BATCH, Wait.REPEAT);
+    return turns.count(
+        Wait.PASSED_OVER, Wait.LIVE_BATCH, Wait.BACKLOG_BATCH, Wait.LIVE_REPEAT, Wait.REPEAT);
   }
 
   int readyForUsual() {
-    return ready() - turns.count(Wait.REPEAT);
+    return ready() - turns.count(Wait.LIVE_REPEAT, Wait.REPEAT);
   }
 
   /** Whether none is held, and none waits for anything but a batch. */
@@ -177,6 +178,11 @@ final class Chains {
     }
   }
 
+  /** An earlier leader has shelved that update, and it was live. */
+  void noteMissed(String entity, long token) {
+    missed.merge(entity, token, Math::max);
+  }
+
   /** The database has not been there for them, so they are backlog like the rest. */
   void forgetMissed() {
     missed.clear();
@@ -185,8 +191,8 @@ final class Chains {
   }
 
   /** Its chains are in no other batch until they are filed again. It may be empty. */
-  Batch nextBatch(Batch.Kind kind, boolean withBacklog) {
-    return kind == Batch.Kind.REPEAT ? turns.nextRepeat() : turns.next(kind, withBacklog);
+  Batch nextBatch(Batch.Kind kind, boolean withLive, boolean withBacklog) {
+    return kind == Batch.Kind.REPEAT ? turns.nextRepeat() : turns.next(kind, withLive, withBacklog);
   }
 
   /** The first that wait for such a read. Each must then be told of it, by {@link #fetched}. */
@@ -411,7 +417,7 @@ final class Chains {
       return onlyAsks ? Wait.LOOK : isLive ? Wait.LIVE_READ : Wait.BACKLOG_READ;
     }
     if (chain.unanswered && agenda == null) {
-      return isLive && chain.unreached ? Wait.PASSED_OVER : Wait.REPEAT;
+      return !isLive ? Wait.REPEAT : chain.unreached ? Wait.PASSED_OVER : Wait.LIVE_REPEAT;
     }
     return isLive ? Wait.LIVE_BATCH : Wait.BACKLOG_BATCH;
   }

@@ -13,6 +13,7 @@ record CommitTimes(OtherShards shards, ProgressLog log) {
   long micros(Agenda.Step step) {
     return step.wallMicros() > 0
         ? step.wallMicros()
-        : Math.max(1, shards.commitClock().now() - 1_000 * (log.queueTimeMillis() - step.timeMillis()));
+        : Math.max(
+            1, shards.commitClock().now() - 1_000 * (log.queueTimeMillis() - step.timeMillis()));
   }
 }

@@ -42,6 +42,7 @@ public final class Courier {
   /** These may last until the database's time-out. With one of retries, they leave a place free. */
   private static final int MAX_REPEATS_IN_FLIGHT = 2;
 
+  private static final long SLOW_NANOS = 1_000_000_000;
   private static final long PROBE_NANOS = 250_000_000;
   private static final long PROGRESS_NANOS = 100_000_000;
   private static final long LOOK_NANOS = 2_000_000_000L;
@@ -72,6 +73,7 @@ public final class Courier {
   private final Retries retries;
   private final Verdicts verdicts;
   private final GivingUp givingUp;
+  private final LiveStretch liveStretch;
   private final CatchUpRate pace;
   private final CatchUp catchUp;
   private final CommitOrder order;
@@ -95,6 +97,12 @@ public final class Courier {
   private long confirmed;
   private long peakPending;
   private long seenEnd;
+
+  /**
+   * Whether the last batch of backlog took long. If so, live updates share nothing with the next.
+   */
+  private boolean isSlow;
+
   private boolean wasEmpty;
   private boolean awaited;
 
@@ -120,6 +128,7 @@ public final class Courier {
     retries = new Retries(queue, chains, deliveryProgress, health, ports, log, this::isOrdered);
     verdicts = new Verdicts(queue, chains, sentTokens, deliveryProgress, retries, restoreDetector);
     givingUp = new GivingUp(queue, chains, retries);
+    liveStretch = new LiveStretch(queue, chains, log, ports.fetchers());
     share = fetchBudget.share();
     pace = new CatchUpRate(settings, share);
     catchUp = new CatchUp(queue, chains, pace, ports, fetchBudget, this::sendFetched);
@@ -284,7 +293,7 @@ public final class Courier {
       catchUp.makeRoomForOthers(nowNanos);
     }
     if (queue.isPaused()) {
-      chains.forgetMissed();
+      liveStretch.end();
     }
     orderMerger.tick(nowNanos);
     conflictMerger.tick(nowNanos);
@@ -298,6 +307,9 @@ public final class Courier {
       pace.advance(nowNanos, latencyNanos, log.latencyNanos(), queue.catchUpCap());
       retries.fetchIfDue(nowNanos);
       conflicts.lookIfDue(nowNanos);
+      if (!mayBeDown()) {
+        liveStretch.inheritIfDue();
+      }
       if (order.isNeeded()) {
         deliverOutOfTurn(nowNanos);
       } else if (!health.isDown()) {
@@ -434,12 +446,20 @@ public final class Courier {
     while (order.isNeeded() == (kind == Batch.Kind.OUT_OF_TURN)
         && inFlight.size() < MAX_BATCHES_IN_FLIGHT
         && inFlight.count(kind) < most) {
-      Batch batch = chains.nextBatch(kind, !order.isNeeded() && hasPlaceForBacklog());
+      Batch batch = nextBatch(kind);
       if (batch.items.isEmpty()) {
         return;
       }
       offer(batch);
     }
+  }
+
+  private Batch nextBatch(Batch.Kind kind) {
+    boolean withBacklog = !order.isNeeded() && hasPlaceForBacklog();
+    Batch batch = chains.nextBatch(kind, /* withLive= */ !isSlow, withBacklog);
+    return isSlow && batch.items.isEmpty()
+        ? chains.nextBatch(kind, /* withLive= */ true, /* withBacklog= */ false)
+        : batch;
   }
 
   /** One batch may always have some. Further ones must be full, and a node's shards share those. */
@@ -465,13 +485,25 @@ public final class Courier {
               .setOutOfTurn(batch.kind == Batch.Kind.OUT_OF_TURN)
               .build());
     }
-    Consumer<List<Answer>> answered = answers -> answered(batch, answers, sentNanos);
-    Consumer<String> failed = why -> failed(batch, why, sentNanos);
-    if (batch.kind == Batch.Kind.USUAL && !health.isDown()) {
+    boolean canWait = isSlow && batch.isCatchingUp() && !health.isDown();
+    if (canWait) {
+      writes.set(0, writes.get(0).toBuilder().setCanWait(true).build());
+    }
+    Consumer<List<Answer>> answered =
+        answers -> answered(timed(batch, sentNanos), answers, sentNanos);
+    Consumer<String> failed = why -> failed(timed(batch, sentNanos), why, sentNanos);
+    if (batch.kind == Batch.Kind.USUAL && !health.isDown() && !canWait) {
       ports.databases().offerWithOthers(queue.database(), writes, answered, failed);
     } else {
       ports.databases().offer(queue.database(), writes, answered, failed);
     }
+  }
+
+  private Batch timed(Batch batch, long sentNanos) {
+    if (batch.isCatchingUp()) {
+      isSlow = ports.nanoClock().getAsLong() - sentNanos > SLOW_NANOS;
+    }
+    return batch;
   }
 
   private void answered(Batch batch, List<Answer> answers, long sentNanos) {
@@ -531,7 +563,7 @@ public final class Courier {
     }
     // One failure may be a slow database's time-out. Only a failed probe shows that it is away.
     if (health.wasDownAt(sentNanos)) {
-      chains.forgetMissed();
+      liveStretch.end();
     }
     health.failed(batch, why, sentNanos);
     if (batch.kind != Batch.Kind.RETRY) {
@@ -571,7 +603,10 @@ public final class Courier {
             onDisk ? BACKLOG_PROGRESS_NANOS : PROGRESS_NANOS);
     // By the reign's own clock, so that the shards of one thread do not all do this at once.
     nextProgressNanos = nowNanos + beat.nanosAfter(nowNanos / 1_000);
-    deliveryProgress.flush(log.queueTimeMillis() - settings.shelveMillis(), catchUp.sweptTo());
+    deliveryProgress.flush(
+        log.queueTimeMillis() - settings.shelveMillis(),
+        catchUp.sweptTo(),
+        liveStretch.fromMillis());
   }
 
   private final class OrderOwner implements CommitOrder.Owner {

@@ -162,7 +162,7 @@ final class DeliveryProgress {
   }
 
   /** Logs the draft, and with it shelves what was committed before that log time. */
-  void flush(long shelveBeforeMillis, String sweptTo) {
+  void flush(long shelveBeforeMillis, String sweptTo, long liveFromMillis) {
     Collections.sort(positions);
     List<QueueEntry> shelving = toShelve(shelveBeforeMillis);
     if (!hasNews() && shelving.isEmpty()) {
@@ -170,7 +170,7 @@ final class DeliveryProgress {
     }
     if (!shelving.isEmpty()) {
       shelvedBelow = shelving.get(shelving.size() - 1).position() + 1;
-      draft.setShelveBelow(shelvedBelow);
+      draft.setShelveBelow(shelvedBelow).setLiveFromMs(liveFromMillis);
     }
     if (draftDeletions() > 0) {
       draft.setSweptTo(sweptTo);

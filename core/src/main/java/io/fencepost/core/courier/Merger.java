@@ -142,7 +142,9 @@ final class Merger {
     if (queue.isPaused() || own.isServedByAnother(nowNanos)) {
       goesOn = false;
     } else if (nowNanos >= nextRoundNanos && (goesOn || own.hasWork())) {
-      round = new Round(Math.max(ports.otherShards().commitClock().earliest(), latestLentMicros), nowNanos);
+      round =
+          new Round(
+              Math.max(ports.otherShards().commitClock().earliest(), latestLentMicros), nowNanos);
       round.shards.addAll(List.of(0L, own.range().getFrom()));
       round.shards.addAll(ports.otherShards().firstHashes());
     }

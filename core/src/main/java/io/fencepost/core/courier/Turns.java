@@ -26,6 +26,8 @@ final class Turns {
     BACKLOG_BATCH,
     /** Its last offer got no verdict. */
     REPEAT,
+    /** Likewise, and live. */
+    LIVE_REPEAT,
     /** Live and under a cap: it needs only to learn whether it has a backlog. */
     LOOK,
     LIVE_READ,
@@ -57,7 +59,8 @@ final class Turns {
 
   /** Those that can send, in the order of their turns. */
   List<Chain> ready() {
-    return Stream.of(Wait.PASSED_OVER, Wait.LIVE_BATCH, Wait.BACKLOG_BATCH, Wait.REPEAT)
+    return Stream.of(
+            Wait.PASSED_OVER, Wait.LIVE_BATCH, Wait.BACKLOG_BATCH, Wait.LIVE_REPEAT, Wait.REPEAT)
         .flatMap(wait -> listOf(wait).stream())
         .toList();
   }
@@ -88,12 +91,17 @@ final class Turns {
   /** Puts the live chains behind the others. */
   void demoteAll() {
     move(Wait.PASSED_OVER, Wait.REPEAT);
+    move(Wait.LIVE_REPEAT, Wait.REPEAT);
     move(Wait.LIVE_BATCH, Wait.BACKLOG_BATCH);
     move(Wait.LIVE_READ, Wait.BACKLOG_READ);
   }
 
+  /** The live ones stand first. They may be stuck, and so get no more than half of it. */
   Batch nextRepeat() {
     Batch batch = new Batch(Batch.Kind.REPEAT);
+    while (!batch.isHalfFull() && count(Wait.LIVE_REPEAT) > 0) {
+      offer(listOf(Wait.LIVE_REPEAT).iterator().next(), LONG_CHAIN_ENTRIES, batch);
+    }
     while (!batch.isFull() && count(Wait.REPEAT) > 0) {
       offer(listOf(Wait.REPEAT).iterator().next(), Batch.MAX_ENTRIES, batch);
     }
@@ -101,8 +109,9 @@ final class Turns {
   }
 
   /** It has only long chains or none, as the chain is whose turn it is. */
-  Batch next(Batch.Kind kind, boolean withBacklog) {
-    Iterable<Chain> live = Iterables.concat(listOf(Wait.PASSED_OVER), listOf(Wait.LIVE_BATCH));
+  Batch next(Batch.Kind kind, boolean withLive, boolean withBacklog) {
+    Iterable<Chain> live =
+        withLive ? Iterables.concat(listOf(Wait.PASSED_OVER), listOf(Wait.LIVE_BATCH)) : List.of();
     Iterable<Chain> backlog = withBacklog ? listOf(Wait.BACKLOG_BATCH) : List.of();
     Chain first = Iterables.getFirst(Iterables.concat(live, backlog), null);
     Batch batch = new Batch(kind);

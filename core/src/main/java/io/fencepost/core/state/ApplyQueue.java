@@ -50,6 +50,7 @@ public final class ApplyQueue {
   private long parked;
   private long unparkings;
   private String sweptTo;
+  private long liveFromMillis;
   private ImportBookmark bookmark;
   private boolean paused;
   private boolean fenceMade;
@@ -77,6 +78,7 @@ public final class ApplyQueue {
     backlogBytes = image.getBacklogBytes();
     parked = image.getParked();
     sweptTo = image.getSweptTo();
+    liveFromMillis = image.getLiveFromMs();
     paused = image.getPaused();
     fenceMade = image.getFenceMade();
     catchUpCap = image.getCatchUpCap();
@@ -248,6 +250,11 @@ public final class ApplyQueue {
         || chain.getReason() == ParkedChain.Reason.FAILING;
   }
 
+  /** Updates from this time on are live, and the earlier ones waited for the database. */
+  public long liveFromMillis() {
+    return liveFromMillis;
+  }
+
   public String sweptTo() {
     return sweptTo;
   }
@@ -342,6 +349,7 @@ public final class ApplyQueue {
     line.between(0, progress.getShelveBelow()).forEach(this::shelve);
     line.closeUp();
     progress.getParkedList().forEach(this::park);
+    liveFromMillis = Math.max(liveFromMillis, progress.getLiveFromMs());
     if (progress.hasSweptTo()) {
       sweptTo = progress.getSweptTo();
     }
@@ -473,6 +481,7 @@ public final class ApplyQueue {
             .putAllBacklogFromMs(ages.image())
             .setParked(parked)
             .setSweptTo(sweptTo)
+            .setLiveFromMs(liveFromMillis)
             .setPaused(paused)
             .setFenceMade(fenceMade)
             .setHasLinks(fates.hasLinks())

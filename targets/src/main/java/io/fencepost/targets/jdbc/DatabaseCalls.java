@@ -63,6 +63,10 @@ final class DatabaseCalls implements AutoCloseable {
     threads.allowCoreThreadTimeOut(true);
   }
 
+  int connections() {
+    return threads.getMaximumPoolSize();
+  }
+
   /** A failure has no cause attached, and a message that is safe to log. */
   <T> CompletableFuture<T> submit(Work<T> work) {
     CompletableFuture<T> call =

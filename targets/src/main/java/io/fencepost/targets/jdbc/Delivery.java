@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.QueuedEvent;
@@ -43,6 +44,9 @@ final class Delivery {
   /** After this long, what is settled is reported, or a slow batch might fail for ever. */
   private static final long PATIENCE_NANOS =
       TimeUnit.SECONDS.toNanos(DatabaseCalls.DEADLINE_SECONDS) / 2;
+
+  /** Live updates may be waiting for the same connection, or for one of the same entities. */
+  private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long LOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(Dialect.LOCK_WAIT_SECONDS);
   private static final long LOCK_POLL_NANOS = 20_000_000;
@@ -126,6 +130,14 @@ final class Delivery {
   private boolean mayShareStatements = true;
   private boolean hasMetLock;
   private boolean hasCommitted;
+
+  /**
+   * The most writes of the next transaction. Where rejections come close together, halving would
+   * send each write many times over.
+   */
+  private int stride = Integer.MAX_VALUE;
+
+  private int lastRejected = -1;
   private int conflicts;
   private int failuresInARow;
 
@@ -311,6 +323,7 @@ final class Delivery {
       }
       shared.lockWaits().committed();
       hasCommitted = true;
+      stride = Math.max(stride, 2 * piece.size());
       failuresInARow = 0;
       conflicts = 0;
     } catch (NotStamped notAboutTheWrites) {
@@ -356,7 +369,7 @@ final class Delivery {
     }
     int most =
         switch (turns.getFirst().split()) {
-          case AS_NEEDED -> Math.min(open.size(), shared.batchSizer().writes());
+          case AS_NEEDED -> Ints.min(open.size(), shared.batchSizer().writes(), stride);
           case ONE_BY_ONE -> Math.min(open.size(), 1);
           case NEVER -> open.size();
         };
@@ -587,6 +600,10 @@ final class Delivery {
   private void reject(List<Integer> piece, Attempt attempt, String words) {
     if (piece.size() == 1) {
       shared.suspects().forget(writesOf(piece));
+      if (lastRejected >= 0) {
+        stride = Math.max(1, (piece.get(0) - lastRejected) / 2);
+      }
+      lastRejected = piece.get(0);
       answers.rejected(piece.get(0), attempt.tokenBefore(batch.get(piece.get(0))), words);
     } else {
       divide(piece, piece.size() / 2);
@@ -634,7 +651,9 @@ final class Delivery {
 
   /** Once true it stays true, so the answers never skip a write. */
   private boolean shouldReport() {
-    return isLate() && answers.hasAny()
+    boolean hasHadItsTime =
+        batch.get(0).getCanWait() ? System.nanoTime() - startNanos > BACKLOG_NANOS : isLate();
+    return hasHadItsTime && answers.hasAny()
         || failuresInARow >= MAX_FAILURES_IN_A_ROW
         || isRehearsing && (isLate() || !othersPass && failuresInARow >= MAX_FAILED_REHEARSALS);
   }

@@ -110,6 +110,7 @@ public final class JdbcTarget implements StampedTarget {
   private final StampTable stamps;
   private final MarkSlots marks;
   private final DatabaseCalls calls;
+  private final BacklogPlaces backlogPlaces;
   private final Reading reading;
   private final NullKeys nullKeys;
   private final Delivery.Shared deliveries;
@@ -137,6 +138,7 @@ public final class JdbcTarget implements StampedTarget {
         new OwnTables(dialect, strategy, stamps, owner, database.getJdbc().getEventsCount() > 0);
     alterations = new Alterations(dialect, strategy, stamps);
     calls = new DatabaseCalls(dialect, database);
+    backlogPlaces = new BacklogPlaces(calls.connections());
     nullKeys = new NullKeys(dialect, database.getJdbc());
     departmentsWrites = writingStatementsOf(database.getJdbc());
     reading = new Reading(dialect, strategy);
@@ -172,6 +174,9 @@ public final class JdbcTarget implements StampedTarget {
   public CompletableFuture<List<Answer>> apply(List<Write> writes, BooleanSupplier mayLead) {
     if (writes.isEmpty()) {
       return call(this::touch, EnumSet.of(Usage.NEW), () -> true);
+    }
+    if (writes.get(0).getCanWait()) {
+      return backlogPlaces.inTurn(writes.size(), () -> deliver(writes, mayLead));
     }
     return Restores.lockGaps(dialect, strategy, writes)
         ? deliverInTurn(writes, mayLead)

@@ -69,8 +69,7 @@ record Ties(
       findings.add(
           Findings.warning(
               SUBJECT,
-              "Entities are tied together by %s. %s"
-                  .formatted(listed(between), IN_ORDER)));
+              "Entities are tied together by %s. %s".formatted(listed(between), IN_ORDER)));
     } else if (!doubts.isEmpty()) {
       findings.add(
           Findings.warning(

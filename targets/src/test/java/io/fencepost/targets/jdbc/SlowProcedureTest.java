@@ -11,12 +11,31 @@ import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SlowProcedureTest extends OnEachServer {
   SlowProcedureTest() {
     super(Server.POSTGRES);
+  }
+
+  @Test
+  void aBacklogLeavesAConnectionToLiveUpdates() {
+    server.execute(
+        "CREATE TABLE gate (open boolean)",
+        "CREATE PROCEDURE take(who text) LANGUAGE plpgsql AS $$ BEGIN WHILE who <> 'live' AND NOT EXISTS (SELECT FROM gate) LOOP PERFORM pg_sleep(0.01); END LOOP; END $$");
+    Target target = connect("{connections: 3, statements: {write: 'CALL take(:entity)'}}");
+    offer(target, write("live", 1, 0));
+    List<CompletableFuture<List<Answer>>> backlog =
+        IntStream.range(0, 5)
+            .mapToObj(i -> write("old" + i, 1, 0).toBuilder().setCanWait(true).build())
+            .map(write -> target.apply(List.of(write)))
+            .toList();
+    assertThat(verdicts(target, write("live", 2, 1))).containsExactly(APPLIED);
+    assertThat(backlog).noneMatch(CompletableFuture::isDone);
+    server.execute("INSERT INTO gate VALUES (true)");
+    assertThat(backlog).allMatch(it -> it.join().get(0).getVerdict() == APPLIED);
   }
 
   @Test

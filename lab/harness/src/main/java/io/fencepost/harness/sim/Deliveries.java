@@ -91,6 +91,7 @@ final class Deliveries {
             .clearCouldBeOrdered()
             .clearAlsoRestores()
             .clearDecision()
+            .clearCanWait()
             .build()
             .equals(
                 givenUp
