@@ -119,6 +119,8 @@ that it is arithmetic or somebody else's.
 | [Repairs that hold only for the row that was read](conditional-repairs.md) | A repair replaces only what it has read, shown and may replace |
 | [A department's SQL runs under its own settings](department-settings.md) | A department's SQL runs under its own settings |
 | [What became of an update](fates.md) | What became of each update is recorded, and every wait asks the database |
+| [Nothing overtakes a valid update](no-overtaking.md) | A lock holds back all that may be tied to it, and only the target can tell what is |
+| [The commit clock](commit-clock.md) | Monotonic clocks that follow the fastest, and a wait for the rest of their uncertainty |
 | [Keep the order unless it is shown not to matter](order-unless-shown.md) | A database is ordered unless that is shown not to matter |
 | [The bugs, one by one](bugs/README.md) | A file for each bug that the reviews and the independent checks found |
 

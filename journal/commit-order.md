@@ -58,5 +58,5 @@ All on one crowded machine, with three nodes and real servers, so only the count
 
 ## What remains
 
-The order is lost, and an update may then need `reconcile`, when clocks are further apart than two dependent steps, or when a row is locked for over a second.
-Delivery stops while one leader cannot write its mark, or the database takes over two seconds for each. The merger could carry the marks. The merger could measure the clocks' offsets by its own calls, but a backlog's times are those of earlier leaders.
+[Locks](no-overtaking.md) and [clocks](commit-clock.md) could still lose the order, and were seen to later.
+Delivery stops while one leader cannot write its mark, or the database takes over two seconds for each. The merger could carry the marks.

@@ -25,7 +25,7 @@ Neither was committed.
 
 ## What is left
 
-The class is kept by the courier and not in the log, so a new leader leaves all shelved updates to the sweep. So does a courier that has more than 2,000 entities shelved unseen.
+A courier that has more than 2,000 entities shelved unseen leaves the rest to the sweep. A new leader finds [the newest 5,000 live updates](bugs/JB3-new-leader-leaves-fresh-updates-behind-the-backlog.md).
 The backlog has no fixed share: if live updates alone are more than a database takes, it waits.
 
 We had expected this to end [N691](bugs/N691-parked-entities-stop-the-others.md) too. It cannot, since that is about which updates a full disk budget admits, and not about their order.
@@ -36,3 +36,9 @@ The case N920 had come back, with 5 to 16 of 150 fresh updates waiting for up to
 A batch without any verdict counted as failed, so its chains joined thousands of repeats, and the database passed for down. Now such a batch keeps its turn, and short batches stand first in a call.
 
 Our first guess was that a time-out had ended the stretch of live updates. That can happen too, so now only a failed probe ends it.
+
+## The order was not enough
+
+N920 and N934 came back once more. A live update stood first in its shard's batch, but that batch had backlog too, stood behind another shard's in the node's call, and shared eight connections with nine batches of five seconds each.
+So now, while a batch of backlog takes over a second, it has no live updates, shares no call, reports after two seconds, and leaves two of the node's connections free. One is for the mark that each live update needs first.
+A fast catch-up is left as it was.

@@ -25,3 +25,6 @@ Probably they sat out several batches in turn, since no place for a batch is kep
 **Test.** `SlowCatchUpTest`, the mutants `missed-updates-wait-for-a-burst`, `shelved-updates-go-last` and `unreached-updates-go-last`, and the case N920.
 
 **Open again.** It was closed after one passing run. An independent check then saw its case fail in three runs of three, and also at the commit that closed it.
+
+**Second fix.** The order within a batch was not enough, since live updates still shared batches, calls and connections with the backlog. [Now they share none](../live-and-backlog.md#the-order-was-not-enough) while the database is slow.
+That leaves the backlog six of a node's eight connections. `SlowProcedureTest.aBacklogLeavesAConnectionToLiveUpdates` shows it.

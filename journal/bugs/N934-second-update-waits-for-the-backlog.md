@@ -20,3 +20,6 @@ In one run each on a crowded machine, this case then passed with 14 s at most, a
 **Test.** `SlowCatchUpTest`, and the case N934.
 
 **Open again.** It was closed after one passing run. An independent check then saw its case fail in three runs of three, and also at the commit that closed it.
+
+**Second fix.** The order within a batch was not enough, since live updates still shared batches, calls and connections with the backlog. [Now they share none](../live-and-backlog.md#the-order-was-not-enough) while the database is slow.
+That leaves the backlog six of a node's eight connections. `SlowProcedureTest.aBacklogLeavesAConnectionToLiveUpdates` shows it.
