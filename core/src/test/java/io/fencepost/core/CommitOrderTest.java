@@ -8,7 +8,6 @@ import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueControl;
 import java.util.List;
-import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +18,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CommitOrderTest {
   private static final int SEEDS = Integer.getInteger("seeds", 40);
   private static final long HOUR_MICROS = 3_600_000_000L;
+  private static final int[] ALL_MISCHIEF = IntStream.range(0, 8).toArray();
+
+  /** Outages, elections, splits, locks and partitions. */
+  private static final int[] PASSING_FAULTS = {0, 1, 2, 6, 7};
 
   @Test
   void aValidHistoryArrivesWithoutOneConflictThroughOutagesElectionsSplitsAndPauses() {
@@ -49,7 +52,7 @@ final class CommitOrderTest {
           Wards wards = new Wards(seed, 1 + seed % 4, 0);
           IntStream.range(0, 3).forEach(ward -> wards.run("w" + ward, 500));
           for (int i = 0; i < 10; i++) {
-            wards.world.within(4_000, () -> passingFault(wards));
+            wards.world.within(4_000, () -> mischief(wards, PASSING_FAULTS));
           }
           for (int second = 0; second < 20; second++) {
             wards.world.pass(1_000);
@@ -123,7 +126,7 @@ final class CommitOrderTest {
           wards.world.lossPercent = seed % 3;
           IntStream.range(0, 3).forEach(ward -> wards.run("w" + ward, 600));
           for (int i = 0; i < 25; i++) {
-            wards.world.within(15_000, () -> mischief(wards));
+            wards.world.within(15_000, () -> mischief(wards, ALL_MISCHIEF));
           }
           for (int second = 0; second < 20; second++) {
             wards.world.pass(1_000);
@@ -319,25 +322,19 @@ final class CommitOrderTest {
         });
   }
 
-  private static void mischief(Wards wards) {
-    Random random = wards.world.random;
-    switch (random.nextInt(8)) {
-      case 0 -> wards.table.tied = !wards.table.tied;
-      case 1 -> wards.control(QueueControl.newBuilder().setRetryParked(true));
-      case 2 -> wards.control(QueueControl.newBuilder().setCatchUpCap(300 * random.nextInt(2)));
-      default -> passingFault(wards);
-    }
-  }
-
-  private static void passingFault(Wards wards) {
+  private static void mischief(Wards wards, int... kinds) {
     SeededShards world = wards.world;
     String patient = "w" + world.random.nextInt(3) + "/" + world.random.nextInt(4);
     long shard = world.leaderOf(patient).range().getFrom();
-    switch (world.random.nextInt(5)) {
+    switch (kinds[world.random.nextInt(kinds.length)]) {
       case 0 -> outage(wards);
       case 1 -> world.electSomewhere();
       case 2 -> world.splitSomewhere();
-      case 3 -> {
+      case 3 -> wards.table.tied = !wards.table.tied;
+      case 4 -> wards.control(QueueControl.newBuilder().setRetryParked(true));
+      case 5 ->
+          wards.control(QueueControl.newBuilder().setCatchUpCap(300 * world.random.nextInt(2)));
+      case 6 -> {
         wards.table.locked.add(patient);
         world.within(15_000, () -> wards.table.locked.remove(patient));
       }

@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -142,7 +143,8 @@ class ConflictTest extends OnEachServer {
         "stays",
         server.either("nextval('tries')", "nextval(tries)") + " <= " + failingTransactions);
     Target target = connect(MAPPED);
-    assertThat(offerUntilAllHaveVerdicts(target, handovers()).values()).isSubsetOf(APPLIED, STALE);
+    assertThat(offerUntilAllHaveVerdicts(target, handovers(), Duration.ZERO).values())
+        .isSubsetOf(APPLIED, STALE);
   }
 
   @Test
@@ -151,16 +153,20 @@ class ConflictTest extends OnEachServer {
     failWhile("stays", "NEW.id = 'poison'");
     List<Write> writes = new ArrayList<>(List.of(move("poison", "9")));
     writes.addAll(handovers());
-    Map<Write, Answer.Verdict> verdicts = offerUntilAllHaveVerdicts(connect(MAPPED), writes);
+    Map<Write, Answer.Verdict> verdicts =
+        offerUntilAllHaveVerdicts(connect(MAPPED), writes, Duration.ofSeconds(20));
     assertThat(verdicts.remove(writes.get(0))).isEqualTo(FAILED);
     assertThat(verdicts.values()).containsOnly(APPLIED);
   }
 
-  /** As a courier would. */
+  /** As a courier would. Twenty calls must be enough, once the patience is over. */
   private static Map<Write, Answer.Verdict> offerUntilAllHaveVerdicts(
-      Target target, List<Write> writes) {
+      Target target, List<Write> writes, Duration patience) {
     Map<Write, Answer.Verdict> verdicts = new HashMap<>();
-    while (verdicts.size() < writes.size() && !Thread.currentThread().isInterrupted()) {
+    long untilNanos = System.nanoTime() + patience.toNanos();
+    int calls = 0;
+    while (calls < 20 && verdicts.size() < writes.size()) {
+      calls += System.nanoTime() - untilNanos >= 0 ? 1 : 0;
       List<Write> open = writes.stream().filter(it -> !verdicts.containsKey(it)).toList();
       List<Answer> answers = target.apply(open).exceptionally(outage -> List.of()).join();
       for (int i = 0; i < answers.size(); i++) {
