@@ -42,3 +42,6 @@ Our first guess was that a time-out had ended the stretch of live updates. That 
 N920 and N934 came back once more. A live update stood first in its shard's batch, but that batch had backlog too, stood behind another shard's in the node's call, and shared eight connections with nine batches of five seconds each.
 So now, while a batch of backlog takes over a second, it has no live updates, shares no call, reports after two seconds, and leaves two of the node's connections free. One is for the mark that each live update needs first.
 A fast catch-up is left as it was.
+
+That alone changed nothing: 24 of 150 updates were late. A trace showed the main cause. Two of the three shards had never used the database, so it was their making of the fence that failed in the outage, and no probe.
+Their whole backlog thus counted as live, and filled the room for live updates. Now that failure ends the stretch too, an update is live by the time of its commit, and a database that has confirmed nothing gets one batch of backlog at a time.

@@ -44,6 +44,9 @@ final class Chains {
   /** A stretch of delivery ends when the database is down or paused. */
   private long stretch = 1;
 
+  /** When it began, by the queue's time. */
+  private long liveFromMillis;
+
   /** Set while {@link CommitOrder} chooses what is read and sent. It hears of what is shelved. */
   private @Nullable Consumer<QueueEntry> agenda;
 
@@ -60,6 +63,11 @@ final class Chains {
   Chains(ApplyQueue queue, SentTokens sentTokens) {
     this.sentTokens = sentTokens;
     this.queue = queue;
+    liveFromMillis = queue.liveFromMillis();
+  }
+
+  long liveFromMillis() {
+    return liveFromMillis;
   }
 
   int ready() {
@@ -184,7 +192,8 @@ final class Chains {
   }
 
   /** The database has not been there for them, so they are backlog like the rest. */
-  void forgetMissed() {
+  void forgetMissed(long nowMillis) {
+    liveFromMillis = nowMillis;
     missed.clear();
     stretch++;
     turns.demoteAll();
@@ -322,9 +331,10 @@ final class Chains {
         chain.fresh.removeFirst();
       }
       chain.behind = true;
-      noteLive(chain, entry.token());
+      noteIfLive(chain, entry);
       file(chain);
     } else if (chain == null
+        && entry.timeMillis() >= liveFromMillis
         && (missed.size() < Batch.MAX_ENTRIES || missed.containsKey(entry.entity()))) {
       missed.put(entry.entity(), entry.token());
     }
@@ -378,13 +388,19 @@ final class Chains {
       chain.parked = queue.isParked(chain.entity);
     }
     chain.fresh.add(entry);
-    noteLive(chain, entry.token());
+    noteIfLive(chain, entry);
     file(chain);
   }
 
   private boolean hasRoomForMissed() {
     return turns.count(Wait.PASSED_OVER, Wait.LIVE_BATCH, Wait.LIVE_READ) < ROOM_FOR_MISSED
         && byEntity.size() - held < MAX_CHAINS + ROOM_FOR_MISSED;
+  }
+
+  private void noteIfLive(Chain chain, QueueEntry entry) {
+    if (entry.timeMillis() >= liveFromMillis) {
+      noteLive(chain, entry.token());
+    }
   }
 
   private void noteLive(Chain chain, long token) {

@@ -99,9 +99,10 @@ public final class Courier {
   private long seenEnd;
 
   /**
-   * Whether the last batch of backlog took long. If so, live updates share nothing with the next.
+   * Whether the last batch of backlog took long, or there has been none. If so, live updates share
+   * nothing with the next.
    */
-  private boolean isSlow;
+  private boolean isSlow = true;
 
   private boolean wasEmpty;
   private boolean awaited;
@@ -292,7 +293,7 @@ public final class Courier {
     if (!isDelivering()) {
       catchUp.makeRoomForOthers(nowNanos);
     }
-    if (queue.isPaused()) {
+    if (queue.isPaused() || health.isDown() && !fenceSetup.isOver()) {
       liveStretch.end();
     }
     orderMerger.tick(nowNanos);
@@ -467,7 +468,8 @@ public final class Courier {
     boolean keepsOne = ports.nanoClock().getAsLong() < keepsPlaceUntilNanos;
     int places = MAX_BATCHES_IN_FLIGHT - (keepsOne ? 1 : 0);
     return withBacklog == 0
-        || inFlight.size() < places
+        || !mayBeDown()
+            && inFlight.size() < places
             && withBacklog < share.of(places, 1)
             && chains.backlogFillsBatch();
   }
@@ -606,7 +608,7 @@ public final class Courier {
     deliveryProgress.flush(
         log.queueTimeMillis() - settings.shelveMillis(),
         catchUp.sweptTo(),
-        liveStretch.fromMillis());
+        chains.liveFromMillis());
   }
 
   private final class OrderOwner implements CommitOrder.Owner {

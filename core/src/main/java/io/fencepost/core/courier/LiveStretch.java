@@ -13,7 +13,6 @@ final class LiveStretch {
   private final Chains chains;
   private final ProgressLog log;
   private final Workers fetchers;
-  private long fromMillis;
   private boolean mayInherit;
 
   LiveStretch(ApplyQueue queue, Chains chains, ProgressLog log, Workers fetchers) {
@@ -21,20 +20,13 @@ final class LiveStretch {
     this.chains = chains;
     this.log = log;
     this.fetchers = fetchers;
-    fromMillis = queue.liveFromMillis();
     mayInherit = queue.backlogCount() > 0;
-  }
-
-  /** By the queue's time. */
-  long fromMillis() {
-    return fromMillis;
   }
 
   /** The database is away, so all that waits is backlog. */
   void end() {
-    fromMillis = log.queueTimeMillis();
     mayInherit = false;
-    chains.forgetMissed();
+    chains.forgetMissed(log.queueTimeMillis());
   }
 
   /** Once in a reign, the backlog is read through for its newest updates. */
@@ -48,7 +40,7 @@ final class LiveStretch {
 
   private void inherit(BacklogScan scan) {
     for (Step step : scan.found) {
-      if (step.timeMillis() >= fromMillis) {
+      if (step.timeMillis() >= chains.liveFromMillis()) {
         chains.noteMissed(step.entity(), step.token());
       }
     }
