@@ -19,6 +19,7 @@ that it is arithmetic or somebody else's.
 | [The restart guard](restart-guard.md) | An old disk loses acknowledged writes in plain Raft, so every start distrusts the disk |
 | [Evidence outside the disks](evidence-outside-the-disks.md) | A note in the kernel's memory vouches for a disk or shows that it is old, and a peer's echo shows a reverted machine |
 | [Backup and restore](backup.md) | A leader lends a snapshot apart from its log's. A restore is a new founding, and doubts each part until its row is seen not to be ahead |
+| [What old disks can hide](what-old-disks-can-hide.md) | Doubt is the default after a reboot, an absence and an override. Four cases remain, which nobody could notice |
 | [The databases' marks](marks.md) | Each database keeps a mark of every shard, written before each batch. Old disks wait, and a usual failover asks nobody |
 | [The guard when members change](membership-safety.md) | Rules for moves and splits, checked in a model before they are built. It found a floor that nobody electable could reach |
 | [The replication adapter](replication-adapter.md) | Where SOFAJRaft was not enough, and a deadlock that kept a woken node deaf for 15 s |

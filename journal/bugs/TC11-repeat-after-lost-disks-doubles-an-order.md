@@ -1,0 +1,15 @@
+# TC11. A repeat after lost disks doubled an order
+
+**How it showed.** After an override or a take-over, the repeat of a delivered commit was `FENCED`, with the advice to redo the change. The repeat of a key ran again.
+
+**Who found it.** An independent check of the operator's tools.
+
+**Cause.** Their receipts had gone with the disks, and a missing receipt was taken for proof.
+
+**Fix.** A commit from before a leap first has the rows of its databases compared. The adoption of a row with a token from before a leap shows a lost past, and commits up to that token are unknown from then on. So is one whose database cannot be read. A repeated key is still open, together with TC6: nothing tells it from a new one.
+
+**What failed.** Doubting every commit from before a leap. All commits in flight then had an unknown outcome, even across an override that lost nothing, and `DeadNodeTest` failed.
+
+**Cost.** Such a commit asks its databases while they are importing.
+
+**Test.** `RestoredTest.afterAnOverrideACommitIsRefusedOnlyIfItsDatabaseIsKnownToLackIt`, and the first half of the case TC11.
