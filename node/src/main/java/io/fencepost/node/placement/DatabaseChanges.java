@@ -84,7 +84,7 @@ public final class DatabaseChanges {
       throw new Refusal("The database has been removed. See `fencepost database list`.");
     }
     Database listed = charter.getDatabases(index);
-    if (isAsWished(listed, wish)) {
+    if (isAsWished(listed, wish) && wish.getTokensAbove() <= listed.getTokensAbove()) {
       return charter;
     } else if (!listed.getName().equals(wish.getName())) {
       throw new Refusal("A database keeps its name, since applications go by it.");

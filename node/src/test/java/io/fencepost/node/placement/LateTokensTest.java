@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.Shard;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
@@ -21,12 +23,21 @@ import org.junit.jupiter.api.Test;
 
 class LateTokensTest implements Target {
   private static final long GUESS = 1_000;
+  private static final Database LISTED =
+      Database.newBuilder()
+          .setId(1)
+          .setName("lab")
+          .setAddress("lab:1")
+          .setImporting(true)
+          .setTokensAbove(GUESS + Shard.FORGOTTEN_TOKENS)
+          .build();
 
   private final List<Long> leaps = new ArrayList<>();
   private final List<ShardMark> marks = new ArrayList<>();
   private final LateTokens tokens =
       new LateTokens(
-          any -> Optional.of(this), next -> completedFuture(leaps.add(next.getTokensAbove())));
+          any -> Optional.of(this),
+          next -> completedFuture(leaps.add(grant(next).getTokensAbove())));
   private long highest = GUESS + 1;
   private boolean down;
 
@@ -58,8 +69,14 @@ class LateTokensTest implements Target {
   }
 
   private void look() {
-    long above = GUESS + Shard.FORGOTTEN_TOKENS;
-    tokens.look(List.of(Database.newBuilder().setImporting(true).setTokensAbove(above).build()));
+    tokens.look(List.of(LISTED));
+  }
+
+  private static Database grant(Database wish) {
+    Charter charter = Charter.newBuilder().addDatabases(LISTED).build();
+    return DatabaseChanges.grant(
+            charter, PlacementChange.newBuilder().setReplaceDatabase(wish).build())
+        .getDatabases(0);
   }
 
   @Override
