@@ -6,6 +6,7 @@ import io.fencepost.node.Stalls;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.Response;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,7 +23,7 @@ abstract class PlacementFixture {
   private int rounds;
 
   @BeforeEach
-  void prepare(@TempDir Path folder) {
+  void prepare(@TempDir Path folder) throws IOException {
     nodes = new Nodes(folder);
   }
 
