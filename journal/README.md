@@ -117,6 +117,7 @@ that it is arithmetic or somebody else's.
 | [Bugs](bugs.md) | Each one that a fault test found: how, its fix, and what keeps it found |
 | [Silent voters, and five replicas](voters.md) | Leaders suspend one voter at most, placement replaces it, and four of five go on after a power cut |
 | [A batch has the effects of its updates one after another](batches-in-succession.md) | A batch has the effects that its updates would have one after another |
+| [Updates that the fence cannot decide](undecided-updates.md) | An update that may have arrived before its fence went back waits for an operator |
 | [Repairs that hold only for the row that was read](conditional-repairs.md) | A repair replaces only what it has read, shown and may replace |
 | [A department's SQL runs under its own settings](department-settings.md) | A department's SQL runs under its own settings |
 | [What became of an update](fates.md) | What became of each update is recorded, and every wait asks the database |
