@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -205,6 +206,31 @@ class SplitHistoryTest extends HistoryFixture {
     override.run(List.of("a", "b"));
     assertThat(override.charter().getShardsList()).hasSize(1);
     assertThat(countOf(HIGH)).isEqualTo(2);
+  }
+
+  /** As in folders that were converted before an override of the first engine had ended. */
+  @Test
+  void aLostChildIsFoundedWhileAVoterIsSuspended() throws IOException {
+    stop("c");
+    eventually()
+        .alias("c to be suspended")
+        .until(
+            () -> {
+              cluster.on("a").orElseThrow().replication().handOver();
+              return Stream.of("a", "b")
+                  .allMatch(it -> cluster.replica(it, 0).orElseThrow().getSuspendedCount() == 1);
+            });
+    List<Member> voters = cluster.charter.getMembersList().subList(0, 3);
+    Split lost = Split.newBuilder().setChild(1).setAt(HALF).addAllVoters(voters).build();
+    for (String node : List.of("a", "b")) {
+      new Borders(cluster.folder(node)).note(List.of(lost));
+      restart(node);
+      cluster.awaitWhole(node, 0);
+      assertThat(countOf(LOW)).isOne();
+    }
+
+    countTo(2, HIGH);
+    eventually().until(() -> cluster.replica("a", 1).isPresent());
   }
 
   private void splitWithoutC() throws IOException {
