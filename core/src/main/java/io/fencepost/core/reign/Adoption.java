@@ -69,6 +69,9 @@ record Adoption(Kind kind, String why) {
       return UNREADABLE;
     } else if (!row.getUnfit().isEmpty()) {
       return unfit(row.getUnfit());
+    } else if (row.getWrittenElsewhere() && isAhead(row, parts.token(database), described)) {
+      return unfit(
+          "Its last update went to another table or other columns. Give the database the mapping that it last had, with `fencepost database set`.");
     } else if (row.getToken() < 0 || row.getToken() >= Limits.ROW_TOKEN_LIMIT) {
       return unfit("Its fence token is not from 0 to 2^52.");
     } else if (bytes > Limits.MAX_PART_BYTES) {

@@ -85,6 +85,11 @@ record AppliedTable(FenceTable table, boolean isFence) {
             .filter(place -> Baseline.notesOn(found, baseline.found(), place, noted).isEmpty())
             .forEach(place -> result.addUnwrittenColumns(nameOfColumn.apply(place)));
         result.setSince(baseline.since());
+        result.setWrittenElsewhere(
+            noted.hasRow()
+                && baseline.since() != HeldRow.Since.UNCHANGED
+                && (noted.table() != baseline.found().table()
+                    || result.getUnwrittenColumnsCount() > 0));
       }
       judged.add(result.build());
     }

@@ -197,6 +197,26 @@ class WholeFenceTest extends OnEachServer {
         .containsExactly(APPLIED);
   }
 
+  @Test
+  void aRowSaysSoIfItsTokenCameWithAWriteUnderAnotherMapping() {
+    server.execute("CREATE TABLE annex (id varchar(8) PRIMARY KEY, bed int, cot int)");
+    String inAnnex = Way.COLUMNS.options.replace("table: wards", "table: annex");
+    Target earlier = connect(inAnnex);
+    offer(
+        earlier,
+        withPart("changed", 1, 0, "1"),
+        withPart("moved", 2, 0, "1"),
+        withPart("other", 3, 0, "1"));
+    server.execute(
+        "UPDATE annex SET bed = 2 WHERE id = 'changed'", "INSERT INTO wards VALUES ('moved', 1)");
+    offer(connect(Way.COLUMNS.options), withPart("moved", 4, 2, "5"), withPart("new", 5, 0, "5"));
+    offer(connect(inAnnex.replace("{bed:", "{cot:")), withPart("other", 6, 3, "5"));
+
+    assertThat(earlier.read(List.of("changed", "moved", "new", "other"), true).join())
+        .map(HeldRow::getWrittenElsewhere)
+        .containsExactly(false, true, true, true);
+  }
+
   private Target connectAs(Owner as, String options) {
     return closeLater(Targets.connect(Server.database(server.process().url(), options), as));
   }
