@@ -30,7 +30,7 @@ final class Fields {
   static final JsonFactory JSON =
       JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
-  private static final JsonParsers PARSERS = new JsonParsers(JSON);
+  static final JsonParsers PARSERS = new JsonParsers(JSON);
 
   /**
    * What one field may put in front of itself in arrays. A larger number is a code, and no index.
@@ -51,22 +51,30 @@ final class Fields {
     try {
       if (json.length() > 2 * MAX_CONTAINERS
           && JsonTrees.containersIn(limits.of(json)) > MAX_CONTAINERS) {
-        throw new RejectedValue("The value has too many arrays and objects to be taken apart.");
+        throw tooManyContainers();
       }
       return JsonTrees.read(limits.of(json));
     } catch (IOException | NumberFormatException malformed) {
-      throw new RejectedValue(
-          "The value is not JSON, repeats a name, or is too deep or has too large a number to be"
-              + " read.");
+      throw unreadable();
     }
+  }
+
+  static RejectedValue tooManyContainers() {
+    return new RejectedValue("The value has too many arrays and objects to be taken apart.");
+  }
+
+  static RejectedValue unreadable() {
+    return new RejectedValue(
+        "The value is not JSON, repeats a name, or is too deep or has too large a number to be read.");
   }
 
   /** An absent field is null. */
   static JsonNode at(JsonNode part, JsonPointer field) throws RejectedValue {
     JsonNode found = part.at(field);
-    if (found.isMissingNode()) {
-      return NullNode.getInstance();
-    }
+    return found.isMissingNode() ? NullNode.getInstance() : requireUnicode(found, field);
+  }
+
+  static JsonNode requireUnicode(JsonNode found, JsonPointer field) throws RejectedValue {
     if (!isUnicode(found)) {
       throw new RejectedValue("The field '" + field + "' is not valid Unicode.");
     }

@@ -1,46 +1,130 @@
 package io.fencepost.targets.jdbc;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.google.protobuf.ByteString;
+import io.fencepost.protocol.JsonTrees;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.Map;
 
 /**
- * Takes fields from a value, with each array or object as its text. A tree takes some 25 times its
- * bytes, so none is kept while a database is waited for, and a node builds only a few at once.
+ * Takes fields from a value, with each array or object as its text. It makes no tree, which would
+ * take some 25 times the value's bytes, but rejects what {@link Fields#parse} does.
  */
 final class FlatFields {
-  private static final int MAX_BYTES_IN_TREES = 2 << 20;
+  /**
+   * @param rest the way to it from where the parser stands
+   */
+  private record Wanted(JsonPointer field, JsonPointer rest) {}
 
-  /** So small a value never waits for the large ones of other databases. */
-  private static final int SMALL_BYTES = 32 << 10;
+  private final JsonParser parser;
+  private final Map<JsonPointer, JsonNode> found;
+  private int containers;
 
-  private static final Semaphore ROOM = new Semaphore(MAX_BYTES_IN_TREES, /* fair= */ true);
+  private FlatFields(JsonParser parser, Map<JsonPointer, JsonNode> found) {
+    this.parser = parser;
+    this.found = found;
+  }
 
-  private FlatFields() {}
-
-  static List<JsonNode> of(ByteString value, List<JsonPointer> fields) throws RejectedValue {
-    if (fields.isEmpty()) {
-      return List.of();
+  /** An absent field is null. */
+  static List<JsonNode> of(String json, List<JsonPointer> fields) throws RejectedValue {
+    Map<JsonPointer, JsonNode> found = new HashMap<>();
+    search(json, fields.stream().map(it -> new Wanted(it, it)).toList(), found);
+    List<JsonNode> values = new ArrayList<>();
+    for (JsonPointer field : fields) {
+      values.add(Fields.requireUnicode(found.getOrDefault(field, NullNode.getInstance()), field));
     }
-    if (value.size() <= SMALL_BYTES) {
-      return take(value, fields);
+    return values;
+  }
+
+  private static void search(String json, List<Wanted> wanted, Map<JsonPointer, JsonNode> found)
+      throws RejectedValue {
+    if (wanted.isEmpty()) {
+      return;
     }
-    int bytes = Math.min(value.size(), MAX_BYTES_IN_TREES);
-    ROOM.acquireUninterruptibly(bytes);
-    try {
-      return take(value, fields);
-    } finally {
-      ROOM.release(bytes);
+    try (JsonParser parser = Fields.PARSERS.of(json)) {
+      FlatFields reader = new FlatFields(parser, found);
+      if (parser.nextToken() != null) {
+        reader.visit(wanted);
+      }
+      if (parser.nextToken() != null) {
+        throw Fields.unreadable();
+      }
+    } catch (IOException | NumberFormatException malformed) {
+      throw Fields.unreadable();
     }
   }
 
-  private static List<JsonNode> take(ByteString value, List<JsonPointer> fields)
-      throws RejectedValue {
-    return Fields.split(value, fields).stream()
-        .map(field -> field.isContainerNode() ? TextNode.valueOf(Fields.text(field)) : field)
-        .toList();
+  /** Goes from a value's first token to its last. */
+  private void visit(List<Wanted> wanted) throws IOException, RejectedValue {
+    if (!wanted.isEmpty() && wanted.stream().anyMatch(it -> it.rest().matches())) {
+      take(wanted);
+    } else if (checkedToken() == JsonToken.START_OBJECT) {
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        visit(within(name, wanted));
+      }
+    } else if (parser.hasToken(JsonToken.START_ARRAY)) {
+      for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+        visit(within(Integer.toString(index), wanted));
+      }
+    }
+  }
+
+  private static List<Wanted> within(String name, List<Wanted> wanted) {
+    return wanted.isEmpty()
+        ? wanted
+        : wanted.stream()
+            .filter(it -> it.rest().matchesProperty(name))
+            .map(it -> new Wanted(it.field(), it.rest().tail()))
+            .toList();
+  }
+
+  private void take(List<Wanted> wanted) throws IOException, RejectedValue {
+    JsonNode value;
+    if (parser.currentToken().isStructStart()) {
+      String text = copyContainer();
+      search(text, wanted.stream().filter(it -> !it.rest().matches()).toList(), found);
+      value = TextNode.valueOf(text);
+    } else if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      value = TextNode.valueOf(parser.getText());
+    } else {
+      value = Fields.parse(parser.getText());
+    }
+    wanted.stream().filter(it -> it.rest().matches()).forEach(it -> found.put(it.field(), value));
+  }
+
+  /** Its numbers keep their spelling. */
+  private String copyContainer() throws IOException, RejectedValue {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator copy = Fields.JSON.createGenerator(text)) {
+      do {
+        if (checkedToken().isNumeric()) {
+          copy.writeNumber(
+              parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+        } else {
+          copy.copyCurrentEvent(parser);
+        }
+      } while (!copy.getOutputContext().inRoot() && parser.nextToken() != null);
+    }
+    return text.toString();
+  }
+
+  private JsonToken checkedToken() throws IOException, RejectedValue {
+    JsonToken token = parser.currentToken();
+    if (token.isStructStart() && ++containers > JsonTrees.MAX_CONTAINERS) {
+      throw Fields.tooManyContainers();
+    } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+      parser.getDecimalValue(); // Fails for an exponent that is out of range.
+    }
+    return token;
   }
 }

@@ -126,13 +126,13 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
   /** For an event, the write has that event's value, and the index is its place in its update. */
   List<JsonNode> arguments(Write write, int index) throws SQLException {
     requireUsable();
-    String json = parameters.contains("value") ? write.getValue().toStringUtf8() : "";
+    String json = write.getValue().toStringUtf8();
     List<JsonPointer> named =
         parameters.stream()
             .filter(it -> it.startsWith(FIELD))
             .map(NamedStatement::pointerOf)
             .toList();
-    Iterator<JsonNode> fields = FlatFields.of(write.getValue(), named).iterator();
+    Iterator<JsonNode> fields = FlatFields.of(json, named).iterator();
     List<JsonNode> arguments = new ArrayList<>();
     for (String name : parameters) {
       arguments.add(
