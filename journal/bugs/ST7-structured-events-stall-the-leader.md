@@ -6,8 +6,8 @@
 
 **Cause.** A statement's arguments were trees of some 25 times their bytes, and each batch kept its trees until the server answered.
 
-**Fix.** An array or object becomes its text at once, which is how it is bound anyway. A node takes apart only 2 MiB of large values at a time. The fields of a mapped table are still kept as trees during a batch.
+**Fix.** The fields are taken in one pass, without a tree, and an array or object is copied to its text. The fields of a mapped table are still kept as trees during a batch.
 
-**Cost.** Values of over 32 KiB wait for their turn to be taken apart.
+**What was tried.** Trees were built only 2 MiB at a time, and turned into text at once. No node died, and the case said `gone`. But on a crowded machine every batch ran out of time, and none of the 240 events arrived in 45 s.
 
 **Test.** `FlatFieldsTest`, and the case ST7.

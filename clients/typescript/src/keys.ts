@@ -4,6 +4,13 @@
  */
 export class MadeUpKeys {
   #aheadMs: number | undefined;
+  readonly #shared: MadeUpKeys | undefined;
+
+  /** Shards differ in their time, so each call has its own, which starts from the shared one. */
+  constructor(shared?: MadeUpKeys) {
+    this.#shared = shared;
+    this.#aheadMs = shared && shared.#aheadMs;
+  }
 
   /** It has no date until a node has told the time. */
   next(): string {
@@ -12,9 +19,11 @@ export class MadeUpKeys {
   }
 
   /** Takes any answer. */
-  hear({ log_time_ms: logTimeMs }: Record<string, unknown>): void {
+  hear(answer: Record<string, unknown>): void {
+    const { log_time_ms: logTimeMs } = answer;
     if (typeof logTimeMs === "number") {
       this.#aheadMs = logTimeMs - performance.now();
+      this.#shared?.hear(answer);
     }
   }
 }

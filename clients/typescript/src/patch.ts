@@ -1,6 +1,6 @@
 import { isRefusal } from "./errors.js";
 import { stringify, type Json, type JsonNumber } from "./json.js";
-import type { MadeUpKeys } from "./keys.js";
+import { MadeUpKeys } from "./keys.js";
 import { wholeNumber, type PatchOptions } from "./options.js";
 import { recordIn, type AnyParts } from "./record.js";
 import type { Request, Router } from "./router.js";
@@ -40,9 +40,10 @@ interface PatchRequest<T> extends Request<T> {
 export function patchRequest<Parts extends object>(
   path: string,
   patch: Patch<Parts>,
-  keys: MadeUpKeys,
+  sharedKeys: MadeUpKeys,
   options: PatchOptions,
 ): PatchRequest<PatchResult<Parts>> {
+  const keys = new MadeUpKeys(sharedKeys);
   const { events, ifVersion, idempotencyKey = keys.next() } = options;
   const headers: Record<string, string> = {};
   if (ifVersion !== undefined) {
@@ -63,6 +64,7 @@ export function patchRequest<Parts extends object>(
       const record = recordIn<Parts>(answer);
       return record && { version: record.version, parts: record.knownParts() };
     },
+    hear: (answer) => keys.hear(answer),
     takeNewKey() {
       if (options.idempotencyKey === undefined) {
         headers["idempotency-key"] = keys.next();

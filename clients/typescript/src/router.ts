@@ -22,6 +22,8 @@ export interface Request<T> {
   readonly kind: "read" | "await" | "lock" | "renew" | "commit" | "patch" | "bare patch";
   /** For a write, always the same. */
   nextCopy(): HttpRequest;
+  /** Gets the body of every answer. */
+  hear?(body: Record<string, unknown>): void;
   /** Reads the body of a 200. Gives nothing if that is not what a node would say. */
   read(body: Record<string, unknown>): T | undefined;
 }
@@ -75,7 +77,7 @@ export class Router {
       const [link, fate] = (await firstFate(out, patienceMs)) ?? [newest, OVERDUE];
 
       if (fate.kind === "answered") {
-        this.keys.hear(fate.body);
+        request.hear?.(fate.body);
       }
       const result = fate.kind === "answered" && fate.status === 200 && request.read(fate.body);
       if (result !== false && result !== undefined) {

@@ -116,19 +116,20 @@ class Fencepost:
         path, deadline = _path_of(key), self._deadline(timeout_ms)
         kind: Kind = "bare patch" if idempotency_key is False else "patch"
 
-        def send(identities_left: int) -> EntityRecord:
+        # Shards differ in their time. On the loop, no other answer comes between a refusal and the next key.
+        async def send(identities_left: int) -> EntityRecord:
             made_up = {"Idempotency-Key": self._router.keys.next()} if idempotency_key is None else {}
             copy = Copy("PATCH", path, body, headers | made_up)
             try:
-                return self._background.run(self._router.send(kind, lambda: copy, record_in, deadline))
+                return await self._router.send(kind, lambda: copy, record_in, deadline)
             except RefusedError as refusal:
                 if not (made_up and refusal.code == "TOO_OLD" and identities_left):
                     raise
-            return send(identities_left - 1)
+            return await send(identities_left - 1)
 
         try:
             with self._background.call():
-                record = send(_FURTHER_IDENTITIES)
+                record = self._background.run(send(_FURTHER_IDENTITIES))
         except RefusedError as refusal:
             if idempotency_key and refusal.code in PASSING:
                 raise UnknownOutcomeError(

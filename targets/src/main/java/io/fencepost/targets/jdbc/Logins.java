@@ -96,10 +96,7 @@ final class Logins {
   }
 
   private SQLException rest(Password password, SQLException failure, @Nullable Refusal before) {
-    long restNanos =
-        before == null
-            ? FIRST_REST.toNanos()
-            : Math.min(LONGEST_REST.toNanos(), REST_GROWTH * before.restNanos());
+    long restNanos = before == null ? FIRST_REST.toNanos() : longerThan(before);
     String words =
         "%s (So that the account is not blocked, this password gets its next try %s s after the last%s.)"
             .formatted(
@@ -112,9 +109,13 @@ final class Logins {
     return told;
   }
 
-  /** The peer's password may be another, and stay wrong, so this one still gets a rare try. */
+  /** The peer's password may be another, and stay wrong, so this one only rests a step longer. */
   private long restNanosAfter(Refusal last) {
-    return turn.isLeftToPeer() ? LONGEST_REST.toNanos() : last.restNanos();
+    return turn.isLeftToPeer() ? longerThan(last) : last.restNanos();
+  }
+
+  private static long longerThan(Refusal last) {
+    return Math.min(LONGEST_REST.toNanos(), REST_GROWTH * last.restNanos());
   }
 
   private Password readPassword() throws SQLException {

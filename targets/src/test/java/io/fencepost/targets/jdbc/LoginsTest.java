@@ -73,7 +73,7 @@ class LoginsTest extends OnEachServer {
   }
 
   @Test
-  void aRefusedPasswordGetsNoFurtherTryWhileAPeerMakesThose() throws Exception {
+  void aRefusedPasswordRestsAStepLongerWhileAPeerTriesItsOwn() throws Exception {
     Logins logins = newLogins();
     setOnServer("second");
     assertThatThrownBy(logins::next).hasMessageContaining("next try");
@@ -81,11 +81,11 @@ class LoginsTest extends OnEachServer {
 
     setOnServer("first");
     logins.turn.leaveToPeer(true);
-    nanos.addAndGet(10 * Logins.FIRST_REST.toNanos());
+    nanos.addAndGet(3 * Logins.FIRST_REST.toNanos());
     assertThatThrownBy(logins::next, "A try that would now succeed")
         .hasMessageContaining("next try");
 
-    logins.turn.leaveToPeer(false);
+    nanos.addAndGet(Logins.FIRST_REST.toNanos());
     logins.next().connection().close();
     assertThat(logins.turn.isRefused()).isFalse();
   }
