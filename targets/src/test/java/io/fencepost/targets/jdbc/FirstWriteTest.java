@@ -49,6 +49,7 @@ class FirstWriteTest extends OnEachServer {
 
     assertThat(deletion.getVerdict()).isEqualTo(Answer.Verdict.REJECTED);
     assertThat(deletion.getMessage()).contains("still had the row");
+    assertThat(server.query("SELECT id FROM beds")).as("Rows after both rollbacks").isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.protocol.Answer.Verdict.GAP;
 import static io.fencepost.protocol.Answer.Verdict.REJECTED;
+import static io.fencepost.protocol.Answer.Verdict.ROW_CHANGED;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -129,6 +130,26 @@ class PipelineTest extends OnEachServer {
 
     assertThat(verdicts(target, write("a", 2, 1), write("a", 3, 2))).containsExactly(REJECTED, GAP);
     assertThat(server.query("SELECT value FROM fencepost_parts")).containsExactly("1");
+
+    assertThat(verdicts(target, write("a", 3, 1))).containsExactly(APPLIED);
+    server.execute("UPDATE fencepost_parts SET value = '99'");
+    assertThat(verdicts(target, write("a", 4, 3))).containsExactly(ROW_CHANGED);
+  }
+
+  @Test
+  void anUnchangedPartIsRejectedIfATriggerPutsTheOldTokenBack() {
+    Target target = connect("{}");
+    offer(target, write("a", 1, 0, "7"));
+    if (server == Server.POSTGRES) {
+      addTrigger("fencepost_parts", "UPDATE fencepost_parts SET token = 1 WHERE token = 2");
+    } else {
+      server.execute(
+          "CREATE TRIGGER keep BEFORE UPDATE ON fencepost_parts FOR EACH ROW SET NEW.token = OLD.token");
+    }
+
+    assertThat(verdicts(target, write("a", 2, 1, "7")))
+        .as("The verdict under a trigger that keeps tokens")
+        .containsExactly(REJECTED);
   }
 
   @Test
@@ -145,5 +166,12 @@ class PipelineTest extends OnEachServer {
                 write("a", 2, 1, json("{'b':2}")),
                 write("a", 3, 2, "")))
         .containsOnly(APPLIED);
+
+    for (int token = 1; token <= 3; token++) {
+      assertThat(verdicts(target, write("b", token, token - 1, json("{'b':1e" + token + "}"))))
+          .containsExactly(APPLIED);
+    }
+    server.execute("UPDATE fencepost_parts SET value = '99'");
+    assertThat(verdicts(target, write("b", 4, 3))).containsExactly(ROW_CHANGED);
   }
 }

@@ -140,6 +140,9 @@ class SeveralHostsTest extends OnEachServer {
             Targets.connect(
                 Server.database(server.process().url("mighty"), "{}"), new Owner(7, 1)));
     offer(target, write("a", 1, 0));
+    server.execute(
+        "CREATE TABLE tries (id serial)",
+        "CREATE TRIGGER tried AFTER UPDATE ON fencepost_parts FOR EACH ROW INSERT INTO tries VALUES ()");
     server.executeAsAdmin("SET GLOBAL read_only = 1");
     try {
       assertThatThrownBy(() -> offer(target, write("a", 2, 1)), "A write to a replica")
@@ -150,6 +153,10 @@ class SeveralHostsTest extends OnEachServer {
     } finally {
       server.executeAsAdmin("SET GLOBAL read_only = 0");
     }
+    // A rollback gives no serial number back.
+    assertThat(server.query("INSERT INTO tries VALUES () RETURNING id"))
+        .as("The first number that no statement on the replica drew")
+        .containsExactly("1");
   }
 
   private MariaDb behind(int firstPort) {
