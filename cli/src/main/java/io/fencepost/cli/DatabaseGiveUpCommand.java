@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Gives up one update that a database rejected or keeps failing at, so that the entity's later updates go on.",
       "The database gets that update's token without its data. The coordinator's record keeps the value, so the two differ until the entity's next update for this database. Who gave it up, when and why stay listed in `database parked --given-up`.",
-      "It cannot be undone, and running it twice does no more than once. It exits with 1 if that update is not parked as REJECTED or FAILING, or if no leader answered."
+      "It cannot be undone, and running it twice does no more than once. It exits with 1 if that update is not parked as REJECTED, CONFLICT, UNDECIDED or FAILING, or if no leader answered."
     },
     footerHeading = "%nExample:%n",
     footer =

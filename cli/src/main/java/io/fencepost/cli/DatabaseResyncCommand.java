@@ -14,7 +14,8 @@ import picocli.CommandLine.Option;
     description = {
       "Brings a database that was restored from an old backup, or emptied, to the current state,"
           + " deletions included, while updates go on.",
-      "Every update that is still queued is delivered, once and in order. THOSE THAT THE DATABASE"
+      "Every update that is still queued is delivered, once and in order, unless you pass over it"
+          + " with --deletions skip. THOSE THAT THE DATABASE"
           + " CONFIRMED AND THEN LOST DO NOT COME BACK, but only the state that they led to. They"
           + " stay listed in `database lost`. Rows that someone else has changed, and those"
           + " that are ahead, unknown or unadopted, are left alone.",

@@ -254,7 +254,7 @@ components:
       description: Bad input. `TOO_OLD` is only for a dated `write-id:` key.
       content: { application/problem+json: { schema: { allOf: [$ref: "#/components/schemas/Problem"], properties: { code: { enum: [INVALID, UNKNOWN_DATABASE, TOO_OLD] } } } } }
     Forbidden:
-      description: A browser sent it from a page that is not this node's console, or `Host` is not one of this node's names.
+      description: A browser sent it from a page that is not this node's console, `Host` is not one of this node's names, or the node uses TLS and the role in the caller's certificate does not allow this request.
       content: { application/problem+json: { schema: { allOf: [$ref: "#/components/schemas/Problem"], properties: { code: { enum: [FORBIDDEN] } } } } }
     NotFound:
       description: The entity was never written.
@@ -591,6 +591,6 @@ components:
       required: [name, standing, token, database_token]
       properties:
         name: { type: string }
-        standing: { enum: [in_step, lagging, parked, given_up, restored, behind, different, ahead, unknown, rejected, unadopted, unanswered] }
+        standing: { enum: [in_step, lagging, parked, given_up, restored, behind, different, unchecked, ahead, unknown, rejected, unadopted, unanswered] }
         token: { $ref: "#/components/schemas/Version" }
         database_token: { $ref: "#/components/schemas/Count" }

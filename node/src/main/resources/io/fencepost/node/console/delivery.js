@@ -67,6 +67,7 @@ const STANDINGS = {
   unanswered: ["unknown", "no answer"],
   behind: ["alarm", "has lost updates"],
   different: ["alarm", "value differs"],
+  unchecked: ["alarm", "value cannot be checked"],
   ahead: ["alarm", "ahead"],
   unadopted: ["alarm", "row not adopted"],
 };
