@@ -49,7 +49,7 @@ class Departments(Drill):
         self.withdraw("importing", *names)
 
     def rows_behind_its_back(self, name):
-        keys = [f"late/{name}/{number}" for number in range(2)]
+        keys = [f"late/{name}/{number}" for number in range(3)]
         rows = lambda: self.sql(name, "select count(*) from patients where entity like 'late/%' and wid = 'theirs' and n = 70")
         self.declare("parking", name)
         self.sql(name, "insert into patients(entity, wid, n) values " + ",".join(f"('{each}', 'theirs', 70)" for each in keys))
@@ -60,7 +60,7 @@ class Departments(Drill):
         self.order("database", "retry", name)
         self.refused("giving up the first write over a row", "P69", "database", "give-up", name, keys[0], "--token", versions[0], "--reason", "check", "--yes")
         self.rig.command("database", "resync", name)
-        self.verdict(rows() == "2" and wait_for(unadopted, ALARM), "a row that was never adopted was replaced", "P69", detail=rows())
+        self.verdict(rows() == str(len(keys)) and wait_for(unadopted, ALARM), "a row that was never adopted was replaced", "P69", detail=rows())
         together(*(lambda at=at: self.rig.command("database", "reconcile", name, keys[at], "--if-version", versions[at], "--keep", "row") for at in range(len(keys))))
         for each in keys:
             self.verdict((parts := self.read(each)[1])[name]["n"] == 70, "reconciling did not keep the row", "P69", detail=parts)

@@ -11,7 +11,7 @@ from rig import Node, clock, need, together, wait_for
 from ward import Ward
 
 LEAP = 1 << 40
-KEYS = model.spread("doomed", max(6, model.SHARDS))
+KEYS = model.spread("doomed", max(12, model.SHARDS))
 
 
 class Overrides(Drill):

@@ -271,7 +271,7 @@ class Plan:
 
     def sick_disk(self, how):
         victim, others = self.leader()
-        with self.fault(f"{how} disk", [victim], "P14", may_exit=True):
+        with self.fault(f"{how} disk", [victim], "P14"):
             if how == "full":
                 victim.disk.fill(self.random.choice([1 << 20, 100 << 20]))
             else:
@@ -321,7 +321,7 @@ class Plan:
 
     def restart_on_full_disk(self):
         victim, others = self.leader()
-        with self.fault("restart on a nearly full disk", [victim], "P14", may_exit=True):
+        with self.fault("restart on a nearly full disk", [victim], "P14"):
             victim.stop(signal.SIGTERM)
             victim.disk.fill(200 << 20)
             victim.start()
@@ -649,7 +649,7 @@ class Plan:
         def node_fault(node):
             def step(dice):
                 how = dice.choice(["kill", "power loss", "planned stop", "pause", "pause", "pause", "slow disk", "slow disk", "hung disk"] + ["old disk", "empty disk"] * (node is forgetful))
-                with self.fault(how, [node], "P14", may_exit=how == "hung disk"):
+                with self.fault(how, [node], "P14"):
                     if how == "pause":
                         self.aim(node, [each for each in self.everyone() if each is not node], rig.keys["race"], 1.5, after=(nap := dice.uniform(0.3, 3)) - 0.2)
                         node.send(signal.SIGSTOP), time.sleep(nap), node.send(signal.SIGCONT)

@@ -63,7 +63,8 @@ class Tables(Drill):
         changed, deleted, inserted = keys = [f"theirs/{name}/{how}" for how in ("changed", "deleted", "inserted")]
         for e in keys:
             self.save(e, increment(name, id="ours"))
-        self.insist(path(inserted, "/commit"), "POST", json.dumps({"token": self.insist(path(inserted, "/lock"), "POST", "{}")["token"], "parts": {name: None}}))
+        deletion = lambda: json.dumps({"token": self.insist(path(inserted, "/lock"), "POST", "{}")["token"], "parts": {name: None}})
+        need("a deletion is saved", lambda: "version" in self.insist(path(inserted, "/commit"), "POST", deletion(), good=(200, 409)), 45)  # a grant may end early
         rows = lambda: {e: part[1] for e, part in self.server(name).table(name).items() if e in keys}
         need("the rows have arrived", lambda: rows() == {changed: 1, deleted: 1})
         self.change(name, changed)

@@ -16,6 +16,7 @@ from rig import clock, need, together
 
 CALLERS = 12
 SETTLING = {"FENCED", "LOCK_TIMEOUT", "PRECONDITION_FAILED", "BACKLOG_FULL", "UNKNOWN_PART"}
+LOCK = '{"lease_ms":1000,"wait_ms":3000}'
 STRANGER = "stranger"  # the id in a row that was written around Fencepost
 BUSY_WITHIN = 3  # seconds: the 2 that are promised, and one for this caller's own delays
 
@@ -28,6 +29,7 @@ class Ward:
     def __init__(self, plan, databases, size, *promises):
         self.plan, self.rig, self.databases, self.size = plan, plan.rig, databases, size
         self.active, self.unsettled, self.running = range(size), set(), True
+        self.versions: dict[str, int] = {}
         self.abandoned = False  # Its cluster is gone, so a write in doubt is not sent again
         self.turns = [threading.Lock() for _ in range(CALLERS)]
         self.threads = [threading.Thread(target=self.work, args=[index, random.Random(plan.random.random())], daemon=True) for index in range(CALLERS)]
@@ -97,7 +99,7 @@ class Ward:
 
     def look(self, e, allowed=False, lock=False):
         start, query = clock(), "?allow_unknown_parts=true" * allowed
-        status, answer = self.ask(path(e, "/lock") + query, "POST", '{"lease_ms":1000,"wait_ms":3000}') if lock else self.ask(path(e) + query)
+        status, answer = self.ask(path(e, "/lock") + query, "POST", LOCK) if lock else self.ask(path(e) + query)
         seen = status == 200 or answer.get("code") == "NOT_FOUND"
         self.rig.note("ward call", e=e, t0=start, t1=clock(), allowed=allowed, lock=lock, out="seen" if seen else answer.get("code"), unknown=answer.get("unknown_parts", []),
                       parts={name: model.digest(value) for name, value in answer.get("parts", {}).items()})
@@ -107,18 +109,29 @@ class Ward:
         start, doubt = clock(), False
         while clock() < start + 90:
             status, answer = self.ask(path(e, verb), method, body, headers=headers)
+            if doubt and answer.get("code") == "UNKNOWN_DATABASE" and (record := self.under_lock(e)):
+                # No copy of the write can be saved any more, and the entity has no other caller. So its version tells.
+                doubt = False
+                if record["version"] > self.versions.get(e, 0):
+                    status, answer = 200, record
             if status == 200:
+                self.versions[e] = answer["version"]
                 self.rig.note("ward call", e=e, t0=start, t1=clock(), out="saved", version=answer["version"], **write,
                               parts={name: model.digest(value) for name, value in answer.get("parts", {}).items()})
                 return answer["version"]
             if answer.get("outcome") == "refused" and (not doubt or answer["code"] in SETTLING):
                 return self.rig.note("ward call", e=e, t0=start, t1=clock(), out=answer["code"], **write)
-            if answer.get("code") == "UNKNOWN_DATABASE" or self.abandoned:
+            if self.abandoned:
                 break
             doubt = True
             time.sleep(0.2)
         self.unsettled.add(e)
         self.rig.note("ward call", e=e, t0=start, t1=clock(), out="unsettled", **write)
+
+    def under_lock(self, e: str) -> dict | None:
+        """The record, after every write that was already waiting."""
+        status, grant = self.ask(path(e, "/lock") + "?allow_unknown_parts=true", "POST", LOCK)
+        return grant if status == 200 else None
 
     def rows(self) -> dict[str, dict[str, list[dict]]]:
         """What each entity's databases have applied so far."""
@@ -160,7 +173,7 @@ def judge(court):
         for call in events["ward call"]:
             calls[call["e"]].append(call)
         unsettled = {e for e in calls if not replay(court, ward["promises"], calls[e], states[e], due)}
-        if sum(map(len, due.values())) < 200 or len(unsettled) > len(calls) / 3:  # Nothing settles a write in doubt once its database is closed
+        if sum(map(len, due.values())) < 200 or len(unsettled) > CALLERS:
             events["problem"].append({"text": "the ward settled too few writes"})
         for database in events["ward database"]:
             name, rows = database["database"], collections.defaultdict(list)
