@@ -24,6 +24,7 @@ class Overrides(Drill):
             need(f"{node.name} waits, or is up", lambda: any(each["name"] == node.name and each["replicas"] for each in self.rig.ask(node.name, "/v1/status")[1].get("nodes", [])))
         time.sleep(2)
         if down:
+            self.declare("importing", down.name)
             with self.outage(down, "kill"):
                 done = self.rig.command("nodes", "override-guard", "--yes")
                 self.verdict(down.name in done.stdout + done.stderr, "an override did not name a database that it could not ask", "P77", detail=done.stdout + done.stderr)
@@ -34,6 +35,9 @@ class Overrides(Drill):
         self.rig.say(" ".join(done.stdout.split("\n")[-4:]))
         if not self.verdict(wait_for(lambda: self.rig.ready(names(nodes)), RECOVER), "did not go on after an override", "P40", detail=self.trouble()):
             raise Stuck
+        if down:
+            self.order("import", down.name)
+            self.withdraw("importing", down.name)
         for key, token in self.tokens(database, nodes).items():
             self.verdict(token >= floor[key] + LEAP, "tokens did not leap at an override", "P40", "P77", detail=[key, token, floor[key]])
 
@@ -121,27 +125,20 @@ class Overrides(Drill):
         self.emptied("far")
         return doomed
 
-    def mend(self, kept):
-        """An entity that lost a write goes on from its last kept one. The store, which is ahead, gets no more until an operator says so."""
-        self.declare("parking", "far")
+    def mend(self, delivered: int) -> dict[str, int]:
+        """An entity that lost a write goes on from its row, which has that write."""
         for key in KEYS:
-            self.verdict((parts := self.read(key)[1]).get("far") == {"n": kept}, "an override went on from another record than its log holds", "P40", detail=[key, parts])
-        versions = self.tokens("far", self.running())
-        ahead = lambda: self.state("far").get("parked") == len(KEYS) and {row["entity"] for row in self.parked("far") if row["reason"] == "DATABASE_AHEAD"} == set(KEYS)
-        self.verdict(wait_for(ahead, 20), "a database that holds what an override lost was not found ahead", "P40", detail=self.state("far"))
-        return versions
+            self.verdict((parts := self.read(key)[1]).get("far") == {"n": delivered}, "after an override, a read gave an older part than its database holds", "P40", "P8", detail=[key, parts])
+        return self.tokens("far", self.running())
 
-    def bridge(self, store, versions, n):
+    def went_on(self, store, versions, n):
         for key in KEYS:
             self.verdict((record := self.read(key))[0] == versions[key] and record[1].get("far") == {"n": n}, "the silent node's return changed a record", "P40", "P1", detail=[key, record])
-        for at in range(0, len(KEYS), 3):
-            for done in together(*(lambda key=key: self.rig.command("database", "reconcile", "far", key, "--if-version", versions[key], "--bridge") for key in KEYS[at:at + 3])):
-                self.verdict(done.returncode == 0, "a gap could not be bridged", "P40", detail=done.stdout + done.stderr)
+        self.emptied("far")
         history = store.history("far")
         for key in KEYS:
             tokens = [row["token"] for row in history if row["e"] == key]
             self.verdict(tokens == sorted(set(tokens)) and tokens[-1] == versions[key], "a store's tokens went back, or it lacks the last", "P40", "P4", detail=[key, tokens])
-        self.withdraw("parking", "far")
 
     def plan_override(self):
         """Overrides that may lose nothing: with one node silent and then another, cut short, with a database down, and after two disks are lost."""
@@ -181,11 +178,11 @@ class Overrides(Drill):
                 time.sleep(6)
             self.override([behind, forgetful], dict.fromkeys(KEYS, 16 * LEAP))
             ward.start()
-            versions = self.mend(kept=1)
+            versions = self.mend(delivered=2)
             self.order("import", name)
             self.withdraw("importing", name)
         self.comes_back(silent, [behind, forgetful])
-        self.bridge(store, versions, n=2)
+        self.went_on(store, versions, n=3)
 
     def plan_rivals(self):
         """Two overrides, the first under a clock that is ahead. The second goes on from a log that missed it, and then the first one's node returns."""
@@ -206,7 +203,7 @@ class Overrides(Drill):
             self.replace_disk(forgetful, old=False)
             forgetful.start(), late.start()
             self.override([forgetful, late], floor)
-            versions = self.mend(kept=1)
+            versions = self.mend(delivered=3)
         with self.fault("a clock was ahead at the earlier override", [early], "P28"):
             self.comes_back(early, [forgetful, late])
-            self.bridge(store, versions, n=2)
+            self.went_on(store, versions, n=4)

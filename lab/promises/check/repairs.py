@@ -102,7 +102,7 @@ class Repairs(Overrides):
     # The nodes lose their last writes
 
     def plan_reconcile(self) -> None:
-        """All three nodes return on a copy, and wait. After the override, an import and one command for each database take 1,500 entities back from their rows."""
+        """All three nodes return on a copy, and wait. The override takes 1,500 entities back from their rows."""
         rig, databases, hurt = self.rig, ["pg_ward_columns", "my_ward_parts", "pg_ward_procedures"], range(240, 1740)
         ward = Ward(self, databases, hurt.stop, "P88")
         self.add(*databases[:2])
@@ -131,27 +131,10 @@ class Repairs(Overrides):
                 ward.visit(hurt[:12], ward.look)
             self.override(self.everyone(), floor)
             self.settle("P40")
-        with self.fault("entities are reconciled", [], "P88"):
-            self.declare("parking", *databases)
-            for name in databases:
-                rig.note("decided", database=name, entities=list(map(key, hurt)), t=clock())
-            words = lambda name: ("database", "reconcile", name, "--all", "--keep", "row", "--reason", "ahead", "--yes")
-            forgotten, *others = self.random.sample(databases, 3)  # The manual says to import first, for the entities that are newer than the copy
-            self.declare("importing", *databases)
-            rig.http.order(do="allow_unknown_parts")
-            together(*(lambda name=name: self.order("import", name) for name in others))
-            commands = [self.begin(*words(name)) for name in (*others, forgotten)]
-            for _ in range(100):
-                commands[0].stdout.readline()
-            self.cut_short(commands)
-            done = rig.command(*words(forgotten))
-            self.verdict(done.returncode == 3 and "import" in done.stderr, "reconciling left entities absent, and did not say so", "P88", detail=[done.returncode, done.stderr[-500:]])
-            self.order("import", forgotten)
-            self.withdraw("importing", *databases)
-            for done in together(*(lambda name=name: rig.command(*words(name)) for name in databases)):
-                self.verdict(done.returncode == 0, "one command did not settle all entities that were ahead", "P88", detail=done.stderr[-500:])
-            self.verdict(len(parts := self.read(key(hurt[-1]))[1]) == len(databases), "an entity that is newer than the copy reads as absent", "P88", detail=parts)
-        self.withdraw("parking", *databases)
+        ward.visit(hurt, lambda e: need("a read", lambda: ward.look(e)))  # before any further command, and also of those that the copy lacks
+        self.verdict(len(parts := self.read(key(hurt[-1]))[1]) == len(databases), "an entity that is newer than the copy reads as absent", "P88", "P8", detail=parts)
+        for done in together(*(lambda name=name: rig.command("database", "reconcile", name, "--all", "--keep", "row", "--reason", "ahead", "--yes") for name in databases)):
+            self.verdict(done.returncode == 0, "one command did not settle all entities that were ahead", "P88", detail=done.stderr[-500:])
         ward.active = range(ward.size)
         together(*(lambda name=name: self.verify(name) for name in databases))
         time.sleep(4)
