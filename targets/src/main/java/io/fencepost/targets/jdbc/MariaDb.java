@@ -56,8 +56,6 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   /** Functions and triggers cannot run dynamic SQL. */
   private static final Pattern MAY_SPLICE = Pattern.compile("(?i)\\s*(CALL|BEGIN|IF)\\b");
 
-  private static final Pattern CALLS = Pattern.compile("(?i)\\bCALL\\b");
-
   private static final Pattern HOSTS = Pattern.compile("(?s)([^/]*//)([^/?]*)(.*)");
 
   private static final String READ_ONLY = "SELECT @@read_only";
@@ -97,11 +95,17 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   private static final Set<Integer> ALTERING_CODES =
       Set.of(1048, 1263, 1264, 1265, 1292, 1366, 1406, 1411, 1916, 1918);
 
-  /** Follows a statement whose mode is not strict. */
-  private static final Step REQUIRE_WHOLE_VALUES =
+  /**
+   * Even a strict server only warns under IGNORE, in JSON_TABLE, or in a procedure of a lax one.
+   */
+  private static final Step REQUIRE_WHOLE_EFFECT =
       Step.of("SHOW WARNINGS")
+          .asDepartments()
           .eachRow(
               row -> {
+                if (row.getInt(2) == LOCK_WAIT_TIMEOUT) {
+                  throw new SQLException("A row stayed locked.", "HY000", LOCK_WAIT_TIMEOUT);
+                }
                 if (row.getString(1).equals("Warning") && ALTERING_CODES.contains(row.getInt(2))) {
                   throw new RejectedValue(row.getString(3));
                 }
@@ -238,14 +242,6 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     Supplier<List<Boolean>> storedWhole =
         Suppliers.memoize(
             () -> new Destinations(sql, NamedStatement.outline(this, sql)).storedWhole());
-    // A procedure keeps the mode in which it was made.
-    boolean mayBeLax =
-        CALLS.matcher(sql).find()
-            || !Transactions.of(connection)
-                .session()
-                .handover()
-                .statementFor(Handover.Settings.DEPARTMENTS)
-                .contains("STRICT_");
 
     for (List<JsonNode> run : runs) {
       List<@Nullable Object> arguments = new ArrayList<>();
@@ -257,9 +253,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
       Sql.queue(
           connection,
           Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it)));
-      if (mayBeLax) {
-        Sql.queue(connection, REQUIRE_WHOLE_VALUES);
-      }
+      Sql.queue(connection, REQUIRE_WHOLE_EFFECT);
     }
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Nested;
@@ -96,6 +97,40 @@ class SilentChangesTest {
 
       assertThat(verdicts(target, write("a", 1, 0, json("{'dose':500}"))))
           .containsExactly(REJECTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+        strings = {
+          "INSERT IGNORE INTO t VALUES (:value.dose)",
+          "INSERT INTO t SELECT n FROM JSON_TABLE(:value, '$' COLUMNS (n tinyint PATH '$.dose')) AS j"
+        })
+    void aStrictServerCutsNoValueEither(String sql) {
+      server.execute("CREATE TABLE t (dose tinyint)");
+      Target target = connect("{statements: {write: \"%s\"}}".formatted(sql));
+
+      assertThat(
+              verdicts(
+                  target,
+                  write("a", 1, 0, json("{'dose':500}")),
+                  write("b", 1, 0, json("{'dose':5}"))))
+          .containsExactly(REJECTED, APPLIED);
+    }
+
+    @Test
+    void aDeletionThatIgnoresALockIsNotApplied() throws SQLException {
+      server.execute(
+          "CREATE TABLE t (id int PRIMARY KEY)",
+          "CREATE TABLE child (id int PRIMARY KEY, FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE)",
+          "INSERT INTO t VALUES (1)",
+          "INSERT INTO child VALUES (1)");
+      Target target = connect("{statements: {write: 'DELETE IGNORE FROM t WHERE id = :entity'}}");
+      try (Connection clerk = server.process().connectAsAdmin()) {
+        clerk.setAutoCommit(false);
+        Sql.run(clerk, "SELECT 1 FROM child FOR UPDATE");
+
+        assertThat(verdicts(target, write("1", 1, 0))).doesNotContain(APPLIED);
+      }
     }
 
     @Test
