@@ -120,7 +120,7 @@ class ConsoleTest {
   private boolean showsAQueueWhileItLasts() {
     BooleanSupplier shown =
         () ->
-            page.text("#busiest tbody tr").matches("(?s).*patient/9 \\S+ 1 127.0.0.1:.*")
+            page.text("#busiest tbody tr").matches("(?s).*patient/9 \\S+ \\S+ 1 127.0.0.1:.*")
                 && page.text("#findings").contains("Callers have been waiting for a lock");
     CompletableFuture<Long> waiter;
     boolean wasShown;
@@ -132,6 +132,73 @@ class ConsoleTest {
     }
     waiter.join();
     return wasShown;
+  }
+
+  @Test
+  void aKeyWithDotsIsLookedUpAndItsFiguresFitAPhone() throws Exception {
+    long version = ward.write("ward/../7", "fine", "records");
+    ward.awaitDelivery();
+
+    page.find("#key").sendKeys("ward/../7", Keys.ENTER);
+    awaitVersions("records in step %d %d".formatted(version, version));
+
+    page.narrowTo(390);
+    try {
+      page.photograph("phone");
+      assertThat(
+              page.run(
+                  "const it = document.querySelector('#entity .scroll'); return it.scrollWidth - it.clientWidth"))
+          .isEqualTo("0");
+    } finally {
+      page.narrowTo(0);
+    }
+  }
+
+  @Test
+  void anEntityThatNobodyGetsIsNamedThoughNobodyIsInLine() {
+    eventually()
+        .untilAsserted(
+            () -> {
+              IntStream.range(0, 9).forEach(it -> post("node-1", "held/lock", "{\"wait_ms\": 0}"));
+              assertThat(page.text("#findings")).contains("Callers keep trying for a lock");
+              assertThat(page.text("#busiest tbody tr")).containsPattern("^held \\S+ [0-9]");
+            });
+  }
+
+  @Test
+  void aHolderThatAskedAnotherNodeIsShownUnderItsOwnAddress() {
+    eventually()
+        .untilAsserted(
+            () -> {
+              for (String node : List.of("node-1", "node-2")) {
+                post(node, "relayed/lock", "{\"lease_ms\": 1000, \"wait_ms\": 3000}");
+              }
+              assertThat(page.text("#busiest .holder")).containsPattern("\\d via 127");
+            });
+  }
+
+  @Test
+  void aStuckEntityComesBeforeBusyOnesAndALookUpCanSpoilTheVerdict() {
+    page.find("[data-action=pause]").click();
+    page.run(
+        """
+        return (async () => {
+          const module = (name) => import(new URL(name, document.querySelector('script').src));
+          const status = await (await fetch('v1/status')).json();
+          status.traffic.frequent = [...Array(10).keys()].map(it => ({entity: `k${it}`, updates_per_second: 40}));
+          status.busiest = [{entity: 'stuck', waiters: 3, holder: 'somebody'}];
+          (await module('cluster.js')).showBusiest(status);
+          (await module('verdict.js')).showVerdict(status, {databases: [{name: 'lab', standing: 'ahead'}]});
+          window.said = document.querySelector('#verdict').innerText;
+        })()""");
+
+    assertThat(page.text("#busiest tbody tr")).startsWith("stuck");
+    assertThat(page.run("return window.said")).contains("Act now", "lab disagrees");
+  }
+
+  /** It does not wait for the answer. */
+  private void post(String node, String path, String body) {
+    ward.post(node, "/v1/entities/" + path, body);
   }
 
   @Test

@@ -150,6 +150,16 @@ final class Ward implements AutoCloseable {
     }
   }
 
+  void post(String node, String path, String body) {
+    var unused =
+        http.sendAsync(
+            HttpRequest.newBuilder(URI.create(url(node) + path))
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build(),
+            HttpResponse.BodyHandlers.discarding());
+  }
+
   /** To node-1, without a body. The headers are names and values in turn. */
   HttpResponse<String> send(String method, String path, String... headers)
       throws IOException, InterruptedException {

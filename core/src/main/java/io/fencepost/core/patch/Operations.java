@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Part;
+import io.fencepost.protocol.Patch;
 import java.io.IOException;
 import java.util.regex.Pattern;
 
@@ -42,6 +44,20 @@ public final class Operations {
       check(operations.get(i), i);
     }
     return operations;
+  }
+
+  /** Whether a patch that has passed wrote nothing. */
+  public static boolean onlyTest(Patch patch) {
+    try {
+      for (Part part : patch.getPartsList()) {
+        if (!onlyTest(part.getValue())) {
+          return false;
+        }
+      }
+      return patch.getEventsCount() == 0;
+    } catch (PatchRefused malformed) {
+      return false;
+    }
   }
 
   /** Whether they are a mere condition, which leaves their part as it is. */

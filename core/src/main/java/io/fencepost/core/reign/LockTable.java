@@ -262,7 +262,7 @@ final class LockTable {
   }
 
   private static void begin(Turns turns, EntityLock lock, Waiter waiter, boolean confirmed) {
-    lock.holder = waiter.call.caller().name();
+    lock.holder = waiter.call.origin();
     turns.begin(lock, waiter, confirmed);
   }
 

@@ -1,5 +1,6 @@
 package io.fencepost.core.request;
 
+import com.google.common.base.Ascii;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Call(
     Request request, Caller caller, long digest, @Nullable Failure flaw, List<Database> unseen) {
+  private static final int LONGEST_NAME = 120;
+
   /** Does the hashing and parsing, so call it before the request reaches the shard's thread. */
   public static Call of(Request request, Caller caller) {
     Failure flaw = RequestCheck.repeatedNameIn(request.getCommit());
@@ -29,6 +32,13 @@ public record Call(
   /** The same, without parsing again what the check has parsed. */
   public static Call of(Request request, Caller caller, RequestCheck.Verdict passed) {
     return new Call(request, caller, Digest.of(request), passed.flaw(), List.of());
+  }
+
+  /** Names whoever asked, for status. */
+  public String origin() {
+    return request.getPassedOnFor().isEmpty()
+        ? caller.name()
+        : Ascii.truncate(request.getPassedOnFor(), LONGEST_NAME, "") + " via " + caller.name();
   }
 
   public Call without(List<Database> databases) {

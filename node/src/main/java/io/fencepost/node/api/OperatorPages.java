@@ -140,6 +140,12 @@ final class OperatorPages {
   }
 
   private Router router() {
-    return host.router().orElseThrow(() -> Problem.of(Code.NO_QUORUM, Host.NOT_A_MEMBER));
+    return host.router().orElseThrow(() -> Problem.of(Code.NO_QUORUM, whyNoRouter()));
+  }
+
+  private String whyNoRouter() {
+    return host.identity().hasCharter()
+        ? "This node is starting. Try again, or ask another node."
+        : Host.NOT_A_MEMBER;
   }
 }

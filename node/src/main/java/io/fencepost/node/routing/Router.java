@@ -187,9 +187,13 @@ public final class Router implements AutoCloseable {
             node.equals(self.getName())
                 ? submit(copy, callerName, room)
                     .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-                : forward(node, copy, room, timeout);
+                : forward(node, passedOn(copy, callerName), room, timeout);
     return new Relay(new Copies(request, writeIds), request.getEntity(), directory, sender, loop)
         .start();
+  }
+
+  private static Request passedOn(Request request, String callerName) {
+    return request.hasLock() ? request.toBuilder().setPassedOnFor(callerName).build() : request;
   }
 
   private CompletableFuture<Response> forward(

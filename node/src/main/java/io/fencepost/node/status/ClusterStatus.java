@@ -204,7 +204,7 @@ public record ClusterStatus(
    * @param lockTimeoutsPerSecond locks and patches that waited for their turn in vain
    * @param lockWait until a grant or a preview. Absent if there was none
    * @param saveWait until a commit was saved, or a patch with its wait for the lock
-   * @param frequent the entities with the most updates
+   * @param frequent the entities that nobody gets, and then those with the most updates
    */
   public record Traffic(
       double updatesPerSecond,
@@ -218,7 +218,18 @@ public record ClusterStatus(
   /** From when a leader read a request until it answered, so without the network. */
   public record Wait(double p50Ms, double p99Ms) {}
 
-  public record FrequentEntity(String entity, double updatesPerSecond) {}
+  /**
+   * @param refusedTurnsPerSecond locks and patches that did not get it, whether or not they waited
+   */
+  public record FrequentEntity(
+      String entity, double updatesPerSecond, double refusedTurnsPerSecond) {
+    FrequentEntity plus(FrequentEntity more) {
+      return new FrequentEntity(
+          entity,
+          updatesPerSecond + more.updatesPerSecond,
+          refusedTurnsPerSecond + more.refusedTurnsPerSecond);
+    }
+  }
 
   public static ClusterStatus fromJson(String json) {
     try {

@@ -293,8 +293,11 @@ final class StatusAdvice {
           database.state().equals("up")
               ? "%s is up, and yet fills %d%% of its disk budget, which is only %d MiB. At 100%%, updates for it are refused. Free or add space on the nodes, or raise backlog_budget_bytes."
                   .formatted(database.name(), percent, database.budgetBytes() >> 20)
-              : "The backlog of %s fills %d%% of its disk budget. At 100%%, updates for it are refused. Bring it back, or raise backlog_budget_bytes."
-                  .formatted(database.name(), percent));
+              : "The backlog of %s fills %d%% of its disk budget. At 100%%, updates for it are refused. %s, or raise backlog_budget_bytes."
+                  .formatted(
+                      database.name(),
+                      percent,
+                      database.state().equals("paused") ? "Resume it" : "Bring it back"));
     }
   }
 

@@ -6,6 +6,7 @@ import io.fencepost.protocol.FrequentEntity;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.TrafficReport;
 import io.fencepost.protocol.WaitCounts;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,16 +39,21 @@ record TrafficSum(List<TrafficReport> reports) {
 
   /** An entity whose shard has just changed its leader is in two nodes' reports. */
   private List<ClusterStatus.FrequentEntity> frequent() {
-    Map<String, Long> updates = new HashMap<>();
+    Map<String, ClusterStatus.FrequentEntity> sums = new HashMap<>();
     for (TrafficReport report : reports) {
       for (FrequentEntity it : report.getFrequentList()) {
-        updates.merge(it.getEntity(), it.getSavedUpdates(), Long::sum);
+        sums.merge(
+            it.getEntity(),
+            new ClusterStatus.FrequentEntity(
+                it.getEntity(), perSecond(it.getSavedUpdates()), perSecond(it.getRefusedTurns())),
+            ClusterStatus.FrequentEntity::plus);
       }
     }
-    return updates.entrySet().stream()
-        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+    return sums.values().stream()
+        .sorted(
+            Comparator.comparing((ClusterStatus.FrequentEntity it) -> it.updatesPerSecond() > 0)
+                .thenComparing(it -> -it.updatesPerSecond() - it.refusedTurnsPerSecond()))
         .limit(FREQUENT)
-        .map(it -> new ClusterStatus.FrequentEntity(it.getKey(), perSecond(it.getValue())))
         .toList();
   }
 

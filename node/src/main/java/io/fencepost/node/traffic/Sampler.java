@@ -3,9 +3,11 @@ package io.fencepost.node.traffic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import io.fencepost.core.patch.Operations;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.FrequentEntity;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Request.OperationCase;
 import io.fencepost.protocol.Response;
@@ -14,8 +16,10 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -38,6 +42,7 @@ public final class Sampler {
 
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int FREQUENT_SHOWN = 10;
+  private static final int MOST_PARSED_BYTES = 1_024;
 
   /** Among millions of entities, many are picked once or twice by chance. */
   private static final int PICKS_OF_A_FREQUENT_ENTITY = 4;
@@ -57,7 +62,7 @@ public final class Sampler {
     private Sample(Request request, int weight) {
       operation = request.getOperationCase();
       entity = request.getEntity();
-      updates = request.hasCommit() ? request.getCommit().getUpdatesCount() : 1;
+      updates = updatesIn(request);
       this.weight = weight;
       willingToWait = Limits.waitMillisOf(request) > 0;
     }
@@ -74,14 +79,14 @@ public final class Sampler {
       if (answer.hasFailure()) {
         return switch (answer.getFailure().getCode()) {
           case BUSY, BACKLOG_FULL -> Outcome.TURNED_AWAY;
-          case LOCK_TIMEOUT -> willingToWait ? Outcome.TIMED_OUT : Outcome.FAILED;
-          default -> Outcome.FAILED;
+          case LOCK_TIMEOUT -> willingToWait ? Outcome.TIMED_OUT : Outcome.NOT_FREE;
+          default -> Outcome.OTHER;
         };
       }
       return switch (operation) {
         case LOCK -> Outcome.GRANTED;
         case READ -> Outcome.READ;
-        default -> Outcome.SAVED;
+        default -> isNews(entity, answer.getSaved().getVersion()) ? Outcome.SAVED : Outcome.OTHER;
       };
     }
   }
@@ -92,14 +97,16 @@ public final class Sampler {
     READ,
     TURNED_AWAY,
     TIMED_OUT,
-    FAILED
+    NOT_FREE,
+    OTHER
   }
 
   private record Answered(Sample of, long atNanos, long micros, Outcome outcome) {}
 
-  private record Tally(String entity, int picks, long updates) {
+  private record Tally(String entity, int picks, long updates, long refusals) {
     Tally plus(Tally more) {
-      return new Tally(entity, picks + more.picks, updates + more.updates);
+      return new Tally(
+          entity, picks + more.picks, updates + more.updates, refusals + more.refusals);
     }
   }
 
@@ -109,6 +116,7 @@ public final class Sampler {
 
   // The rest is guarded by this.
   private final ArrayDeque<Answered> recent = new ArrayDeque<>();
+  private final Set<Map.Entry<String, Long>> latelySaved = new LinkedHashSet<>();
   private long turnedAwayEver;
   private long strideSinceNanos;
   private int picksAtStride;
@@ -157,9 +165,12 @@ public final class Sampler {
           long updates = (long) sample.updates * sample.weight;
           saveWaits.add(it.micros, sample.weight);
           report.setSavedUpdates(report.getSavedUpdates() + updates);
-          tallies.merge(sample.entity, new Tally(sample.entity, 1, updates), Tally::plus);
+          tallies.merge(sample.entity, new Tally(sample.entity, 1, updates, 0), Tally::plus);
         }
-        case FAILED -> {}
+        case NOT_FREE, OTHER -> {}
+      }
+      if (it.outcome == Outcome.TIMED_OUT || it.outcome == Outcome.NOT_FREE) {
+        tallies.merge(sample.entity, new Tally(sample.entity, 1, 0, sample.weight), Tally::plus);
       }
     }
     return report
@@ -181,16 +192,38 @@ public final class Sampler {
     return saved;
   }
 
+  private static int updatesIn(Request request) {
+    if (!request.hasPatch()) {
+      return request.getCommit().getUpdatesCount();
+    }
+    Patch patch = request.getPatch();
+    return patch.getSerializedSize() <= MOST_PARSED_BYTES && Operations.onlyTest(patch) ? 0 : 1;
+  }
+
+  /** The repeat of a write is answered with the same version. */
+  private synchronized boolean isNews(String entity, long version) {
+    if (latelySaved.size() > SAMPLES_A_SECOND * WINDOW_SECONDS) {
+      latelySaved.remove(latelySaved.iterator().next());
+    }
+    return latelySaved.add(Map.entry(entity, version));
+  }
+
+  /** Those that nobody gets come first. */
   private static List<FrequentEntity> mostFrequent(Map<String, Tally> tallies) {
     return tallies.values().stream()
-        .filter(it -> it.picks >= PICKS_OF_A_FREQUENT_ENTITY)
-        .collect(Comparators.greatest(FREQUENT_SHOWN, Comparator.comparingLong(Tally::updates)))
+        .filter(it -> it.picks >= PICKS_OF_A_FREQUENT_ENTITY && it.updates + it.refusals > 0)
+        .collect(
+            Comparators.greatest(
+                FREQUENT_SHOWN,
+                Comparator.comparingLong((Tally it) -> it.updates == 0 ? it.refusals : 0)
+                    .thenComparingLong(it -> it.updates + it.refusals)))
         .stream()
         .map(
             it ->
                 FrequentEntity.newBuilder()
                     .setEntity(it.entity)
                     .setSavedUpdates(it.updates)
+                    .setRefusedTurns(it.refusals)
                     .build())
         .toList();
   }

@@ -573,10 +573,11 @@ components:
         p99_ms: { type: number }
     FrequentEntity:
       type: object
-      required: [entity, updates_per_second]
+      required: [entity, updates_per_second, refused_turns_per_second]
       properties:
         entity: { type: string }
         updates_per_second: { type: number }
+        refused_turns_per_second: { type: number, description: "Locks and patches that did not get it, whether or not they waited." }
     EntityVersions:
       type: object
       required: [entity, shard, leader, version, databases]

@@ -81,13 +81,17 @@ function replica(name, role) {
 export function showBusiest({ busiest, traffic, complete }) {
   const entities = new Map(traffic.frequent.map((it) => [it.entity, it]));
   busiest.forEach((it) => entities.set(it.entity, { ...entities.get(it.entity), ...it }));
+  const isStuck = (it) => !it.updates_per_second;
   const weight = (it) => (it.updates_per_second ?? 0) + 10 * (it.waiters ?? 0);
-  const shown = [...entities.values()].sort((a, b) => weight(b) - weight(a)).slice(0, BUSIEST_SHOWN);
+  const shown = [...entities.values()]
+    .sort((a, b) => isStuck(b) - isStuck(a) || weight(b) - weight(a))
+    .slice(0, BUSIEST_SHOWN);
   const rows = shown.map((it) =>
     row(
       it.entity,
       entityButton(it.entity),
       number(it.updates_per_second ? rate(it.updates_per_second) : NONE),
+      number(it.refused_turns_per_second ? rate(it.refused_turns_per_second) : NONE),
       number(it.waiters ? count(it.waiters) : NONE),
       el("td.holder", it.holder || NONE),
     ),
@@ -97,6 +101,6 @@ export function showBusiest({ busiest, traffic, complete }) {
     heading("busiest", "Busiest entities", aside("Estimated from a sample")),
     rows.length === 0
       ? empty(complete ? "No entity stands out, and nobody waits for a lock." : "Not every shard answered.")
-      : table("Busiest entities", ["Entity", "Updates/s>", "Waiting>", "Lock held by"], rows),
+      : table("Busiest entities", ["Entity", "Updates/s>", "Refused/s>", "Waiting>", "Lock held by"], rows),
   );
 }

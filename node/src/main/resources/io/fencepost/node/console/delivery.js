@@ -70,7 +70,10 @@ const STANDINGS = {
   unchecked: ["alarm", "value cannot be checked"],
   ahead: ["alarm", "ahead"],
   unadopted: ["alarm", "row not adopted"],
+  unchecked: ["unknown", "not compared"],
 };
+
+export const isAlarming = ({ standing }) => STANDINGS[standing]?.[0] === "alarm";
 
 /**
  * Parked updates count as a backlog, so their database is "catching up" for ever, and its time to go is

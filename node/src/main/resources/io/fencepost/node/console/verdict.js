@@ -2,6 +2,7 @@
 
 import { byId, el, show } from "./dom.js";
 import { isServing } from "./cluster.js";
+import { isAlarming } from "./delivery.js";
 import { state, withCommands } from "./widgets.js";
 import { clock, duration, list, plural, rate, visible } from "./words.js";
 
@@ -14,8 +15,9 @@ const LONG_LAG_MS = 10000;
 /** Longer than an election takes. */
 const LONG_SAVE_MS = 2000;
 
-export function showVerdict(status) {
-  const findings = findingsOf(status);
+/** With the `versions` of the entity that is open, if one is. */
+export function showVerdict(status, versions) {
+  const findings = [...disagreements(versions), ...findingsOf(status)];
   const having = (tone) => findings.filter((it) => it.tone === tone).length;
   const [alarms, warnings] = [having("alarm"), having("warning")];
   const items = findings.map((finding) => item(finding, status));
@@ -120,7 +122,17 @@ function refusals({ traffic }) {
     : [];
 }
 
+function disagreements(versions) {
+  return (versions?.databases ?? []).filter(isAlarming).map(({ name }) => ({
+    tone: "alarm",
+    text: `${name} disagrees about the entity that you looked up. See \`fencepost database verify ${name}\`.`,
+  }));
+}
+
 function timeouts({ traffic }) {
+  if (traffic.lock_timeouts_per_second === 0 && traffic.frequent.some((it) => it.updates_per_second === 0)) {
+    return ["Callers keep trying for a lock, and none of them saves anything. It comes first among the busiest entities."];
+  }
   return traffic.lock_timeouts_per_second > 0
     ? [
         `About ${rate(traffic.lock_timeouts_per_second)} requests a second time out while they wait for a lock. See who holds it among the busiest entities.`,

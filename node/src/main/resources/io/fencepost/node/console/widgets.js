@@ -28,6 +28,7 @@ export function table(label, columns, rows) {
   const head = columns.map((name) =>
     el(name.endsWith(">") ? "th.number" : "th", { scope: "col" }, name.replace(/>$/, "")),
   );
+  rows.forEach((it) => [...it.cells].forEach((cell, at) => (cell.dataset.column = head[at]?.textContent)));
   const whole = el("table", { "aria-label": label }, el("thead", el("tr", head)), el("tbody", rows));
   // The keys scroll it only if something in it can have the focus.
   return el("div.scroll", { "data-key": label, tabindex: !whole.querySelector("a, button") && 0 }, whole);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.Failure;
@@ -25,6 +26,7 @@ class SamplerTest {
   private static final Response SAVED =
       Response.newBuilder().setSaved(Saved.getDefaultInstance()).build();
 
+  private long version;
   private long nowNanos = -7 * SECOND;
   private final Sampler sampler = new Sampler(() -> nowNanos);
 
@@ -81,6 +83,20 @@ class SamplerTest {
   }
 
   @Test
+  void neitherARepeatNorAMereTestIsAnUpdate() {
+    Response same = Response.newBuilder().setSaved(Saved.newBuilder().setVersion(900)).build();
+    Request.Builder test = Request.newBuilder().setEntity("tested");
+    test.getPatchBuilder()
+        .addPartsBuilder()
+        .setValue(ByteString.copyFromUtf8("[{\"op\": \"test\", \"path\": \"\", \"value\": 1}]"));
+
+    send(10, 1, number -> commit("patient/1", 1), same);
+    send(10, 1, number -> test.build(), SAVED);
+
+    assertThat(sampler.report().getSavedUpdates()).isEqualTo(1);
+  }
+
+  @Test
   void aPercentileOfSeveralNodesIsThatOfAllTheirRequests() {
     Waits fast = new Waits();
     Waits slow = new Waits();
@@ -133,7 +149,8 @@ class SamplerTest {
       Sampler.Sample sample = sampler.pick(requests.apply(number));
       nowNanos += SECOND / perSecond;
       if (sample != null) {
-        sample.answered(answer);
+        Saved.Builder next = Saved.newBuilder().setVersion(++version);
+        sample.answered(answer.equals(SAVED) ? SAVED.toBuilder().setSaved(next).build() : answer);
         picked++;
       }
     }
