@@ -35,7 +35,7 @@ Nothing reads the size of those steps.
 - A voter whose log ends anywhere but where the best one does copies the whole shard, and the shard serves only once a majority has it.
 - A silent node rebuilds each renewed shard, unless its log was that very one.
 - Of two overrides that have missed each other, the side whose placement group serves all shards wins, as before. The other's nodes set all their shards aside.
-- If most of the placement group's voters are silent, it waits for them. Should they return together, they may commit a change in the second before they hear of the override, and that change is lost.
+- If most of the placement group's voters are silent, [the override is refused](bugs/TC16-silent-voters-confirm-a-change-after-an-override.md).
 - A restore needs only to put copies into `shards/set-aside` and to run the same steps. That is not built.
 
 ## What an independent reading found

@@ -70,7 +70,6 @@ const STANDINGS = {
   unchecked: ["alarm", "value cannot be checked"],
   ahead: ["alarm", "ahead"],
   unadopted: ["alarm", "row not adopted"],
-  unchecked: ["unknown", "not compared"],
 };
 
 export const isAlarming = ({ standing }) => STANDINGS[standing]?.[0] === "alarm";
