@@ -119,6 +119,7 @@ that it is arithmetic or somebody else's.
 | [A batch has the effects of its updates one after another](batches-in-succession.md) | A batch has the effects that its updates would have one after another |
 | [Updates that the fence cannot decide](undecided-updates.md) | An update that may have arrived before its fence went back waits for an operator |
 | [Repairs that hold only for the row that was read](conditional-repairs.md) | A repair replaces only what it has read, shown and may replace |
+| [Repairs that deliver nothing](repairs-through-the-courier.md) | A repair sets a state and leaves a note, and the courier delivers what is queued |
 | [A department's SQL runs under its own settings](department-settings.md) | A department's SQL runs under its own settings |
 | [What became of an update](fates.md) | What became of each update is recorded, and every wait asks the database |
 | [Nothing overtakes a valid update](no-overtaking.md) | A lock holds back all that may be tied to it, and only the target can tell what is |

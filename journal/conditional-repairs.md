@@ -20,6 +20,5 @@ A decision's note keeps the hash too, since its courier may deliver it before th
 **What is left.**
 
 - On PostgreSQL, a `restore` that is an upsert still follows a deletion that it waited for. That brings a row back, and replaces no value.
-- A row of own statements that was corrected after it went back, and before the resync read it, looks like any row from the backup. Only a digest could tell them apart, and the department changes those rows itself.
-  Asking for `--replace-changed` there would make it part of every resync, and so would also switch off the check of rows that are `different`.
-- A repair still writes some queued updates itself. Where that would go wrong it refuses: see [OP4](bugs/OP4-resync-skips-restore-behind-an-event.md) and [OP8](bugs/OP8-reconcile-delivers-the-parts-that-it-passes-over.md).
+- Own statements had no digest, so a row that was corrected after it went back looked like any row from the backup. Asking for `--replace-changed` there would have made it part of every resync.
+  [OP14](bugs/OP14-resync-overwrites-a-corrected-row-behind-own-statements.md) gave them one.

@@ -1,12 +1,13 @@
-# N784. A backup from before a second `add` cannot be resynced (open)
+# N784. A backup from before a second `add` cannot be resynced
 
-**How it showed.** A database was removed, and added again with `--import`, to map one more column. It was then restored from an earlier backup. It stayed down, `resync` exited 1, and `take-over` was refused. Its updates were kept.
+**How it showed.** A database was removed, added again with `--import`, and restored from an earlier backup. It stayed down, and `take-over` was refused.
 
-**Who found it.** An independent tester of the operator's tools, on real processes.
+**Who found it.** An independent check of the operator's tools.
 
-**Cause.** The backup has the stamp of the removed database. Nothing records which stamp the new one took over, so that fence looks like any other removed department's.
+**Cause.** The backup has the stamp of the removed database, and nothing recorded that the new one goes on from that.
 
-**Still open.** No fix was built. Accepting the stamp of every removed database would let a wrong address hand one department's tokens to another, which stamps exist to prevent. A sound fix keeps the inherited stamp in the list of databases, and so needs a new format.
-[The guide](../../docs/recovery.md#a-fence-is-anothers) says to make a new backup, and has a way back that empties the mapped table.
+**The fix.** The charter keeps where each removed database's fence was, and which database was imported from there. Only that one accepts the old stamp. Accepting every removed database's would let a wrong address hand one department's tokens to another.
 
-**Test.** The case N784, which is expected to fail.
+**Cost.** It needs format 8 at the time of the removal.
+
+**Test.** The case N784. Also `Ownership`.

@@ -1,12 +1,13 @@
-# N886. Resync runs `delete` for an entity that the backup has deleted already (open)
+# N886. Resync runs `delete` for an entity that the backup has deleted already
 
-**How it showed.** A backup was taken after a discharge. A readmission and a second discharge followed, and the backup was restored. The department's `delete` refused the absent entity, so each resync listed it as `rejected` and exited 3, and the alarm stayed.
+**How it showed.** A backup was taken between two discharges. The department's `delete` refused the absent entity, so each resync exited 3.
 
-**Who found it.** Found by an independent tester of the operator's tools.
+**Who found it.** An independent check of the operator's tools.
 
-**Cause.** A statement's fence has only tokens, and does not say whether the last one was a deletion's. `--deletions` applies only to entities without a token.
+**Cause.** A statement's fence did not say whether its token was a deletion's.
 
-**Still open,** except for a database with a `read` statement, where resync gives an absent entity only its token (`OnceTest`). Letting `--deletions skip` apply to these would skip real deletions too, and with no alarm. Nothing is lost, and the failure is reported.
-Give the database a `delete` that stands an absent entity, with `database set`, and resync again.
+**The fix.** The digest of [OP14](OP14-resync-overwrites-a-corrected-row-behind-own-statements.md) says so, and the entity then gets only its token. Letting `--deletions skip` apply would have skipped real deletions too. A deletion that is still queued runs as ever.
 
-**Test.** The case N886, which is expected to fail.
+**Cost.** That of OP14.
+
+**Test.** The case N886. Also `OnceTest`.

@@ -4,8 +4,10 @@
 
 **Who found it.** It was noticed while OP5 was being fixed.
 
-**Cause.** Such a database keeps no digest, so a corrected row looks like any row from the backup.
+**Cause.** Such a database kept no digest, so a corrected row looked like any row from the backup.
 
-**The fix.** It is open. [The design](../conditional-repairs.md) says why asking for `--replace-changed` is no remedy. The fence would have to keep a hash of what `read` gave after each write.
+**The fix.** The fence keeps a hash of each field of the part that was written. Hashing what `read` gives would have taken a round trip for each update. As in `verify`, a top-level field that `read` does not give is not compared.
 
-**Test.** The case OP14, which is expected to fail.
+**Cost.** One more column, and one more read and write of the fence in each batch. A row that an earlier version wrote needs `--replace-changed`.
+
+**Test.** The case OP14. Also `PartDigestTest` and `OnceTest`.

@@ -6,8 +6,8 @@
 
 **Cause.** The resync brought only the event's token, and nothing remembered that a `restore` was owed.
 
-**The fix.** It is refused, and not yet mended. The resync leaves such an entity as in [DC8](DC8-resync-books-a-charge-to-another-insurer.md), and exits 3. `reconcile --keep part` then runs `write`, `restore` and the events. The case expects the resync to finish alone, so it cannot tell yet.
+**The fix.** A first fix only refused. Now the queue keeps the part that the event began from, the resync restores that, and the rest goes [through the courier](../repairs-through-the-courier.md).
 
-**Cost.** An operator must decide.
+**Cost.** Room in the backlog for that part.
 
-**Test.** The case OP4. Also `ResyncPlanTest`.
+**Test.** The case OP4. Also `EveryQueueTest`.

@@ -6,8 +6,8 @@
 
 **Cause.** The events did not fit one write. So the decision went under an earlier token, and the courier delivered the rest, with their parts.
 
-**The fix.** It is refused, and not yet mended. The node goes along the queue before the decision is committed, and leaves the entity if a part would follow. Several writes in turn would not be safe, since the command may die between them. The courier must learn which parts are void. The case expects the entity to be settled, so it cannot tell yet.
+**The fix.** A first fix only refused. Now the events go [through the courier](../repairs-through-the-courier.md), and a note in the log makes their parts void.
 
-**Cost.** Such an entity can be settled only by letting its updates arrive.
+**Cost.** The ready-made table's triggers see the decided value twice. In a pause, it arrives only after the resumption.
 
-**Test.** The case OP8. Also `EventRepairTest.aDecisionIsRefusedIfAPartThatItPassesOverWouldFollowIt`.
+**Test.** The case OP8. Also `EveryQueueTest` and `EventRepairTest`.
