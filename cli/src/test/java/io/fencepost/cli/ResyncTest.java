@@ -205,6 +205,9 @@ class ResyncTest {
     assertThat(query("SELECT entity FROM closed")).isEmpty();
 
     run("resync", "accounts", "--only-fence-lost").assertSucceeded();
+    run("resume", "accounts").assertSucceeded();
+    awaitDelivery("accounts");
+    run("pause", "accounts").assertSucceeded();
     assertThat(query("SELECT entity FROM closed"))
         .as("Deletions after a lost fence")
         .containsExactly(entities.get(1));
@@ -244,6 +247,8 @@ class ResyncTest {
     assertThat(unaided.out()).containsPattern("own +unadopted");
 
     run("resync", "wards", "--only-fence-lost");
+    run("resume", "wards").assertSucceeded();
+    eventually().until(() -> cluster.completeStatusOf("wards"), it -> it.pending() == it.parked());
 
     assertThat(query("SELECT id || n FROM beds"))
         .as("Rows after a lost fence")

@@ -6,6 +6,7 @@ import io.fencepost.protocol.CompareRequest.Deletions;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
+import java.util.List;
 import java.util.Optional;
 
 /** Decides what a resync does for each entity of a page, and which it leaves to an operator. */
@@ -88,10 +89,30 @@ public record Resync(CompareRequest request, Database database) {
     return Optional.of(repair);
   }
 
+  /**
+   * A backup may be from before a column was mapped and adopted. If only such columns lack a
+   * digest, and they hold what the part has, nothing of another's is replaced.
+   */
+  private boolean agreesInNewColumns(Pair pair, ByteString part) {
+    HeldRow row = pair.row;
+    if (row.getUnwrittenColumnsCount() == 0 || row.getChangedColumnsCount() > 0 || part.isEmpty()) {
+      return false;
+    }
+    Database.Builder earlier = database.toBuilder();
+    row.getUnwrittenColumnsList()
+        .forEach(earlier.getJdbcBuilder().getColumnsBuilder()::removeFields);
+    try {
+      return pair.holds(RowOverlay.of(earlier.build(), part, row.getValue(), List.of()));
+    } catch (IllegalArgumentException unreadable) {
+      return false;
+    }
+  }
+
   private boolean mayReplace(Repair repair, NextUpdate next) {
     Pair pair = repair.pair();
     return !pair.mayHoldAnothersValues()
         || pair.holds(repair.value())
+        || agreesInNewColumns(pair, repair.value())
         || next.replacedPart().filter(pair::holds).isPresent()
         || isOwn(pair)
         || (pair.is(Standing.UNADOPTED)

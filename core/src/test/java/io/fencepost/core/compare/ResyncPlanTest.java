@@ -50,6 +50,20 @@ class ResyncPlanTest {
   }
 
   @Test
+  void aColumnThatWasMappedAfterTheBackupIsAnothersOnlyIfThePartLacksItsValue() {
+    ByteString part = ByteString.copyFromUtf8("{\"old\":2,\"new\":5}");
+    database.getJdbcBuilder().getColumnsBuilder().putFields("old", "old").putFields("new", "new");
+    expected = expecting(5, 5, part);
+    row.setSince(Since.CHANGED).addUnwrittenColumns("new");
+
+    row.setValue(ByteString.copyFromUtf8("{\"old\":1,\"new\":6}"));
+    assertLeft();
+
+    row.setValue(ByteString.copyFromUtf8("{\"old\":1,\"new\":5}"));
+    assertWritesOnly(Write.Kind.RESTORE, part);
+  }
+
+  @Test
   void anImportedRowThatHasLostItsTokenMayBeAnothers() {
     expected =
         new Expected(

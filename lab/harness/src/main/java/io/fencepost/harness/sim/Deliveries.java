@@ -148,8 +148,9 @@ final class Deliveries {
   /** A repair takes the database from one token to another, with no update but a decision. */
   void leapt(String entity, long from, long to) {
     Chain chain = requireNonNull(chains.get(entity));
+    long brought = chain.decision > chain.tokenAfter(chain.applied) ? chain.decision : 0;
     chain.tokens.stream()
-        .filter(token -> from < token && token <= to && token != chain.decision)
+        .filter(token -> from < token && token <= to && token != brought)
         .forEach(chain.missed::add);
     chain.applied = chain.tokens.indexOf(to) + 1;
   }
