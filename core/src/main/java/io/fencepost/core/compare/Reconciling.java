@@ -63,7 +63,7 @@ public record Reconciling(Database database, Function<Pair, SeenRow> shown) {
   public Optional<Repair> bridge(Pair pair, NextUpdate next) {
     boolean losesNothing = !next.isDecision() && next.before().updates() == 0;
     return next.oldest()
-        .filter(oldest -> pair.reason() == Reason.DATABASE_AHEAD && losesNothing)
+        .filter(oldest -> pair.hasAnyOf(List.of(Reason.DATABASE_AHEAD)) && losesNothing)
         .flatMap(oldest -> ifShown(bridging(pair, oldest)));
   }
 

@@ -89,6 +89,8 @@ final class Deliveries {
     Rule.ORDER.require(
         write.toBuilder()
             .clearCouldBeOrdered()
+            .clearMayBeRepeat()
+            .clearFenceWentBack()
             .clearAlsoRestores()
             .clearDecision()
             .clearCanWait()
