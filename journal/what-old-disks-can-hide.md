@@ -20,6 +20,8 @@ The three disks and the databases are the same, bit for bit, because nothing may
 Marking paused databases would write into the middle of their restores. Acknowledging nothing that no database has marked would break P12. Asking an operator after every such power cut would break P37.
 
 **The rest of DC2.** Database X is down from before the copy. Later X is back, and Y is down. Whether Y got an update in between is known only to Y. To wait for it, every database would have to be up after a power cut, which breaks P12. The shard stops once Y is back.
+After the override, a part that is still queued for Y may be older than Y's row, if the copy had it, or newer, if it was saved on the old disks. The shard takes its last outage for the moment at which it went back.
+After two outages with updates between them that can be wrong. Such an entity is parked with an alarm either way, and both values are kept.
 
 **The rest of TA2.** A leader and its majority are reverted with their memory and their clocks. They are then in a state that they have been in before, in which they had to answer a read without asking a database (P12). They find out at their next mark, or when their clocks are put right.
 

@@ -42,7 +42,12 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
     final List<Long> tokens = new ArrayList<>();
     boolean down;
     boolean hung;
+    boolean isEarlierVersion;
     int markCalls;
+
+    private ShardMark kept(ShardMark mark) {
+      return isEarlierVersion ? mark.toBuilder().clearIdleSince().build() : mark;
+    }
 
     private Answer take(Write write) {
       Answer.Builder answer = Answer.newBuilder().setToken(write.getToken());
@@ -141,7 +146,7 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
           shard(),
           (id, old) ->
               change.getSeen().equals(old == null ? ShardMark.getDefaultInstance() : old)
-                  ? change.getNext()
+                  ? department.kept(change.getNext())
                   : old);
       List<ShardMark> held = List.copyOf(department.marks.values());
       tasks.add(() -> answered.accept(held));

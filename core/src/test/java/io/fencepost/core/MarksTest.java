@@ -53,8 +53,11 @@ class MarksTest {
     assertThat(node.shard.report().orElseThrow().getQueues(0).hasAlarm()).isFalse();
 
     node.records.marks.compute(backup.getShard(), (shard, mark) -> hadAMark ? backup : null);
+    LastMark last = node.shard.lastMark().orElseThrow();
+    assertThat(last.changeOf(records.build(), List.copyOf(node.records.marks.values())))
+        .as("A last mark that would hide it")
+        .isEmpty();
     node.pass(5_000);
-
     assertThat(node.shard.report().orElseThrow().getQueues(0).hasAlarm()).isTrue();
   }
 
@@ -269,6 +272,18 @@ class MarksTest {
   }
 
   @Test
+  void aStoreThatCannotKeepAnIdleMarkShowsNoLoss() {
+    MarkedShard upgraded = new MarkedShard();
+    upgraded.records.isEarlierVersion = true;
+    upgraded.start(List.of(), Formats.MARKS - 1);
+
+    upgraded.start(upgraded.log, Formats.NEWEST);
+    upgraded.pass(1_000);
+
+    assertThat(upgraded.read().hasRecord()).isTrue();
+  }
+
+  @Test
   void theLastMarkCoversEveryUpdateAndSparesPausedDatabasesAndOthersMarks() {
     pausePharmacy(true);
     node.pass(1_000);
@@ -331,6 +346,23 @@ class MarksTest {
     assertThat(node.shard.lineage().supersedes(1, saved, saved + 1)).isTrue();
     assertThat(node.shard.lineage().supersedes(1, 1, 2)).isFalse();
     assertThat(node.shard.lineage().supersedes(1, saved, node.save("records"))).isFalse();
+  }
+
+  @Test
+  void whatTheCopyHadQueuedSupersedesNoRow() {
+    node.records.down = true;
+    startOn(node.log);
+    long queued = node.save("records");
+    List<LogEntry> copy = List.copyOf(node.log);
+    node.records.down = false;
+    long lost = node.save("records");
+    node.pass(3_000);
+
+    startOn(copy);
+    node.pass(1_000);
+
+    assertRefuses();
+    assertThat(node.shard.lineage().supersedes(1, queued, lost)).isFalse();
   }
 
   @Test

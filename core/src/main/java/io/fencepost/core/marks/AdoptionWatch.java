@@ -47,9 +47,7 @@ final class AdoptionWatch {
   void shown(ShardMark next, List<ShardMark> held) {
     AdoptionWitness witness = queue.witnesses().adoption();
     Progress.Builder progress = Progress.newBuilder().setDatabase(queue.database().getId());
-    if (queue.witnesses().alarm().isEmpty()
-        && witness.hasMark()
-        && hasLost(witness.getMark(), next, held)) {
+    if (queue.witnesses().alarm().isEmpty() && hasLost(witness, next, held)) {
       progress
           .getAlarmBuilder()
           .setNoticedMs(ports.wallClock().getAsLong())
@@ -63,7 +61,11 @@ final class AdoptionWatch {
   }
 
   /** Only the shard's own mark is sure to be shown, and a child's witness may be its parent's. */
-  private static boolean hasLost(ShardMark witness, ShardMark next, List<ShardMark> held) {
+  static boolean hasLost(AdoptionWitness adoption, ShardMark next, List<ShardMark> held) {
+    if (!adoption.hasMark()) {
+      return false;
+    }
+    ShardMark witness = adoption.getMark();
     return held.stream().anyMatch(mark -> precedes(mark, witness))
         || (witness.getShard() == next.getShard()
             && held.stream().noneMatch(mark -> mark.getShard() == witness.getShard()));

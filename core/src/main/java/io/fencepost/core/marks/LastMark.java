@@ -3,7 +3,6 @@ package io.fencepost.core.marks;
 import io.fencepost.core.port.Marks;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
-import io.fencepost.core.state.Lineage;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.MarkChange;
@@ -17,7 +16,7 @@ import java.util.Optional;
  *
  * @param databases those that are not paused
  */
-public record LastMark(ShardMark mark, Lineage lineage, List<Database> databases) {
+public record LastMark(ShardMark mark, ShardState state, List<Database> databases) {
   /** The state's last reign is this replica's own and has ended, and nothing more is replayed. */
   public static Optional<LastMark> of(ShardState state, Marks port, int allowedFormat) {
     List<Database> databases =
@@ -27,15 +26,20 @@ public record LastMark(ShardMark mark, Lineage lineage, List<Database> databases
             .toList();
     return Markers.markOf(state, state.term(), port, allowedFormat >= Formats.IDLE_MARKS)
         .filter(mark -> state.lineage().lossShownBy().isEmpty())
-        .map(mark -> new LastMark(mark, state.lineage(), databases));
+        .map(mark -> new LastMark(mark, state, databases));
   }
 
-  /** Empty if the database has it already, or has a mark of a successor or of a lost past. */
+  /**
+   * Empty if the database has it already, or has a mark of a successor or of a lost past. So it is
+   * if its mark shows a restore, which the next leader must see.
+   */
   public Optional<MarkChange> changeOf(Database database, List<ShardMark> held) {
     ShardMark next = mark.toBuilder().setDatabase(database.getId()).build();
     Optional<ShardMark> seen =
         held.stream().filter(it -> it.getShard() == next.getShard()).findAny();
-    if (seen.filter(it -> it.equals(next) || !lineage.accounts(it)).isPresent()) {
+    if (seen.filter(it -> it.equals(next) || !state.lineage().accounts(it)).isPresent()
+        || AdoptionWatch.hasLost(
+            state.queues().withId(database.getId()).witnesses().adoption(), next, held)) {
       return Optional.empty();
     }
     MarkChange.Builder change = MarkChange.newBuilder().setNext(next);

@@ -145,7 +145,9 @@ final class Marker {
   }
 
   private void answered(MarkChange change, boolean beforeDelivery, List<ShardMark> held) {
-    ShardMark next = change.getNext();
+    // A stand-in store of an earlier version drops that field.
+    ShardMark plain = change.getNext().toBuilder().clearIdleSince().build();
+    ShardMark next = held.contains(plain) ? plain : change.getNext();
     seen = held.stream().filter(it -> it.getShard() == next.getShard()).findAny().orElse(null);
     adoptions.shown(next, held);
     if (held.stream().anyMatch(mark -> reign.isForeign(mark) || wasNeverSent(mark, next))) {

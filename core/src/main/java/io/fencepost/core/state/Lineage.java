@@ -29,6 +29,7 @@ public final class Lineage {
   private final Map<Integer, Long> forkedFrom;
   private long history;
   private long forgottenThrough;
+  private long afterOutageFrom;
   private int idleSince;
   private String lossShownBy;
 
@@ -42,6 +43,7 @@ public final class Lineage {
     forgottenThrough = image.getForgottenThrough();
     lossShownBy = image.getLossShownBy();
     idleSince = image.getIdleSince();
+    afterOutageFrom = image.getAfterOutageFrom();
   }
 
   public static boolean logsLoss(LogEntry entry) {
@@ -121,6 +123,7 @@ public final class Lineage {
             .setForgottenThrough(forgottenThrough)
             .setLossShownBy(lossShownBy)
             .setIdleSince(idleSince)
+            .setAfterOutageFrom(afterOutageFrom)
             .putAllUnmarkedFrom(unmarkedFrom)
             .putAllDoubtedFrom(doubtedFrom)
             .putAllForkedFrom(forkedFrom);
@@ -145,7 +148,7 @@ public final class Lineage {
     if (!note.getLossShownBy().isEmpty()) {
       lossShownBy = note.getLossShownBy();
       doubtedFrom.putAll(unmarkedFrom);
-      forkedFrom.putAll(unmarkedFrom);
+      unmarkedFrom.forEach((id, token) -> forkedFrom.put(id, Math.max(token, afterOutageFrom)));
     }
     marked.addAll(note.getMarkedList());
     note.getMarkedList().forEach(unmarkedFrom::remove);
@@ -156,6 +159,11 @@ public final class Lineage {
     if (!isBlank()) {
       queues.forEach(queue -> unmarkedFrom.putIfAbsent(queue.database().getId(), firstToken));
     }
+  }
+
+  /** Only then can the shard have gone on from old disks. */
+  void beganAfterOutage(long firstToken) {
+    afterOutageFrom = firstToken;
   }
 
   void savedSomething() {

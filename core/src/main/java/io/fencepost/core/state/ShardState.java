@@ -315,6 +315,10 @@ public final class ShardState {
         records.dropUnlistedParts();
       }
     }
+    boolean followsOutage =
+        begin.getTerm() != term
+            && (!begin.hasSinceLastLeaderMs()
+                || begin.getSinceLastLeaderMs() > LEADER_MISSED_WITHIN_MILLIS);
     reign++;
     term = begin.getTerm();
     nextSequence = 0;
@@ -327,6 +331,9 @@ public final class ShardState {
       receipts.doubtBelow(firstTokenOfReign);
     }
     lineage.beganReign(queues.all(), firstTokenOfReign);
+    if (followsOutage) {
+      lineage.beganAfterOutage(firstTokenOfReign);
+    }
     queues.all().forEach(it -> it.earlierOffers().beganReign(firstTokenOfReign, wasWaiting));
     reserve(begin.getReserveTokens());
   }

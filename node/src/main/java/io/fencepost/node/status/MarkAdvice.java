@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** Says which shards the databases' marks keep from serving, and what to do. */
 final class MarkAdvice {
   private static final String UNREAD =
-      "Shards %s wait for a database to answer. Most of their machines have restarted, and only a database can show whether their disks are old. Start any one database, and they go on by themselves. If you cannot, see `fencepost nodes override-guard --help`. That loses nothing if the nodes have the disks that they stopped with.";
+      "Shards %s wait for a database to answer. Most of their machines have restarted, and only a database can show whether their disks are old. Start any one database that is not paused, and they go on by themselves. If you cannot, see `fencepost nodes override-guard --help`. That loses nothing if the nodes have the disks that they stopped with.";
   private static final String UNREACHED =
       "Shards %s wait, because their disks are older than what %s has seen, as after a restore from a copy. Put a newer disk back if you can, and they go on by themselves. If you cannot, see `fencepost nodes override-guard --help`, which gives up what the disks lack.";
   private static final String LOST =
