@@ -215,7 +215,7 @@ def _context_of(folder: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.hostname_checks_common_name = False
     # The CA may itself be signed by a root that must not be trusted.
-    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # pylint: disable=no-member
     context.load_verify_locations(cadata=(folder / "ca.pem").read_text(encoding="ascii", errors="ignore"))
     context.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
     return context

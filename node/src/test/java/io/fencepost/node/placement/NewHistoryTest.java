@@ -105,17 +105,17 @@ class NewHistoryTest extends PlacementFixture {
   void aShardThatOnlySilentNodesCanServeIsKeptForThem() {
     nodes.found(5);
     countAll();
-    // With n3 running, shard 1 would suspend n1 and need no override.
-    List.of(0, 1, 2, 3).forEach(nodes::stop);
-    nodes.start(2, 3);
-    nodes.start(3, 4);
+    // With n1 running, shard 4 would suspend n4 and need no override.
+    List.of(3, 4, 0, 1).forEach(nodes::stop);
+    nodes.start(0, 1);
+    nodes.start(1, 2);
 
     nodes.beginHistory();
-    start(0, 1);
+    start(3, 4);
 
     Charter charter = nodes.awaitBalance();
-    assertThat(Histories.of(charter, 0)).isZero();
-    assertThat(Histories.of(charter, 1)).isEqualTo(Histories.lastOverride(charter));
+    assertThat(Histories.of(charter, 3)).isZero();
+    assertThat(Histories.of(charter, 4)).isEqualTo(Histories.lastOverride(charter));
     assertAllCounted();
   }
 

@@ -18,6 +18,7 @@ final class MariaDbWords {
                           "Table # (?:doesn't exist(?: in engine)?|is read only)",
                           "The table # is full",
                           "Unknown column # in #",
+                          "Key # doesn't exist in table #",
                           "[A-Za-z, ]+ command denied to user #(?: (?:for|in) \\w+ #)+",
                           "(?:PROCEDURE|FUNCTION) \\S+ does not exist",
                           "The user specified as a definer \\(#\\) does not exist",
