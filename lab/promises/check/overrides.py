@@ -7,7 +7,7 @@ import time
 import model
 from drill import Drill, increment
 from plans import RECOVER, SERVE, Stuck, between, halving, names
-from rig import Node, clock, need, together, wait_for
+from rig import Node, clock, need, wait_for
 from ward import Ward
 
 LEAP = 1 << 40

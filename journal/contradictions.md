@@ -1,0 +1,38 @@
+# Where the documents contradicted each other
+
+An independent reader found 31 places where two documents, or a document and a help text, disagreed. The rule for settling them is that the system keeps the stronger sentence.
+A text is corrected only where it is a plain slip. Each was settled by reading the code and the documents, and no new test was written for any.
+
+| | the two sentences | how it was settled |
+| --- | --- | --- |
+| V19 | A restore applies nothing twice, or may | System. Such an update is parked as undecided, and the caveat is gone |
+| V20 | No promise rests on a clock, but tokens may be taken from it | System, in part. A guess that proves too low leaps again when its database answers. Until then it still rests on the clock |
+| V21 | A valid history needs no operator, but a clock or a lock can park it | System. Commits are ordered by a shared monotonic clock, and nothing overtakes a locked update |
+| V22 | No promise depends on a setting, but `idempotency_key_millis` must be long | **Open.** The table of settings now says how long. Refusing a shorter time would keep a node that has one from starting |
+| V23 | Exactly-once has one exception, or several | Slip. The README names both kinds: an operator's decision, and a database's own loss. `token_taken` still needs no command |
+| V24 | No statement runs twice, but may after a lost fence | System, in part. An update that may have arrived waits for a decision. `resync --only-fence-lost` may still repeat a `delete` |
+| V25 | Tokens never go back, but may with `--without-database` | System. They leap by a guess, which covers eight missed overrides, as in V20 |
+| V26 | Fresh updates overtake a backlog, or wait | System. Only those that may be tied to it wait, and both pages say so |
+| V27 | Exit 0 of `pause` is safe, but not if the database hangs | System. It then exits with 3 |
+| V28 | `check` changes nothing, but makes a table | **Open.** It changes no data, and the manual now says so. It still makes a new database's empty fence, and P54 says that it changes nothing |
+| V29 | What can be given up | Slip. The help and the guarantees name all four reasons |
+| V30 | `check` sees into a procedure, or not | Slip. It follows names, and does not look for all that a procedure must avoid |
+| V31 | A resync delivers all that is queued, but `--deletions skip` does not | Slip. That option is the operator's order not to, and both texts name it |
+| V32 | Which losses change the exit code | **Open.** Only those that the database caused do. P87 can be read to include an operator's own decisions |
+| V33 | `verify` passes no unchecked row, but skips a lagging one | System. Such a row is judged by its digest, where it has one |
+| V34 | A resync erases an overwritten column, or leaves it | Slip. It takes `--replace-changed` |
+| V35 | One command settles all conflicts, but not those with events | **Open.** Such an update must still be given up |
+| V36 | `--force` adds a silent spare, or not | System. No silent store passes for empty now, so the guide's command has `--empty` |
+| V37 | Never decide from a table, or do so under `wait_for` | Slip. The advice names that lock |
+| V38 | The advice after an unknown outcome doubles an event | The advice was mended for all three clients |
+| V39 | An accepted loss is called `applied` | System. It never is |
+| V40 | Any node answers, but not across a cut link | **Open.** Such a node still answers `NO_QUORUM` |
+| V41 | What a 403 means | Slip. Both texts name the certificate's role |
+| V42 | A slow request's status is not listed | Slip. It is 408 with `INVALID`, going by the code |
+| V43 | The standing `unchecked` is missing | Slip. The API's description, the console and its page have it |
+| V44 | `pending` is a count, but not during a split | Slip. It may then be too high, and leaves nothing out |
+| V45 | All promises hold in an upgrade, but an old node keeps its faults | **Open.** A new version cannot change what an old one does |
+| V46 | What an upgrade needs | Slip. The steps name `tls`, `insecure` and `host_names`, the changelog points to them, and the table has format 6 |
+| V47 | The TypeScript client has no dependencies | Slip. It needs `undici` for TLS |
+| V48 | No open bug loses data | Slip. The README's list was rewritten |
+| V49 | MySQL works, or is not promised | Slip. It is not tested |

@@ -1,0 +1,27 @@
+# Judgements that had been relaxed
+
+A review of the history found checks that had been loosened, some after a failing run. This is what became of each.
+
+| commit | what was relaxed | now |
+| --- | --- | --- |
+| `a4abab9f` | An event could find two more rows after a loss | Undone with the fix of repairs |
+| `6008924d` | A part without its events was excused if it is listed as lost | It stands. A resync restores a lost part, and nobody has its events any more |
+| `0c25b84e` | `reconcile` imported before it judged a read, and a refusal need not name the old node | Both undone. No entity is left ahead now, so no plan kills a `reconcile --all` over such entities any more |
+| `31569110` | P122 went from 5 s to 10 s | It stands. The manual gave no time for it, and a database must first count as down. The limit on deliveries was never changed |
+| `96290dce` | P12 and P35 yield to the wait for a database | It stands, as the cost of noticing old disks |
+| `6029a52f`, `887ce51b` | Waits were excused after a restore | Undone with the fix of waits |
+| `8fea7697`, `01432156` | N230, N440 and N442 pass on a later alarm | It stands. A paused database no longer lets old disks serve, but one that was down since before the copy does |
+| `59b63759`, `d34bad89` | Nine cases left the default engine | Undone. Four are back as they were, and five run on both engines. N390 and N391 again fail if the default engine gives a copy up |
+| `47deb84a` | Torture rights fast clocks before it demands the charter's leaders | It stands, and so does the bug: on the new engine, such a node leads nothing |
+| `b3399ff6` | The nodes' code cache grew | The test was wrong. Its own option had left them a fifth of the usual size |
+| `bf2df508` | Fewer probes named a second database | On the default engine all do again, since `c0bdec8b`. The new one has four times as many probes, and a quarter do |
+| `52d8d17f`, `92967a95`, `43205a9e` | The commands' priority, fewer bridges at once, and larger disks | No bridge is needed now. The others stand |
+| `722c1d29` | A third of the ward could stay in doubt | Undone. A write whose database was closed is settled by its entity's version, and one doubt for each caller is allowed |
+| `40b705f9`, `13f2c20a` | P18 and P41 each got an exception | They stand, as the costs of two fixes |
+| `58effb25` | Fewer doomed keys and unadopted rows, and `import --wait 30` | The numbers are back. The wait is shorter than the default, and so stricter |
+| `6adc25ac` | `check` does not warn of statements without `read` | It stands. That changed the product, and no judgement |
+| | A node could end for a full or hung disk | Undone |
+| `ce91c378`, `7784e082` | The pooler's rule, and P99's | They stand. The review found that they follow a changed rule or mend a plan |
+
+N310 still cannot tell, since `pause` waits for a node that is named as stopped. Z3's last step still assumes the default engine.
+The tests that give a leader ten more seconds have not been run without those.
