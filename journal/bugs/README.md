@@ -463,6 +463,118 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [UP5. A trigger saw the previous token](UP5-trigger-sees-the-previous-token.md)
 - [VA1. A lax MariaDB converted a value to another](VA1-lax-mariadb-stores-a-failed-conversion.md)
 - [VA2. A space after a function's name stopped a database](VA2-upgrade-stops-a-statement-with-a-space-after-a-function.md)
+- [BK2. A restore repeats events over an emptied fence](BK2-restore-repeats-events-over-an-emptied-fence.md)
+- [BK3. A node that starts on a full disk passes nothing on](BK3-node-started-on-a-full-disk-passes-nothing-on.md)
+- [BK4. An emptied node joins with the other engine](BK4-emptied-node-joins-with-the-other-engine.md)
+- [BK5. A second upgrade takes every disk for lost](BK5-second-upgrade-takes-every-disk-for-lost.md)
+- [BK6. A restore misses the entities that have only events](BK6-restore-misses-entities-with-only-events.md)
+- [CL1. A patch lost its place in line](CL1-patch-loses-its-place-in-line.md)
+- [CL2. The Python client failed once the main thread had ended](CL2-python-client-fails-once-the-main-thread-ends.md)
+- [CL3. A forked child deafened its parent's Python client](CL3-forked-child-deafens-its-parents-client.md)
+- [CL4. Short calls never left a frozen node](CL4-short-calls-never-leave-a-silent-node.md)
+- [CL8. A detour could pass bytes on without their hello](CL8-detour-passes-bytes-without-the-hello.md)
+- [CL9. An operator's certificate could override the guard](CL9-operator-overrides-the-guard.md)
+- [CO4. A node that missed a split waited for a dead one](CO4-node-that-missed-a-split-waits-for-a-dead-one.md)
+- [CO6. Waits behind a long backlog stopped the shard](CO6-waits-behind-a-long-backlog-stop-the-shard.md)
+- [DB2. A table's lock parked a valid history](DB2-table-lock-parks-a-valid-history.md)
+- [DB3. One busy entity stopped a tied database](DB3-one-busy-entity-stops-a-tied-database.md)
+- [DB8. A reset connection parked a valid history](DB8-reset-connection-parks-a-valid-history.md)
+- [DC1. An override answered with old and absent records](DC1-override-answers-with-old-and-absent-records.md)
+- [DC2. Old disks served while the newer mark was slow or down](DC2-old-disks-serve-when-the-newer-mark-is-slow-or-down.md)
+- [DC3. A row's lock parked a valid history](DC3-row-lock-parks-a-valid-history.md)
+- [DC4. A clock that was ahead parked a valid history](DC4-clock-skew-parks-a-valid-history.md)
+- [DC14. The repair of a lost fence books a charge twice](DC14-repair-of-a-lost-fence-books-a-charge-twice.md)
+- [DC16. A silent store passed for empty](DC16-silent-store-passes-for-empty.md)
+- [DC17. Made-up keys shut out every real one](DC17-default-patches-shut-out-every-key.md)
+- [DC20. A catch-up starved live updates beside a unique key](DC20-catch-up-starves-live-updates-beside-a-unique-key.md)
+- [DC23. One slow update showed its database as down](DC23-one-slow-update-shows-its-database-as-down.md)
+- [DC25. Certificates expired with no sign](DC25-certificates-expire-with-no-sign.md)
+- [DR2. A restored cluster calls a given-up order applied](DR2-restored-cluster-calls-a-given-up-order-applied.md)
+- [DR18. A lock of 400 ms parked a valid history](DR18-short-lock-parks-a-valid-history.md)
+- [DR23. An emptied table of events' tokens runs an event twice](DR23-emptied-table-of-event-tokens-runs-an-event-twice.md)
+- [DR24. A take-over misses the entities that have only events](DR24-take-over-misses-entities-with-only-events.md)
+- [E14. Two nodes that swapped addresses were never reached again](E14-two-nodes-swap-addresses.md)
+- [HU3. Running nodes never read the hosts file again](HU3-running-nodes-never-read-the-hosts-file-again.md)
+- [HU4. A node listened only on Debian's loopback name](HU4-node-listens-on-debians-loopback-name.md)
+- [HU5. An old node never reached an added one](HU5-old-node-never-reaches-an-added-one.md)
+- [HU8. Python refused a subordinate CA](HU8-python-refuses-a-subordinate-ca.md)
+- [JB2. A restore repeats events over a partly emptied fence](JB2-restore-repeats-events-over-a-partly-emptied-fence.md)
+- [JB3. A new leader left fresh updates behind the backlog](JB3-new-leader-leaves-fresh-updates-behind-the-backlog.md)
+- [JH3. The node of a losing override exits](JH3-node-of-a-losing-override-exits.md)
+- [JH10. A lost child is not founded beside a suspended voter](JH10-suspended-voter-keeps-a-child-lost.md)
+- [JH11. A converted follower halts at every start](JH11-converted-follower-halts-at-every-start.md)
+- [JH12. A rotten copy ranks best in an override](JH12-rotten-copy-ranks-best.md)
+- [JS5. A cluster's folder could be swapped after its check](JS5-cluster-folder-can-be-swapped.md)
+- [JS6. A trigger's words and a part's control characters were shown](JS6-borrowed-error-shows-a-value.md)
+- [OP10. A former folder kept its own notes](OP10-old-folder-keeps-its-own-notes.md)
+- [OP11. The first event stops an upgraded database](OP11-first-event-stops-an-upgraded-database.md)
+- [OP12. An import misses a token without a row](OP12-import-misses-a-token-without-a-row.md)
+- [OP13. An old give-up parks an imported row](OP13-old-give-up-parks-an-imported-row.md)
+- [RC2. The repeat of a saved write was refused for its wait](RC2-repeat-is-refused-for-its-wait.md)
+- [RC3. A leader without large packets saved nothing](RC3-leader-without-large-packets-saves-nothing.md)
+- [RC4. With slow syncs no successor was elected](RC4-slow-syncs-elect-no-successor.md)
+- [RC5. A leader that was cut from a database kept its queue](RC5-leader-cut-from-a-database-keeps-its-queue.md)
+- [RC6. A restart in a split waited for a dead node](RC6-restart-in-a-split-waits-for-a-dead-node.md)
+- [ST1. Each wait kept a copy of a large update](ST1-waits-keep-a-copy-of-a-large-update.md)
+- [ST2. Waits for a down database shut all callers out](ST2-waits-for-a-down-database-refuse-all-callers.md)
+- [ST5. Refused waits flooded the shard](ST5-refused-waits-flood-the-shard.md)
+- [ST7. Parsed events exhausted the heap](ST7-structured-events-stall-the-leader.md)
+- [TA2. Reverted machines answered before they read a mark](TA2-reverted-machines-answer-before-they-read-a-mark.md)
+- [TA3. A reverted machine voted with a peer that had slept](TA3-reverted-machine-votes-with-a-peer-that-slept.md)
+- [TA5. Tokens went back without a database](TA5-tokens-go-back-without-a-database.md)
+- [TA6. A new cluster took low tokens from the clock](TA6-new-cluster-takes-low-tokens-from-the-clock.md)
+- [TA7. Pause exits 0 before a commit lands](TA7-pause-exits-0-before-a-commit-lands.md)
+- [TA8. A clock that was set back hid the age of a backlog](TA8-clock-set-back-hides-the-age-of-a-backlog.md)
+- [TA10. A slow link beside a dead node answered no read](TA10-slow-link-beside-a-dead-node-answers-no-read.md)
+- [TB14. The Java client mixed two upgraded clusters](TB14-java-client-mixes-two-upgraded-clusters.md)
+- [TB18. Python failed on a deep part](TB18-python-fails-on-a-deep-part.md)
+- [TB21. The Java client kept a way that lost large packets](TB21-java-client-keeps-a-way-that-loses-large-packets.md)
+- [TC6. After receipts are lost, a key runs its patch again (open)](TC6-restore-runs-a-newer-key-again.md)
+- [TC7. An older state replaced the newer backup](TC7-older-state-replaces-the-newer-backup.md)
+- [TC9. A lost row of the fence repeats a first update](TC9-lost-fence-row-repeats-a-first-update.md)
+- [TC11. A repeat after lost disks doubled an order](TC11-repeat-after-lost-disks-doubles-an-order.md)
+- [TC14. Verify misses a loss that is still queued](TC14-verify-misses-a-loss-that-is-still-queued.md)
+- [TC16. Silent voters confirmed a change after an override](TC16-silent-voters-confirm-a-change-after-an-override.md)
+- [UB7. A pooled session kept another's own setting](UB7-pooled-session-keeps-anothers-own-setting.md)
+- [UC2. A lock passes a column or table that is still empty](UC2-lock-passes-a-column-or-table-that-is-still-empty.md)
+- [UC4. A restore to before any mark hid an import](UC4-restore-to-before-any-mark-hides-an-import.md)
+- [UI1. A key with two dots could not be looked up](UI1-key-with-dots.md)
+- [UI2. Busy entities hid a stuck one](UI2-busy-entities-hide-a-stuck-one.md)
+- [UI3. A node was shown as a lock's holder](UI3-node-shown-as-holder.md)
+- [UI4. An entity was not named between its callers' waits](UI4-entity-unnamed-between-waits.md)
+- [UI5. All was well although nobody could get a lock](UI5-refused-tries-go-unseen.md)
+- [UI6. Repeats and tests counted as updates](UI6-repeats-count-as-updates.md)
+- [UI7. A phone cut a version off](UI7-phone-cuts-a-version-off.md)
+- [UI8. The verdict and its advice did not fit](UI8-verdict-does-not-fit.md)
+- [UP1. A second upgrade halted every shard](UP1-second-upgrade-halts-every-shard.md)
+- [UP2. A copy from before the upgrade waited for no database](UP2-copy-from-before-the-upgrade-waits-for-no-database.md)
+- [UP4. An upgrade stopped a view with rules](UP4-upgrade-stops-a-view-with-rules.md)
+- [VB1. A resync frees the lock of an imported row that went back](VB1-resync-frees-the-lock-of-an-imported-row-that-went-back.md)
+- [VB2. Keeping rows erases a field that statements never wrote](VB2-keeping-rows-erases-a-field-that-statements-never-wrote.md)
+- [VB3. Keeping a row erases a nested field that `read` never gives](VB3-keeping-a-row-erases-a-nested-field-that-read-never-gives.md)
+- [WA1. A policy dropped a query, or an event on the mapped table](WA1-policy-drops-a-select-or-an-event-on-the-mapped-table.md)
+- [WA2. A lax procedure cuts a value](WA2-lax-procedure-cuts-a-value.md)
+- [WA3. PostgreSQL took numbers for text or floats](WA3-postgres-takes-numbers-for-text-or-floats.md)
+- [WA4. The order was dropped where a read was missed](WA4-order-is-dropped-where-a-read-is-missed.md)
+- [WA5. A versioned table missed a batch's versions](WA5-versioned-table-misses-a-batchs-versions.md)
+- [WA6. A resync breaks the order of a database that is ordered in doubt](WA6-resync-breaks-the-order-of-a-doubted-database.md)
+- [WA7. A department's read ignored MariaDB's warnings](WA7-own-read-ignores-mariadbs-warnings.md)
+- [WA8. Keys of char(n) were imported with their padding](WA8-own-keys-of-char-are-imported-with-their-padding.md)
+- [WA9. A strict MariaDB cut a value with a warning](WA9-strict-mariadb-cuts-a-value-with-a-warning.md)
+- [WA11. A lock dropped a DELETE IGNORE](WA11-lock-drops-a-delete-ignore.md)
+- [WA12. An exclusion against other entities was not ordered](WA12-exclusion-against-other-entities-is-not-ordered.md)
+- [WB1. An event finds no row in a table that is still empty](WB1-event-finds-no-row-in-a-table-that-is-still-empty.md)
+- [WB2. An event lets keeping rows delete an unfilled part](WB2-event-lets-keeping-rows-delete-an-unfilled-part.md)
+- [WB3. A wait called a delivered order given up after an override](WB3-wait-calls-a-delivered-order-given-up-after-an-override.md)
+- [WB4. A resync passes an imported row that has an update queued](WB4-resync-passes-an-imported-row-that-has-an-update-queued.md)
+- [WB5. An event runs without the imported row that a restore took](WB5-event-runs-without-the-imported-row-that-a-restore-took.md)
+- [WB6. A resync overwrites a changed row of a tied table](WB6-resync-overwrites-a-corrected-row-beside-a-unique-key.md)
+- [WB7. A field that moves to a new column passes for erased](WB7-field-that-moves-to-an-empty-column-passes-for-cleared.md)
+- [WB8. A restore adopts the rows of a table that was left](WB8-restore-adopts-the-rows-of-a-table-that-was-left.md)
+- [WC1. A try slipped out while a give-up was being logged](WC1-try-slips-out-while-a-give-up-is-logged.md)
+- [XB5. A last mark hid the restore of imported rows](XB5-last-mark-hides-the-restore-of-imported-rows.md)
+- [XB6. Tokens never leapt when a guessed database answered](XB6-tokens-never-leap-when-a-guessed-database-answers.md)
+- [XB7. An override kept an old part that was queued in the copy](XB7-override-keeps-an-old-part-that-was-queued-in-the-copy.md)
 
 ## What they cost together in speed
 

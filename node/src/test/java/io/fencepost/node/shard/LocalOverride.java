@@ -26,8 +26,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /**
  * Runs the real conductor on {@link LocalShards}, whose nodes have no admin service. The placement
- * group is on a node that only answers the conductor, and only those who answer an override hear of
- * it.
+ * group is on a node that only answers the conductor, if most others do, and only those who answer
+ * an override hear of it.
  */
 final class LocalOverride {
   private final LocalShards cluster;
@@ -69,9 +69,12 @@ final class LocalOverride {
    */
   BeginHistoryResponse run(List<String> answering, ThrowingCallable meanwhile) {
     onceSealed = meanwhile;
-    BeginHistoryRequest request =
-        BeginHistoryRequest.newBuilder().addAllAnswering(answering).addAnswering("p").build();
-    return new Conductor(this::call, request).run();
+    BeginHistoryRequest.Builder request =
+        BeginHistoryRequest.newBuilder().addAllAnswering(answering);
+    if (answering.size() > 1) {
+      request.addAnswering("p");
+    }
+    return new Conductor(this::call, request.build()).run();
   }
 
   /** The conductor dies when the copies are made. */
