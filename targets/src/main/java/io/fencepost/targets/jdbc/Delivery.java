@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import com.google.common.primitives.Ints;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.QueuedEvent;
@@ -130,14 +129,6 @@ final class Delivery {
   private boolean mayShareStatements = true;
   private boolean hasMetLock;
   private boolean hasCommitted;
-
-  /**
-   * The most writes of the next transaction. Where rejections come close together, halving would
-   * send each write many times over.
-   */
-  private int stride = Integer.MAX_VALUE;
-
-  private int lastRejected = -1;
   private int conflicts;
   private int failuresInARow;
 
@@ -323,7 +314,6 @@ final class Delivery {
       }
       shared.lockWaits().committed();
       hasCommitted = true;
-      stride = Math.max(stride, 2 * piece.size());
       failuresInARow = 0;
       conflicts = 0;
     } catch (NotStamped notAboutTheWrites) {
@@ -369,7 +359,7 @@ final class Delivery {
     }
     int most =
         switch (turns.getFirst().split()) {
-          case AS_NEEDED -> Ints.min(open.size(), shared.batchSizer().writes(), stride);
+          case AS_NEEDED -> Math.min(open.size(), shared.batchSizer().writes());
           case ONE_BY_ONE -> Math.min(open.size(), 1);
           case NEVER -> open.size();
         };
@@ -600,10 +590,6 @@ final class Delivery {
   private void reject(List<Integer> piece, Attempt attempt, String words) {
     if (piece.size() == 1) {
       shared.suspects().forget(writesOf(piece));
-      if (lastRejected >= 0) {
-        stride = Math.max(1, (piece.get(0) - lastRejected) / 2);
-      }
-      lastRejected = piece.get(0);
       answers.rejected(piece.get(0), attempt.tokenBefore(batch.get(piece.get(0))), words);
     } else {
       divide(piece, piece.size() / 2);
