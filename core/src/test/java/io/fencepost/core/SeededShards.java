@@ -131,7 +131,7 @@ final class SeededShards {
     for (Couriers caller : nodes) {
       for (Couriers peer : nodes) {
         peer.clock.advanceTo(caller.clock.now() - LEAST_READING_AGE_MICROS);
-        long reading = peer.clock.now();
+        long reading = peer.clock.now() - LEAST_READING_AGE_MICROS;
         within(mostMillis, () -> caller.clock.heard("node " + nodes.indexOf(peer), reading));
       }
     }
@@ -211,7 +211,7 @@ final class SeededShards {
 
     /** As on a node that is running already, it has heard the time before it leads. */
     Couriers() {
-      nodes.forEach(other -> clock.advanceTo(other.clock.now()));
+      nodes.forEach(other -> clock.advanceTo(other.clock.now() - LEAST_READING_AGE_MICROS));
       nodes.add(this);
       clock.noteSet();
       swapReadings(/* mostMillis= */ 1);

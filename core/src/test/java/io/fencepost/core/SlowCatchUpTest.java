@@ -185,6 +185,7 @@ class SlowCatchUpTest {
     }
     shard.pass(ofSeconds(3));
 
+    shard.beginAnotherReign();
     shard.restartFrom(image -> {});
     shard.pass(ofSeconds(50));
 
