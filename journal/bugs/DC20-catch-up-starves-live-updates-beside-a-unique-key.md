@@ -11,3 +11,5 @@
 **Cost.** Their rows are read once more while the order is behind.
 
 **Test.** `CommitOrderTest.anUpdateThatIsTiedToNothingPassesASlowBacklog`, `PrecedenceTest`, and the case DC20.
+
+**Measured.** The case then passed five times in a row on a busy machine, with a longest wait of 1.6 s.

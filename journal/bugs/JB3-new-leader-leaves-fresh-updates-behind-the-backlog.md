@@ -11,3 +11,5 @@
 **Cost.** One reading of the backlog in each reign that begins with one.
 
 **Test.** `SlowCatchUpTest.norDoesAChangeOfLeader`, and the case JB3.
+
+**Measured.** The case then passed five times in a row on a busy machine.

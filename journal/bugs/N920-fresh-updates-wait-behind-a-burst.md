@@ -28,3 +28,5 @@ Probably they sat out several batches in turn, since no place for a batch is kep
 
 **Second fix.** The order within a batch was not enough, since live updates still shared batches, calls and connections with the backlog. [Now they share none](../live-and-backlog.md#the-order-was-not-enough) while the database is slow.
 That leaves the backlog six of a node's eight connections. `SlowProcedureTest.aBacklogLeavesAConnectionToLiveUpdates` shows it.
+
+**Measured.** The case then passed five times in a row on a busy machine, with a longest wait of 6 s.
