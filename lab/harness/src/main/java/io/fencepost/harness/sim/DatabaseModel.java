@@ -308,6 +308,7 @@ final class DatabaseModel {
     long held = tokens.getOrDefault(write.getEntity(), 0L);
     if (write.getToken() <= held) {
       world.saw(Sighting.ANSWER_STALE);
+      rejections.foundStale(write);
       return Answer.Verdict.STALE;
     }
     if (write.getPrevious() != held) {

@@ -8,8 +8,10 @@ import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * By the committed logs: which of one database's updates are parked as rejected or failing, or
@@ -23,6 +25,7 @@ final class Rejections {
 
   private final Map<String, Long> parked = new HashMap<>();
   private final Map<Name, Integer> logSizeWhenGivenUp = new HashMap<>();
+  private final Set<Name> staleOnceGivenUp = new HashSet<>();
 
   void parked(ParkedChain chain) {
     if (chain.getReason() == ParkedChain.Reason.REJECTED
@@ -45,6 +48,18 @@ final class Rejections {
         && logSizeWhenGivenUp.putIfAbsent(name, logSize) == null) {
       givenUp.add(wish);
     }
+  }
+
+  void foundStale(Write write) {
+    Name name = new Name(write.getEntity(), write.getToken());
+    if (logSizeWhenGivenUp.containsKey(name)) {
+      staleOnceGivenUp.add(name);
+    }
+  }
+
+  /** Whether the database has said, since the decision, that it had the token already. */
+  boolean leavesDoubt(GiveUp giveUp) {
+    return staleOnceGivenUp.contains(new Name(giveUp.getEntity(), giveUp.getToken()));
   }
 
   /** Whether that node has replayed a decision to give the write up. */

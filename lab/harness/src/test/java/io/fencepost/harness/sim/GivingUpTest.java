@@ -123,6 +123,10 @@ class GivingUpTest {
             .as("Given up, and delivered all the same")
             .filteredOn(it -> database.has(it.getEntity(), it.getToken()))
             .allMatch(GiveUp::getUnsure);
+        assertThat(listed)
+            .as("Unsure without a reason")
+            .filteredOn(GiveUp::getUnsure)
+            .allMatch(database.rejections::leavesDoubt);
         assertThat(listed.stream().map(it -> it.toBuilder().clearUnsure().build()))
             .containsExactlyInAnyOrderElementsOf(database.rejections.givenUp);
         givenUp += database.rejections.givenUp.size();
