@@ -36,7 +36,7 @@ class Upkeep(Drill):
 
     def plan_upgrade(self) -> None:
         """The last release is upgraded node by node. One node goes back, and leaders are killed while versions are mixed."""
-        self.upgrade("resync", "stock", saying="an upgrade is unfinished")
+        self.upgrade("resync", "stock")
         for name in "pg_parts", "pg_columns", "my_parts", "my_columns":
             self.verify(name)
 
@@ -44,14 +44,14 @@ class Upkeep(Drill):
         """Not in the default run. The same from the release before that."""
         self.upgrade("give-up", "stock", "x", "--token", 1, "--reason", "check", "--yes")
 
-    def upgrade(self, *too_new: object, saying: str = "") -> None:
+    def upgrade(self, *too_new: object) -> None:
         self.rig.setup["cli"] = self.rig.setup["new cli"]
         first, second, last = self.random.sample(self.everyone(), 3)
         self.roll(first, "new")
         self.roll(second, "new")
         with self.fault("versions are mixed", [], "P81"):
             self.shuffled(self.split, lambda: self.stop_leader(signal.SIGKILL), lambda: self.kill_all(power=True))
-            self.refused(f"{too_new[0]} while versions are mixed", "P81", "database", *too_new, saying=saying or last.name)
+            self.refused(f"{too_new[0]} while versions are mixed", "P81", "database", *too_new, saying=last.name)
             self.too_early()
         self.roll(first, "earlier")
         self.roll(last, "new")

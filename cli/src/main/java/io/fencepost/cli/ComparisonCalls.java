@@ -129,8 +129,15 @@ final class ComparisonCalls implements AutoCloseable {
   void requireRepairable(String database) {
     requireListed(database);
     if (Formats.reachedBy(charter()) < Formats.CONDITIONAL_REPAIRS) {
+      List<String> old =
+          status.nodes().stream()
+              .filter(node -> node.format() < Formats.CONDITIONAL_REPAIRS)
+              .filter(node -> !node.standing().equals("gone"))
+              .map(ClusterStatus.Node::name)
+              .toList();
+      String names = old.isEmpty() ? "all the nodes" : String.join(", ", old);
       throw new IllegalStateException(
-          Formats.NOT_REACHED.getDetail() + " Upgrade all the nodes first.");
+          Formats.NOT_REACHED.getDetail() + " First upgrade and start " + names + ".");
     }
   }
 

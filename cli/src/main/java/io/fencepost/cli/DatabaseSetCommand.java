@@ -79,7 +79,7 @@ final class DatabaseSetCommand implements Callable<Integer> {
   @Option(
       names = "--overwrite-columns",
       description =
-          "Maps columns that hold values without adopting them. A resync erases what the parts lack. --force does not.")
+          "Maps columns that hold values without adopting them. `resync --replace-changed` then erases what the parts lack. --force does not.")
   private boolean overwriteColumns;
 
   // It lets a move go ahead beside a silent server. It is off because only that server can show the
