@@ -140,9 +140,9 @@ class SeveralHostsTest extends OnEachServer {
             Targets.connect(
                 Server.database(server.process().url("mighty"), "{}"), new Owner(7, 1)));
     offer(target, write("a", 1, 0));
-    server.execute(
+    server.executeAsAdmin(
         "CREATE TABLE tries (id serial)",
-        "CREATE TRIGGER tried AFTER UPDATE ON fencepost_parts FOR EACH ROW INSERT INTO tries VALUES ()");
+        "CREATE DEFINER = mighty TRIGGER tried AFTER UPDATE ON fencepost_parts FOR EACH ROW INSERT INTO tries VALUES ()");
     server.executeAsAdmin("SET GLOBAL read_only = 1");
     try {
       assertThatThrownBy(() -> offer(target, write("a", 2, 1)), "A write to a replica")
