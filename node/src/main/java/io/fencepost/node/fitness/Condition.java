@@ -1,16 +1,17 @@
 package io.fencepost.node.fitness;
 
-import com.google.common.collect.Maps;
 import io.fencepost.protocol.Figures;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Where the rest of a node meets its {@link Checkup}. Any thread may call it. */
 public final class Condition {
+  /** Nodes that lose a database at once may notice it so far apart. */
+  private static final long DRAW_MILLIS = 4_000;
+
   private final WriteTimes writes = new WriteTimes();
   private final ShareTrials trials = new ShareTrials();
   private volatile Consumer<Figures.Builder> databases = figures -> {};
@@ -55,10 +56,21 @@ public final class Condition {
     return databasesByPeer.values().stream().anyMatch(it -> it.containsMissedMs(database));
   }
 
-  /** Those whose password that database refuses. */
-  public Set<String> peersRefusedBy(String database) {
-    return Maps.filterValues(databasesByPeer, it -> it.getRefusedByList().contains(database))
-        .keySet();
+  /**
+   * Of the nodes whose password a database refuses, the one that has missed it longest tries again
+   * for all. One that went on working meanwhile may have another password. Names decide a draw.
+   */
+  public boolean hasPeerThatRetriesLogins(String database, String self) {
+    long ownMillis = withDatabases(Figures.newBuilder()).getMissedMsOrDefault(database, 0);
+    return databasesByPeer.entrySet().stream()
+        .filter(peer -> peer.getValue().getRefusedByList().contains(database))
+        .anyMatch(
+            peer -> {
+              long longerMillis = peer.getValue().getMissedMsOrDefault(database, 0) - ownMillis;
+              return Math.abs(longerMillis) < DRAW_MILLIS
+                  ? peer.getKey().compareTo(self) < 0
+                  : longerMillis > 0;
+            });
   }
 
   public boolean isCutFromADatabase() {

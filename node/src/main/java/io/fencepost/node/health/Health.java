@@ -175,9 +175,8 @@ public final class Health implements AutoCloseable {
     return node.equals(self) ? Optional.of(own) : Optional.ofNullable(peers.get(node));
   }
 
-  /** Of the nodes whose password a database refuses, the first by name tries again for all. */
   public boolean hasPeerThatRetriesLoginsAt(String database) {
-    return condition.peersRefusedBy(database).stream().anyMatch(peer -> peer.compareTo(self) < 0);
+    return condition.hasPeerThatRetriesLogins(database, self);
   }
 
   public Room room() {
