@@ -16,6 +16,9 @@ An update is parked as `UNDECIDED` if all three of these hold.
 
 The operator looks for its effect, and either gives it up or runs it with `retry --undecided`.
 
+A database that went back whole looks the same. At first its undecided updates outlasted the resync too. With one change of leader in the outage that was the whole backlog, which a resync promises to deliver.
+So a plain resync under the alarm now frees them. It is already the operator's word that the data went back, since it lists the confirmed updates as lost. It frees none that were queued at `create-tables` or `--only-fence-lost`.
+
 ## The other options
 
 None of these was built, so there are no numbers.

@@ -10,4 +10,4 @@
 
 **Cost.** After a change of leader, deliveries ask every node for its witnesses. That waits a second for one that is silent. Each such transaction reads up to 256 more tokens.
 
-**Test.** The case TC9. Also `WholeFenceTest` and `GatheredWitnessesTest`.
+**Test.** The cases TC9 and JW5b. Also `WholeFenceTest` and `GatheredWitnessesTest`.

@@ -72,6 +72,9 @@ final class Verification {
       Tally restoring =
           new Tally(mostExamples, it -> it.getResuming() && it.getStanding() == Standing.RESTORED);
       sweep.records(choices.setRestore(true).build(), restoring);
+      if (!choices.getOnlyFenceLost() && !calls.alarms(name).isEmpty()) {
+        calls.control(name, QueueControl.newBuilder().setDataWentBack(true).build());
+      }
       retryParked(calls);
       awaitCouriers(calls, restoring);
       return verify(calls, sweep, restoring, withMessages);

@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.courier.Courier;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.EarlierOffers;
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Decision;
@@ -116,7 +117,7 @@ final class Controls {
   }
 
   private static QueueControl withItsReach(QueueControl control, ApplyQueue queue) {
-    return control.getFenceWentBack() || control.getRunUndecided()
+    return EarlierOffers.areJudgedBy(control)
         ? control.toBuilder().setQueuedThrough(queue.earlierOffers().queuedThrough()).build()
         : control;
   }

@@ -29,6 +29,11 @@ public final class EarlierOffers {
     known = image.getEarlierOffers().toBuilder();
   }
 
+  /** Whether it is an operator's word on them, whose reach the leader must fill in. */
+  public static boolean areJudgedBy(QueueControl control) {
+    return control.getFenceWentBack() || control.getDataWentBack() || control.getRunUndecided();
+  }
+
   /** For a leader: no queued update has a higher token, and all later ones will. */
   public long queuedThrough() {
     return queuedThrough;
@@ -74,11 +79,13 @@ public final class EarlierOffers {
     if (!mayBeRepeat && !isDoubted) {
       return write;
     }
+    boolean isUndone = known.getFenceLostThrough() < token && token <= known.getUndoneThrough();
     return write.toBuilder()
         .setMayBeRepeat(mayBeRepeat)
         .setFenceWentBack(isDoubted)
         .setMayRunAgain(
-            token <= known.getAllowedOrDefault(write.getEntity(), known.getAllowedThrough()))
+            isUndone
+                || token <= known.getAllowedOrDefault(write.getEntity(), known.getAllowedThrough()))
         .build();
   }
 
@@ -112,6 +119,11 @@ public final class EarlierOffers {
     if (control.getFenceWentBack()) {
       forgetWhatWasAllowed();
       doubt(control.getQueuedThrough());
+      known.setFenceLostThrough(control.getQueuedThrough());
+    } else if (control.getDataWentBack()) {
+      known
+          .setDoubtedThrough(known.getFenceLostThrough())
+          .setUndoneThrough(control.getQueuedThrough());
     } else if (control.getRunUndecided() && control.hasRetryEntity()) {
       known.putAllowed(control.getRetryEntity(), control.getQueuedThrough());
     } else if (control.getRunUndecided()) {
@@ -132,6 +144,6 @@ public final class EarlierOffers {
 
   /** An operator's word is about the offers before it. */
   private void forgetWhatWasAllowed() {
-    known.clearAllowed().clearAllowedThrough();
+    known.clearAllowed().clearAllowedThrough().clearUndoneThrough();
   }
 }

@@ -177,7 +177,7 @@ public final class Formats {
   }
 
   public static int neededBy(QueueControl control) {
-    if (control.getFenceWentBack() || control.getRunUndecided()) {
+    if (EarlierOffers.areJudgedBy(control)) {
       return UNDECIDED;
     }
     if (control.getResumptionsCount() > 0) {

@@ -59,6 +59,20 @@ class EarlierOffersTest {
     assertThat(tokensThat(Write::getMayRunAgain)).isEmpty();
   }
 
+  @Test
+  void aResyncOfARestoredDatabaseFreesAllButWhatWasQueuedOverALostFence() {
+    add("a", 10, 0);
+    queue.replay(controlOfNow().setFenceWentBack(true).build());
+    add("b", 20, 0);
+    queue.earlierOffers().beganReign(100, /* isJustRestored= */ false);
+    queue.replay(Progress.newBuilder().setDoubtedThrough(99).build());
+
+    queue.replay(controlOfNow().setDataWentBack(true).build());
+
+    assertThat(tokensThat(Write::getMayRunAgain)).containsExactly(20L);
+    assertThat(tokensThat(Write::getFenceWentBack)).containsExactly(10L);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "true, STALE, 10, GIVEN_UP",

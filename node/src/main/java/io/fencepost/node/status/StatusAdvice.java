@@ -348,7 +348,7 @@ final class StatusAdvice {
     }
     if (hasChain(database, ParkedChain.Reason.UNDECIDED)) {
       alarms.add(
-          "%s may have taken updates whose tokens its fence has lost, such as those of %s. They are parked, so that none takes effect twice.%s"
+          "%s may have taken updates whose tokens its fence has lost, such as those of %s. They are parked, so that none takes effect twice. If it has lost no data, a resync must be given --only-fence-lost, or it runs them.%s"
               .formatted(
                   database.name(), firstNames(database, ParkedChain.Reason.UNDECIDED), advice));
     }
