@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencepost.harness.audit.Writers;
 import io.fencepost.harness.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Keeps our own engine working in real processes for as long as it is not the default. */
 class OwnEngineTest {
+  private Map<String, String> variables = Map.of("FENCEPOST_ENGINE", "own");
+
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(
@@ -19,7 +24,7 @@ class OwnEngineTest {
               TestCluster.forManyNodes(
                   spec.shards(3)
                       .setting("snapshot_bytes", 32 << 10)
-                      .environment(name -> Map.of("FENCEPOST_ENGINE", "own"))));
+                      .environment(name -> variables)));
 
   @Test
   void everyUpdateOutlivesADeadLeaderAnEmptyDiskAndARestartOfAll() throws IOException {
@@ -32,6 +37,7 @@ class OwnEngineTest {
       nodes.kill(leader);
       writers.awaitMore(200);
       cluster.wipe(leader);
+      variables = Map.of("FENCEPOST_ENGINE", ""); // The empty folder goes by its peers.
       nodes.start(leader);
       nodes.awaitCaughtUp();
       writers.awaitMore(200);
@@ -42,5 +48,28 @@ class OwnEngineTest {
       writers.awaitMore(200);
     }
     cluster.assertEveryUpdateArrivedOnceAndInOrder();
+  }
+
+  @Test
+  void aNodeWhoseLogCannotOpenPassesRequestsOnAndCatchesUpOnceItCan() throws IOException {
+    LocalCluster nodes = cluster.processes();
+    nodes.awaitCaughtUp();
+    nodes.kill("node-1");
+    Path data = nodes.process("node-1").data();
+    Path log = data.resolve("shards/log");
+    Path away = Files.move(log, data.resolveSibling("log-away"));
+    Files.createFile(log);
+    Files.deleteIfExists(data.resolve("probe"));
+    Path inTheWay = Files.createDirectories(data.resolve("probe/in-the-way"));
+    nodes.launch("node-1");
+
+    HttpNode sick = new HttpNode(nodes.process("node-1"));
+    TestCluster.eventually()
+        .ignoreExceptions()
+        .until(() -> sick.increment("patient-0").response().statusCode() == 200);
+
+    Files.move(away, log, StandardCopyOption.REPLACE_EXISTING);
+    Files.move(inTheWay.getParent(), data.resolveSibling("probe-away"));
+    nodes.awaitCaughtUp();
   }
 }
