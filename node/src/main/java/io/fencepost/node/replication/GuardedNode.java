@@ -246,6 +246,11 @@ final class GuardedNode extends NodeImpl {
     return absence.letsStand(storage.syncedMark());
   }
 
+  /** If all logs are behind a mark, nobody stands, and only this makes status say why. */
+  void heardOfBestLog(Mark best) {
+    absence.letsVoteFor(best, storage.syncedMark());
+  }
+
   private boolean mayVoteFor(RequestVoteRequest request) {
     return hears(request.getServerId())
         && guard.mayVoteFor(markOf(request))

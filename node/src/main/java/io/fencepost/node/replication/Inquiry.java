@@ -31,6 +31,7 @@ final class Inquiry {
   }
 
   private final Group group;
+  private final GuardedNode node;
   private final RestartGuard guard;
   private final Answers answers;
   private final Calls calls;
@@ -44,6 +45,7 @@ final class Inquiry {
 
   Inquiry(Group group, GuardedNode node, RestartGuard guard, Answers answers) {
     this.group = group;
+    this.node = node;
     this.guard = guard;
     this.answers = answers;
     this.calls = new Calls(group, node);
@@ -108,6 +110,7 @@ final class Inquiry {
       return;
     }
     guard.reviewed(fresh);
+    node.heardOfBestLog(fresh.floor());
     if (!guard.acceptsLogOf(own) && guard.lowerTo(fresh.floor())) {
       LOG.warn(
           "Shard {}: no voter has the end of the best log any more. The shard goes on from entry"

@@ -194,6 +194,16 @@ class NotedRestartTest {
   }
 
   @Test
+  void ifAllOfThemLackItTheySaySo() {
+    sites.all.forEach(Site::stop);
+    sites.all.forEach(site -> site.onStart = fresh -> fresh.markedIndex = Long.MAX_VALUE);
+
+    sites.all.forEach(Site::start);
+
+    await().until(() -> a.state().sawLoss);
+  }
+
+  @Test
   void aSoleVoterOnAnOldDiskStartsAndWaitsForAnOverride() throws IOException {
     sites.moveTo("a");
     List.of(b, c).forEach(site -> await().until(() -> site.state().removed));

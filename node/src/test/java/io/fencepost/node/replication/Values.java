@@ -38,6 +38,7 @@ final class Values implements LogListener {
   volatile boolean roomForLog = true;
   volatile boolean databasesAllow = true;
   volatile long markedIndex;
+  volatile boolean sawLoss;
   volatile boolean removed;
   volatile BiConsumer<Long, String> onValue = (index, value) -> {};
 
@@ -65,6 +66,9 @@ final class Values implements LogListener {
 
   @Override
   public boolean databasesAllowVote(Position log, boolean bestOfTwo, long backSinceNanos) {
+    if (bestOfTwo && log.index() < markedIndex) {
+      sawLoss = true;
+    }
     return log.index() >= markedIndex;
   }
 
