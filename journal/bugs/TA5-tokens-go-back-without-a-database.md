@@ -10,4 +10,4 @@
 
 **Cost.** Some 200 such overrides use up the tokens.
 
-**Test.** `LostDisksTest.anOverrideWaitsForADatabaseThatIsDownUnlessToldNotTo`, and the case TA5.
+**Test.** `LostDisksTest.anOverrideWaitsForADatabaseThatIsDownUnlessToldNotTo`. The case TA5 no longer reaches its end: it writes the silent database's part, which is unknown since the fix of DC1.

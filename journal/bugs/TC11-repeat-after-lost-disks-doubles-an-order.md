@@ -8,7 +8,7 @@
 
 **Fix.** A commit from before a leap first has the rows of its databases compared. The adoption of a row with a token from before a leap shows a lost past, and commits up to that token are unknown from then on. So is one whose database cannot be read. A repeated key is still open, together with TC6: nothing tells it from a new one.
 
-**What failed.** Doubting every commit from before a leap. All commits in flight then had an unknown outcome, even across an override that lost nothing, and `DeadNodeTest` failed.
+**What failed.** Doubting every commit from before a leap. All commits in flight then had an unknown outcome, even across an override that lost nothing, and `DeadNodeTest` failed. Then, taking any large gap between tokens for a leap: a plain import of high tokens left lapsed commits unknown for good, which `ImportStormTest` found. Only an override, a restore or a take-over counts.
 
 **Cost.** Such a commit asks its databases while they are importing.
 

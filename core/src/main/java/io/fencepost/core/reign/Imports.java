@@ -87,7 +87,8 @@ final class Imports {
    */
   boolean holdsBack(Call commit) {
     long token = commit.request().getCommit().getToken();
-    return areUnderWay() && Restored.leapLiesBetween(token, reign.state().firstTokenOfReign());
+    return token < reign.state().firstTokenOfReign()
+        && adopters.stream().anyMatch(it -> Restored.mayBeOfLostPast(it.database(), token));
   }
 
   /**

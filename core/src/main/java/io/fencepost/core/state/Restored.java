@@ -45,6 +45,12 @@ public final class Restored {
     return isFromBefore(database, updateToken) && !leapLiesBetween(updateToken, rowToken);
   }
 
+  /** Whether a past whose receipts are lost may have delivered that token to the database. */
+  public static boolean mayBeOfLostPast(Database database, long token) {
+    return 0 < token
+        && token <= Math.max(database.getOverriddenThrough(), database.getTokensAbove());
+  }
+
   /** A leap may begin somewhat below a token that was lost. */
   public static boolean leapLiesBetween(long earlier, long later) {
     return later - earlier >= Shard.FORGOTTEN_TOKENS / 2;

@@ -408,7 +408,8 @@ public final class ShardState {
   /** A row with a token from before a leap was written by a past whose receipts are lost. */
   private void noteAdoption(StepPart part, long token) {
     queues.withId(part.getDatabase()).witnesses().adopted(token);
-    if (Restored.leapLiesBetween(part.getPrevious(), token)) {
+    if (Restored.mayBeOfLostPast(
+        queues.withId(part.getDatabase()).database(), part.getPrevious())) {
       receipts.doubtBelow(part.getPrevious() + 1);
     }
   }
