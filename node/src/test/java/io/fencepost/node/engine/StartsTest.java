@@ -208,7 +208,9 @@ class StartsTest {
     nodes.stop("a", "b");
     DurableFiles.deleteTree(root.resolve("b.old"));
     copy(root.resolve("b"), root.resolve("b.old"));
-    copy(nodes.notesOf("b"), root.resolve("b.memory"));
+    // Not beside the notes, where a node looks for those of its other data folders.
+    Path memory = Files.createDirectory(root.resolve("snapshot")).resolve("memory");
+    copy(nodes.notesOf("b"), memory);
     nodes.start("b");
     // With a down, this note changes only when b and c exchange higher numbers.
     Set<ByteString> echoes = new HashSet<>();
@@ -220,7 +222,7 @@ class StartsTest {
 
     restoreOldDisk("b");
     DurableFiles.deleteTree(nodes.notesOf("b"));
-    Files.move(root.resolve("b.memory"), nodes.notesOf("b"));
+    Files.move(memory, nodes.notesOf("b"));
     List.of("b", "c").forEach(nodes::start);
     withNoLeader().until(nodes.healthOf("b").latch()::isTripped);
 

@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.Node;
 import io.fencepost.node.NodeConfig;
-import io.fencepost.node.TestOwner;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.history.Conductor;
 import io.fencepost.node.log.EngineChoice;
@@ -18,7 +17,6 @@ import io.fencepost.node.routing.AnswerRoom;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.protocol.BeginHistoryRequest;
 import io.fencepost.protocol.Charter;
-import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DescribePlacementRequest;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeReport;
@@ -31,11 +29,8 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.targets.AllowedHosts;
-import io.fencepost.targets.Target;
-import io.fencepost.targets.Targets;
-import io.fencepost.targets.store.HistoryMode;
-import io.fencepost.targets.store.StoreServer;
 import io.grpc.MethodDescriptor;
+import io.grpc.Server;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,13 +48,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 
-/**
- * Whole nodes in this process, called n0 to n7. Their one database answers, as a reboot of most of
- * them needs, but its fence is another's, so it takes nothing.
- */
+/** Whole nodes in this process, called n0 to n7. Their one database takes no updates. */
 final class Nodes implements AutoCloseable {
   private final Path folder;
-  private final StoreServer store;
+  private final Server store;
   private final List<ClaimedPorts> ports = List.of(new ClaimedPorts(), new ClaimedPorts());
   private final Map<Integer, Node> running = new ConcurrentSkipListMap<>();
   private final Map<Integer, Integer> listedPeers = new ConcurrentSkipListMap<>();
@@ -68,11 +60,7 @@ final class Nodes implements AutoCloseable {
 
   Nodes(Path folder) throws IOException {
     this.folder = folder;
-    store = StoreServer.start(folder.resolve("records"), "127.0.0.1:0", HistoryMode.OFF);
-    Database database = Database.newBuilder().setId(1).setAddress(store.address()).build();
-    try (Target another = Targets.connect(database, new TestOwner(1))) {
-      another.apply(List.of()).join();
-    }
+    store = ReadOnlyStore.start(ports.get(0).get(8));
   }
 
   static ConditionFactory eventually() {
@@ -85,7 +73,8 @@ final class Nodes implements AutoCloseable {
         IntStream.range(0, nodes)
             .mapToObj(node -> start(node, node == 0 ? 1 : 0).identity().getMember())
             .toList();
-    Charter charter = Charters.draft("c", members, nodes, Map.of("records", store.address()));
+    Charter charter =
+        Charters.draft("c", members, nodes, Map.of("records", "127.0.0.1:" + store.getPort()));
     running.values().forEach(node -> node.found(charter));
     awaitBalance();
   }
@@ -316,7 +305,7 @@ final class Nodes implements AutoCloseable {
   @Override
   public void close() {
     running.values().parallelStream().forEach(Node::close);
-    store.close();
+    store.shutdownNow();
     loop.shutdownNow();
     peers.close();
     ports.forEach(ClaimedPorts::close);

@@ -7,11 +7,11 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.Engines;
 import io.fencepost.node.Stalls;
-import io.fencepost.node.TestOwner;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.log.EngineChoice;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
@@ -22,6 +22,8 @@ import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.Split;
 import io.fencepost.protocol.Voters;
 import io.fencepost.targets.ConnectionPolicy;
+import io.fencepost.targets.FenceOwner;
+import io.fencepost.targets.Usage;
 import io.fencepost.targets.store.HistoryMode;
 import io.fencepost.targets.store.StoreServer;
 import java.io.IOException;
@@ -49,6 +51,19 @@ final class LocalShards implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static final long DISK_BYTES = 100L << 30;
+
+  /** A fence takes marks only from an owner that has a stamp. */
+  private record Owner(int database) implements FenceOwner {
+    @Override
+    public Usage usage() {
+      return Usage.NEW;
+    }
+
+    @Override
+    public Optional<FenceStamp> stamp() {
+      return Optional.of(FenceStamp.newBuilder().setFounding(1).setDatabase(database).build());
+    }
+  }
 
   /** What nodes are told is free on their disks, if that is not all of it. */
   final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
@@ -231,7 +246,7 @@ final class LocalShards implements AutoCloseable {
             charter,
             member(node),
             ConnectionPolicy.DEFAULT,
-            database -> new TestOwner(database.getId()),
+            database -> new Owner(database.getId()),
             data,
             engine.start(charter, data, Optional.empty(), settings),
             health,
