@@ -8,6 +8,8 @@
 
 **Fix.** One database must always answer. What the disk knows of marks can only make the wait longer.
 
+**What failed.** Expecting a mark in every database if the file `lineage` is missing. An upgrade with all nodes stopped then waited for every database, which `StoppedByEarlierVersionTest` found.
+
 **Cost.** An upgrade with most nodes stopped needs a database, and so does the reboot of a cluster that has never reached one.
 
 **Test.** `MarkCheckTest.noDiskExcusesTheWaitForADatabaseByKnowingOfNoMark`, and the case UP2.

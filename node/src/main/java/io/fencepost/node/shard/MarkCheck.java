@@ -155,7 +155,7 @@ final class MarkCheck {
     }
   }
 
-  /** Empty if the file is missing or damaged, which is no sign that no database has had a mark. */
+  /** Empty if the file is damaged, which is no sign that no database has had a mark. */
   private static Optional<LineageImage> read(Path file) {
     try {
       LineageImage stored = LineageImage.parseFrom(Files.readAllBytes(file));
@@ -166,7 +166,7 @@ final class MarkCheck {
       }
       return Optional.of(stored);
     } catch (NoSuchFileException missing) {
-      return Optional.empty();
+      return Optional.of(withChecksum(LineageImage.getDefaultInstance()));
     } catch (IOException e) {
       LOG.warn("Could not read {}: {}. It is made anew from the log.", file, e.toString());
       return Optional.empty();
