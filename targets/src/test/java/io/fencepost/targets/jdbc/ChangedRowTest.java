@@ -330,13 +330,15 @@ class ChangedRowTest extends OnEachServer {
     for (String id : List.of("1", "2", "3")) {
       Write.Builder event = of(TOKEN_ONLY, write(id, 2, 1, "")).toBuilder().setReplaces(part);
       event.addEventsBuilder().setType("e").setValue(ByteString.copyFromUtf8("1"));
-      assertThat(verdicts(charged, event.build())).containsExactly(APPLIED);
+      assertThat(verdicts(charged, event.build()))
+          .as("An event waits only for a column that is unfilled")
+          .containsExactly(id.equals("3") ? ROW_CHANGED : APPLIED);
     }
     server.execute("UPDATE t SET allergy = 'none known'");
 
     for (int id = 1; id <= 3; id++) {
       assertThat(held(id).getChangedColumnsList()).isEmpty();
-      assertThat(verdicts(target, visit(id, 3))).containsExactly(ROW_CHANGED);
+      assertThat(verdicts(target, visit(id, id == 3 ? 2 : 3))).containsExactly(ROW_CHANGED);
     }
   }
 
