@@ -163,7 +163,9 @@ public final class Lineage {
 
   /** Only then can the shard have gone on from old disks. */
   void beganAfterOutage(long firstToken) {
-    afterOutageFrom = firstToken;
+    if (!isBlank()) {
+      afterOutageFrom = firstToken;
+    }
   }
 
   void savedSomething() {
