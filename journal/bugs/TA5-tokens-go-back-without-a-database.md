@@ -10,4 +10,4 @@
 
 **Cost.** Some 200 such overrides use up the tokens.
 
-**Test.** `LostDisksTest.anOverrideWaitsForADatabaseThatIsDownUnlessToldNotTo`. The case TA5 no longer reaches its end: it writes the silent database's part, which is unknown since the fix of DC1.
+**Test.** `LostDisksTest.anOverrideWaitsForADatabaseThatIsDownUnlessToldNotTo`, and the case TA5. That now judges a grant and not a write, since the fix of DC1 makes the silent database's part unknown.
