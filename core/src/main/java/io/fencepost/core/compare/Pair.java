@@ -165,7 +165,7 @@ public final class Pair {
       case DIFFERENT, UNCHECKED -> Reason.ROW_CHANGED;
       // Once a decision has made the part like an unadopted row, that lacks only its token.
       case BEHIND ->
-          row.getToken() == 0 && !row.getValue().isEmpty() && hasQueued()
+          row.getToken() == 0 && !row.getValue().isEmpty() && hasQueued() && !expected.adopted()
               ? Reason.UNADOPTED_ROW
               : Reason.DATABASE_BEHIND;
       case PARKED ->

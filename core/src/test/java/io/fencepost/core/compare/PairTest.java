@@ -7,7 +7,9 @@ import io.fencepost.core.compare.Expectations.Latest;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.ParkedChain.Reason;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +64,26 @@ class PairTest {
     pair.settle(new Latest(5, 5, Optional.of(GiveUp.getDefaultInstance())));
 
     assertThat(pair.result().getStanding()).isEqualTo(standing);
+  }
+
+  @Test
+  void anImportedRowThatWentBackIsBehindWhateverIsQueued() {
+    ByteString none = ByteString.EMPTY;
+    Expected part =
+        new Expected(
+            "a",
+            6,
+            6,
+            ByteString.copyFromUtf8("3"),
+            true,
+            5,
+            true,
+            Optional.empty(),
+            Optional.empty(),
+            none);
+    HeldRow row = HeldRow.newBuilder().setValue(ByteString.copyFromUtf8("1")).build();
+
+    assertThat(new Pair(part, row, ByteString::equals).reason()).isEqualTo(Reason.DATABASE_BEHIND);
   }
 
   /** A suspect, whose part came with the token 5. */

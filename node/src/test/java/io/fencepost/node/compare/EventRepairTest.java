@@ -269,6 +269,7 @@ class EventRepairTest {
     assertThat(database.history)
         .filteredOn(it -> it.getKind() != Write.Kind.TOKEN_ONLY)
         .extracting(Write::getValue, Write::getDecision)
+        .hasSizeBetween(1, 2)
         .containsOnly(tuple(json(9), true));
     assertThat(database.foundByEvents.values())
         .as("Events before a decision")
