@@ -575,6 +575,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [XB5. A last mark hid the restore of imported rows](XB5-last-mark-hides-the-restore-of-imported-rows.md)
 - [XB6. Tokens never leapt when a guessed database answered](XB6-tokens-never-leap-when-a-guessed-database-answers.md)
 - [XB7. An override kept an old part that was queued in the copy](XB7-override-keeps-an-old-part-that-was-queued-in-the-copy.md)
+- [ST6. Rejected updates hold up valid ones](ST6-rejected-updates-hold-up-valid-ones.md)
 
 ## What they cost together in speed
 
