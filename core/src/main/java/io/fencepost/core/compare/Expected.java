@@ -50,6 +50,10 @@ public record Expected(
     if (hasNeverHadValue() && !row.getValue().isEmpty()) {
       return Standing.UNADOPTED;
     }
+    // An import may have adopted the row, and left older updates parked below its token.
+    if (parked.filter(chain -> isForeign(held, chain) && chain.getToken() < held).isPresent()) {
+      return Standing.AHEAD;
+    }
     if (held == token) {
       return !row.hasValue() || matches.test(value, row.getValue())
           ? Standing.IN_STEP

@@ -7,6 +7,7 @@ import io.fencepost.core.compare.Expectations.Latest;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedChain.Reason;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,32 @@ class PairTest {
     HeldRow row = HeldRow.newBuilder().setValue(ByteString.copyFromUtf8("1")).build();
 
     assertThat(new Pair(part, row, ByteString::equals).reason()).isEqualTo(Reason.DATABASE_BEHIND);
+  }
+
+  @Test
+  void anAdoptedRowIsStillAheadOfTheUpdatesThatAreParkedBelowIt() {
+    ByteString value = ByteString.copyFromUtf8("3");
+    ParkedChain chain =
+        ParkedChain.newBuilder()
+            .setReason(Reason.DATABASE_AHEAD)
+            .setToken(6)
+            .setDatabaseToken(9)
+            .build();
+    Expected part =
+        new Expected(
+            "a",
+            9,
+            9,
+            value,
+            false,
+            5,
+            true,
+            Optional.of(chain),
+            Optional.empty(),
+            ByteString.EMPTY);
+    HeldRow row = HeldRow.newBuilder().setToken(9).setValue(value).build();
+
+    assertThat(new Pair(part, row, ByteString::equals).reason()).isEqualTo(Reason.DATABASE_AHEAD);
   }
 
   /** A suspect, whose part came with the token 5. */
