@@ -576,6 +576,13 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [XB6. Tokens never leapt when a guessed database answered](XB6-tokens-never-leap-when-a-guessed-database-answers.md)
 - [XB7. An override kept an old part that was queued in the copy](XB7-override-keeps-an-old-part-that-was-queued-in-the-copy.md)
 - [ST6. Rejected updates hold up valid ones](ST6-rejected-updates-hold-up-valid-ones.md)
+- [OP7. A lost table of event tokens lists false losses](OP7-lost-table-of-event-tokens-lists-false-losses.md)
+- [XA1. A Python patch was too old for a shard that had been down](XA1-python-patch-is-too-old-for-a-shard-that-was-down.md)
+- [XA2. One node's old password kept all from a database](XA2-one-nodes-old-password-keeps-all-from-a-database.md)
+- [XB3. An upgrade beside an older store halted a sound shard](XB3-idle-mark-halts-a-shard-beside-an-earlier-store.md)
+- [XB4. A whole restore parked events that were never offered](XB4-plain-restore-parks-updates-that-were-never-sent.md)
+- [XC2. Reconcile does not find an imported row that is behind](XC2-reconcile-behind-passes-an-imported-row-that-is-behind.md)
+- [XD1. Old disks leave delivered updates parked](XD1-old-disks-leave-delivered-updates-parked.md)
 
 ## What they cost together in speed
 
