@@ -25,3 +25,17 @@ A review of the history found checks that had been loosened, some after a failin
 
 N310 still cannot tell, since `pause` waits for a node that is named as stopped. Z3's last step still assumes the default engine.
 The tests that give a leader ten more seconds have not been run without those.
+
+## Still weaker than before
+
+An independent review of the tests that changed with the new repairs and overrides found these. None has been mended yet.
+
+| where | what is no longer checked |
+| --- | --- |
+| The simulator's `Deliveries` | That `decision`, `also_restores`, `may_be_repeat` and `fence_went_back` are set only for their causes, and the predecessor of a part that is passed over |
+| The plan `reconcile` | A leader's death during `reconcile --keep row --reason ahead` |
+| `overrides.py` | The leap of tokens before the silent database is imported |
+| `EventRepairTest` | That no void part is written as a restore, which losses are listed, and keeping the part beside large events |
+| `ChangedRowTest` | The renewal of a digest over a `NULL` column |
+| `ResyncTest` | A decision during a pause, after a lost fence |
+| `ResyncPlanTest` | Statements whose `write` and `restore` differ |
