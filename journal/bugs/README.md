@@ -583,6 +583,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [XB4. A whole restore parked events that were never offered](XB4-plain-restore-parks-updates-that-were-never-sent.md)
 - [XC2. Reconcile does not find an imported row that is behind](XC2-reconcile-behind-passes-an-imported-row-that-is-behind.md)
 - [XD1. Old disks leave delivered updates parked](XD1-old-disks-leave-delivered-updates-parked.md)
+- [XD2. A write with a wait is saved in the middle of an upgrade](XD2-write-with-a-wait-is-saved-in-mid-upgrade.md)
 
 ## What they cost together in speed
 
