@@ -118,7 +118,7 @@ final class DatabasePauseCommand implements Callable<Integer> {
    */
   private Map<String, List<Finding>> markPause() throws InterruptedException {
     try (NodeLinks links = new NodeLinks()) {
-      Map<Member, Boolean> roll = links.roll(endpoints.addresses());
+      Map<Member, Boolean> roll = links.roll(endpoints.addresses(), stopped);
       List<Member> answering = roll.keySet().stream().filter(roll::get).toList();
       Charter charter =
           answering.stream()

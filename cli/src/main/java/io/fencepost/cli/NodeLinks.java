@@ -145,8 +145,16 @@ final class NodeLinks implements AutoCloseable {
 
   /** Empty if the node does not answer, or is of another cluster than the expected one. */
   Optional<Identity> identify(String address) {
+    return identify(address, admin(address));
+  }
+
+  private Optional<Identity> identifyBriefly(String address) {
+    return identify(address, admin(address).withDeadlineAfter(1, TimeUnit.SECONDS));
+  }
+
+  private Optional<Identity> identify(String address, AdminGrpc.AdminBlockingStub admin) {
     try {
-      return Optional.of(admin(address).identify(IdentifyRequest.getDefaultInstance()))
+      return Optional.of(admin.identify(IdentifyRequest.getDefaultInstance()))
           .filter(new Addressee(cluster, "")::is);
     } catch (StatusRuntimeException silent) {
       if (silent.getStatus().getCode() == Status.Code.PERMISSION_DENIED) {
@@ -242,6 +250,11 @@ final class NodeLinks implements AutoCloseable {
    * node that is asked may have been cut off while nodes were added.
    */
   Map<Member, Boolean> roll(List<String> addresses) {
+    return roll(addresses, List.of());
+  }
+
+  /** Members that are said to be stopped are asked too, but are not waited for as long. */
+  Map<Member, Boolean> roll(List<String> addresses, List<String> stopped) {
     Map<String, Optional<Identity>> answers = new HashMap<>();
     addresses.forEach(address -> answers.put(address, identify(address)));
     requireOneCluster(answers.values());
@@ -253,7 +266,9 @@ final class NodeLinks implements AutoCloseable {
       for (Member member : newest.getMembersList()) {
         Optional<Identity> answer =
             answers
-                .computeIfAbsent(member.getAddress(), this::identify)
+                .computeIfAbsent(
+                    member.getAddress(),
+                    stopped.contains(member.getName()) ? this::identifyBriefly : this::identify)
                 .filter(Identity::getFounded);
         roll.put(member, answer.filter(new Addressee(cluster, member.getName())::is).isPresent());
         Charter theirs = answer.map(Identity::getCharter).orElse(newest);
