@@ -1,6 +1,6 @@
 package io.fencepost.node;
 
-/** The node has given up its stamp. Close it and start another, which rebuilds from its peers. */
+/** The node holds what an override gave up. Close it and start another, which sets that aside. */
 public final class MustStartAnew extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

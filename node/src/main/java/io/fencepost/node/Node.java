@@ -217,6 +217,8 @@ public final class Node implements Host, AutoCloseable {
         0,
         CommitClock.SWAP_MILLIS,
         TimeUnit.MILLISECONDS);
+    keeper.scheduleWithFixedDelay(
+        orEnd(this::startAnewIfAShardIsForgotten), 0, 100, TimeUnit.MILLISECONDS);
     long intervalMillis = Gossip.INTERVAL.toMillis();
     keeper.scheduleWithFixedDelay(
         orEnd(
@@ -232,6 +234,13 @@ public final class Node implements Host, AutoCloseable {
         intervalMillis,
         intervalMillis,
         TimeUnit.MILLISECONDS);
+  }
+
+  private void startAnewIfAShardIsForgotten() {
+    if (router().filter(open -> open.shards().holdsAForgottenShard()).isPresent()) {
+      LOG.warn("An override gave up a split that this node holds. It starts anew without it.");
+      throw new MustStartAnew();
+    }
   }
 
   private void finishOverride(Placement placing) {

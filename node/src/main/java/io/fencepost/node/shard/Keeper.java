@@ -3,7 +3,6 @@ package io.fencepost.node.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.fencepost.node.base.Fatal;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.log.Logs;
 import io.fencepost.node.storage.StateStore;
@@ -112,8 +111,6 @@ final class Keeper implements Replica.Owner, AutoCloseable {
         () -> Refoundings.moveBack(charter, node.borders, holdings), 1, 1, TimeUnit.SECONDS);
     reviewing.scheduleWithFixedDelay(
         () -> node.disconnectAllBut(charter.getDatabasesList()), 1, 1, TimeUnit.SECONDS);
-    reviewing.scheduleWithFixedDelay(
-        this::stopIfAShardIsForgotten, 0, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
     reviewing.scheduleWithFixedDelay(node::reviewHealth, 0, 1, TimeUnit.SECONDS);
     reviewing.scheduleWithFixedDelay(
         () -> node.probeQuietDatabases(charter.getDatabasesList()), 1, 1, TimeUnit.SECONDS);
@@ -230,15 +227,8 @@ final class Keeper implements Replica.Owner, AutoCloseable {
   }
 
   /** Its replica would claim keys that its parent has served since. */
-  private void stopIfAShardIsForgotten() {
-    for (Replica replica : holdings.all()) {
-      if (isOursToForget(replica.id())) {
-        throw Fatal.stop(
-            "an override gave up the split that made shard %d. Start the node again, and it sets that shard aside."
-                .formatted(replica.id()),
-            null);
-      }
-    }
+  boolean holdsAForgottenShard() {
+    return holdings.all().stream().anyMatch(replica -> isOursToForget(replica.id()));
   }
 
   /** An engine that knows of histories sets such a shard aside by itself, and while it runs. */

@@ -177,6 +177,13 @@ public final class Shards implements AutoCloseable {
     return keeper.doubtsCharter();
   }
 
+  /**
+   * Whether an override gave up the split that made one of them. The next opening sets it aside.
+   */
+  public boolean holdsAForgottenShard() {
+    return keeper.holdsAForgottenShard();
+  }
+
   /** The placement group has just given that version. Adopt it first. */
   public void charterConfirmed(long version) {
     keeper.charterConfirmed(version);
