@@ -26,7 +26,7 @@ A text is corrected only where it is a plain slip. Each was settled by reading t
 | V37 | Never decide from a table, or do so under `wait_for` | Slip. The advice names that lock |
 | V38 | The advice after an unknown outcome doubles an event | The advice was mended for all three clients |
 | V39 | An accepted loss is called `applied` | System. It never is |
-| V40 | Any node answers, but not across a cut link | **Open.** Such a node still answers `NO_QUORUM` |
+| V40 | Any node answers, but not across a cut link | System. Such a node [goes through a third](bugs/JO19-cut-link-leaves-its-ends-without-answers.md), and the caveat is gone |
 | V41 | What a 403 means | Slip. Both texts name the certificate's role |
 | V42 | A slow request's status is not listed | Slip. It is 408 with `INVALID`, going by the code |
 | V43 | The standing `unchecked` is missing | Slip. The API's description, the console and its page have it |

@@ -8,7 +8,7 @@
 
 **Fix.** Once a second, `Reclaimer` compares each backlog's files with what is queued. It compacts one whose files are mostly dead, provided that the rest fits on the disk once more. While writes are refused, a ninth is enough. It asks for a snapshot for as long as the last one holds files that are worth freeing. A count of delivered bytes would have been simpler, but a restart forgets it, and it misses what a split gives away.
 
-**Cost.** One thread for each node. While a large backlog drains, what is left of it is rewritten each time that it has halved. A node that already stands aside for want of room hears of no delivery, so an operator must still free room there. That is the open case CO11.
+**Cost.** One thread for each node. While a large backlog drains, what is left of it is rewritten each time that it has halved. A node that already stood aside for want of room heard of no delivery, which was [CO11](CO11-node-that-stands-aside-keeps-a-delivered-backlog.md).
 
 **Test.** `ReclaimerTest`, `BacklogRoomTest`, and the case CO9.
 

@@ -501,6 +501,12 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [JB2. A restore repeats events over a partly emptied fence](JB2-restore-repeats-events-over-a-partly-emptied-fence.md)
 - [JB3. A new leader left fresh updates behind the backlog](JB3-new-leader-leaves-fresh-updates-behind-the-backlog.md)
 - [JH3. The node of a losing override exits](JH3-node-of-a-losing-override-exits.md)
+- [JO19. A cut link left its two ends without answers](JO19-cut-link-leaves-its-ends-without-answers.md)
+- [CO11. A node that stood aside kept a delivered backlog](CO11-node-that-stands-aside-keeps-a-delivered-backlog.md)
+- [JH9. A node exited over a split that was given up](JH9-node-exits-over-a-split-that-was-given-up.md)
+- [JT4. A pause waited for a node that was named as stopped](JT4-pause-waits-for-a-stopped-node.md)
+- [Z11. The case missed its own split](Z11-case-misses-its-split.md)
+- [XB8. A paused database does not end the wait after a reboot](XB8-database-that-answers-does-not-end-the-wait.md)
 - [JH10. A lost child is not founded beside a suspended voter](JH10-suspended-voter-keeps-a-child-lost.md)
 - [JH11. A converted follower halts at every start](JH11-converted-follower-halts-at-every-start.md)
 - [JH12. A rotten copy ranks best in an override](JH12-rotten-copy-ranks-best.md)

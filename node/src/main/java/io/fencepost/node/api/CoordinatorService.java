@@ -90,7 +90,7 @@ final class CoordinatorService {
     if (!ticket.tryWaitFor(RequestForms.waitedForBy(request))) {
       return CompletableFuture.completedFuture(failure(request, WaitingRoom.FULL));
     }
-    return router.get().submit(request, callerName, ticket);
+    return router.get().submitOrPassOn(request, callerName, ticket);
   }
 
   private void describe(DescribeRequest request, StreamObserver<ClusterMap> observer) {

@@ -262,7 +262,8 @@ public final class Health implements AutoCloseable {
     Verdicts verdicts = new Verdicts(self, heard, witnesses);
     replicas.forEach(
         (part, replica) -> {
-          part.judge(verdicts, replica.voters(), replica.lacksRoomForCopy());
+          part.judge(verdicts, replica.voters(), replica.lacksRoomForCopy(), room);
+          next.putQueuedBytes(part.group, part.queuedBytes());
           if (part.standsAside()) {
             next.addAside(part.group);
           } else if (replica.isBehind()) {

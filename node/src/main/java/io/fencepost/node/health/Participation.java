@@ -30,6 +30,8 @@ public final class Participation {
   private volatile boolean needed;
   private volatile List<String> lackingRoom = List.of();
   private volatile long backlogBudgetBytes;
+  private volatile long queuedBytes;
+  private volatile boolean gainsRoomByCatchingUp;
   private long judgedUnreachable;
 
   public Participation(int group, FailureLatch latch) {
@@ -57,16 +59,47 @@ public final class Participation {
 
   /** What a copy of a snapshot may still take. A group without a majority is worth some reserve. */
   public long bytesForCopy(Room room) {
+    if (gainsRoomByCatchingUp) {
+      return stakeOf(room);
+    }
     return needed ? Math.max(0, room.freeBytes() - room.reserveBytes() / 4) : room.spareBytes();
+  }
+
+  /** What the replica has queued for all databases. */
+  public void noteQueued(long bytes) {
+    queuedBytes = bytes;
+  }
+
+  long queuedBytes() {
+    return queuedBytes;
+  }
+
+  /** What may be spent in order to get rid of a delivered backlog. */
+  private static long stakeOf(Room room) {
+    return Math.max(0, room.freeBytes() - room.reserveBytes() / 2);
+  }
+
+  /**
+   * Only the log tells a replica what has been delivered. It comes back for that each time that the
+   * others' queues are half of its own, and leaves again as soon as they are alike.
+   */
+  private boolean holdsDeliveredBacklog(Verdicts verdicts, Room room) {
+    return verdicts.queuedByOthers(group).stream()
+        .anyMatch(theirs -> queuedBytes - theirs >= Math.max(theirs, room.reserveBytes() / 8));
   }
 
   Ailment ailment() {
     return ailment;
   }
 
-  void judge(Verdicts verdicts, List<String> voters, boolean lacksRoomForCopy) {
-    Verdicts.Verdict verdict = verdicts.on(group, voters, ailment);
-    Ailment found = verdict.ailment();
+  void judge(Verdicts verdicts, List<String> voters, boolean lacksRoomForCopy, Room room) {
+    Verdicts.Verdict verdict =
+        verdicts.on(group, voters, gainsRoomByCatchingUp ? Ailment.SHORT_OF_DISK : ailment);
+    gainsRoomByCatchingUp =
+        verdict.ailment() == Ailment.SHORT_OF_DISK
+            && stakeOf(room) > 0
+            && holdsDeliveredBacklog(verdicts, room);
+    Ailment found = gainsRoomByCatchingUp ? Ailment.NONE : verdict.ailment();
     judgedUnreachable = verdict.unreachable() ? judgedUnreachable + 1 : 0;
     if (found == Ailment.NONE && judgedUnreachable >= UNREACHABLE_JUDGEMENTS) {
       found = Ailment.UNREACHABLE;

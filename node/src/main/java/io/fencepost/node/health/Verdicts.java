@@ -6,6 +6,7 @@ import io.fencepost.protocol.NodeHealth;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -49,6 +50,16 @@ final class Verdicts {
     return decided.computeIfAbsent(
         new Case(voters, before, List.copyOf(aside.get(group)), List.copyOf(behind.get(group))),
         novel -> decide(new Voters(group, voters, self, heard, witnesses), before));
+  }
+
+  /** The most that another replica which takes part has queued. Empty if none has told. */
+  OptionalLong queuedByOthers(int group) {
+    return heard.entrySet().stream()
+        .filter(node -> !node.getKey().equals(self) && !aside.containsEntry(group, node.getKey()))
+        .map(Map.Entry::getValue)
+        .filter(other -> other.containsQueuedBytes(group))
+        .mapToLong(other -> other.getQueuedBytesOrThrow(group))
+        .max();
   }
 
   private static Verdict decide(Voters voters, Ailment before) {

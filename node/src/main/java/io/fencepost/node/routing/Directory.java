@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -74,6 +75,7 @@ final class Directory implements AutoCloseable {
 
   private volatile Charter charter;
   private volatile View view;
+  private volatile Map<String, NodeHealth> healthByPeer = Map.of();
   private volatile Consumer<Charter> onNewerCharter = newer -> {};
   private volatile Consumer<Charter> onOtherMembers = newer -> {};
   private volatile Consumer<Map<String, NodeHealth>> onOtherHealth = nodes -> {};
@@ -134,6 +136,16 @@ final class Directory implements AutoCloseable {
 
   View view() {
     return view;
+  }
+
+  /** That node itself if it answers, and otherwise a peer that says that it reaches it. */
+  Optional<String> firstHopTo(String node) {
+    return view.reachable().contains(node)
+        ? Optional.of(node)
+        : healthByPeer.entrySet().stream()
+            .filter(peer -> peer.getValue().getReachesList().contains(node))
+            .map(Map.Entry::getKey)
+            .findAny();
   }
 
   /** Takes up the shard that the hint names, and asks its leader now rather than in its turn. */
@@ -305,7 +317,8 @@ final class Directory implements AutoCloseable {
       String node = member.getName();
       if (!Objects.equals(
           health, health == null ? healths.remove(node) : healths.put(node, health))) {
-        onOtherHealth.accept(Map.copyOf(healths));
+        healthByPeer = Map.copyOf(healths);
+        onOtherHealth.accept(healthByPeer);
       }
     }
 

@@ -24,14 +24,19 @@ final class Relay {
   private static final long MAX_PAUSE_MILLIS = 200;
 
   /** How long beyond its wait for the lock a leader that seems alive may keep a copy. */
-  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
 
   interface Sender {
     CompletableFuture<Response> send(String node, Request copy, Duration timeout);
   }
 
-  /** A copy on its way to a node, which was believed to lead the key's shard. */
-  private record Flight(ShardLeader to, long sentAtMillis, CompletableFuture<Response> answer) {}
+  /**
+   * A copy on its way to a node, which was believed to lead the key's shard.
+   *
+   * @param hop that node, or the one that passes the copy on to it
+   */
+  private record Flight(
+      ShardLeader to, String hop, long sentAtMillis, CompletableFuture<Response> answer) {}
 
   private final Copies copies;
   private final String entity;
@@ -84,22 +89,30 @@ final class Relay {
     }
     hasNewLeader = false;
     Optional<ShardLeader> leader = likelyLeader(directory.view());
-    if (leader.isEmpty()) {
+    Optional<String> hop = leader.map(ShardLeader::getNode).flatMap(directory::firstHopTo);
+    if (hop.isEmpty()) {
       tryAgain();
       return;
     }
-    String node = leader.get().getNode();
+    ShardLeader to = leader.orElseThrow();
     Request copy = copies.next(setbacks == 0 ? 0 : elapsedMillis());
     CompletableFuture<Response> answer =
-        sender.send(node, copy, ANSWER_TIMEOUT.plusMillis(copies.waitMillis()));
-    flight = new Flight(leader.get(), elapsedMillis(), answer);
+        sendThrough(hop.get(), to, copy, ANSWER_TIMEOUT.plusMillis(copies.waitMillis()));
+    flight = new Flight(to, hop.get(), elapsedMillis(), answer);
     answer.whenCompleteAsync(this::landed, loop);
   }
 
-  /** Never a silent node: a write sent there could only end as unknown. */
+  private CompletableFuture<Response> sendThrough(
+      String hop, ShardLeader to, Request copy, Duration timeout) {
+    boolean isDirect = hop.equals(to.getNode());
+    return sender.send(
+        hop, isDirect ? copy : copy.toBuilder().setPassOnTo(to.getNode()).build(), timeout);
+  }
+
+  /** Never a node that nobody reaches: a write sent there could only end as unknown. */
   private Optional<ShardLeader> likelyLeader(View view) {
     ShardLeader owner = view.newer(hint, hash);
-    if (view.reachable().contains(owner.getNode())) {
+    if (isReachable(owner)) {
       return Optional.of(owner);
     }
     ShardLeader known = view.ownerOf(hash);
@@ -128,7 +141,7 @@ final class Relay {
     Flight ended = flight;
     flight = null;
     if (response != null && response.hasGranted() && ended != null) {
-      handOver(response, ended.to.getNode());
+      handOver(response, ended);
       return;
     }
     if (response != null) {
@@ -148,16 +161,16 @@ final class Relay {
   }
 
   /** A grant that its caller no longer waits for would hold the others up for its whole lease. */
-  private void handOver(Response grant, String leader) {
+  private void handOver(Response grant, Flight ended) {
     if (!result.complete(grant)) {
       Request.Builder release = Request.newBuilder().setId(grant.getId()).setEntity(entity);
       release.getReleaseBuilder().setToken(grant.getGranted().getToken());
-      sender.send(leader, release.build(), ANSWER_TIMEOUT);
+      sendThrough(ended.hop, ended.to, release.build(), ANSWER_TIMEOUT);
     }
   }
 
   private boolean isReachable(ShardLeader leader) {
-    return directory.view().reachable().contains(leader.getNode());
+    return directory.firstHopTo(leader.getNode()).isPresent();
   }
 
   private void tryAgain() {
@@ -185,7 +198,7 @@ final class Relay {
         View.isNewer(leader, flight.to)
             && !leader.getNode().isEmpty()
             && !leader.getNode().equals(node);
-    if (replaced || !view.reachable().contains(node)) {
+    if (replaced || !view.reachable().contains(flight.hop)) {
       abandon();
     }
   }

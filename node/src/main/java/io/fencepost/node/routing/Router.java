@@ -12,6 +12,7 @@ import io.fencepost.protocol.CoordinatorGrpc;
 import io.fencepost.protocol.DescribePlacementRequest;
 import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeHealth;
 import io.fencepost.protocol.NodeReport;
@@ -192,8 +193,28 @@ public final class Router implements AutoCloseable {
         .start();
   }
 
+  /**
+   * Takes one copy to the member that it names, or else to this node's own shards. Nothing is tried
+   * again, since only the sender knows of the other copies. The future fails if the copy is lost.
+   */
+  public CompletableFuture<Response> submitOrPassOn(
+      Request request, String callerName, AnswerRoom room) {
+    String node = request.getPassOnTo();
+    if (node.equals(self.getName()) || !reaches(node)) {
+      return submit(request, callerName, room);
+    }
+    Request copy = passedOn(request.toBuilder().clearPassOnTo().build(), callerName);
+    return forward(node, copy, room, Relay.ANSWER_TIMEOUT.plusMillis(Limits.MAX_WAIT_MILLIS));
+  }
+
   private static Request passedOn(Request request, String callerName) {
-    return request.hasLock() ? request.toBuilder().setPassedOnFor(callerName).build() : request;
+    if (!request.hasLock()) {
+      return request;
+    }
+    String earlier = request.getPassedOnFor();
+    return request.toBuilder()
+        .setPassedOnFor(earlier.isEmpty() ? callerName : earlier + " via " + callerName)
+        .build();
   }
 
   private CompletableFuture<Response> forward(

@@ -102,6 +102,10 @@ final class Housekeeping {
       lane.execute(
           () -> {
             Map<Integer, Long> queued = shard.queuedBytes();
+            long bytes = queued.values().stream().mapToLong(Long::longValue).sum();
+            if (log.isDone()) {
+              log.thenAccept(open -> open.participation().noteQueued(bytes));
+            }
             node.reclaimer.execute(() -> reclaim(queued));
           });
     }

@@ -66,7 +66,10 @@ class UnreachableNodeTest {
 
   private void judge(Map<String, NodeHealth> heard) {
     replica.judge(
-        new Verdicts("a", heard, Set.of()), List.of("a", "b", "c"), /* lacksRoomForCopy= */ false);
+        new Verdicts("a", heard, Set.of()),
+        List.of("a", "b", "c"),
+        /* lacksRoomForCopy= */ false,
+        new Room(1, 0, false));
   }
 
   private static NodeHealth reaching(String... nodes) {

@@ -1,6 +1,7 @@
 package io.fencepost.node.routing;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,8 +12,11 @@ import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.DeadeningProxy;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ClusterMap;
+import io.fencepost.protocol.Code;
 import io.fencepost.protocol.CoordinatorGrpc;
 import io.fencepost.protocol.DescribeRequest;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.NodeHealth;
 import io.fencepost.protocol.Request;
@@ -33,6 +37,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -231,6 +237,48 @@ class DirectoryTest {
       directory.adopt(directory.charter().toBuilder().clearMembers().setVersion(1).build());
       await().atMost(PATIENCE).until(() -> directory.view().reachable().isEmpty());
       assertThat(directory.view().ownerOf(100).getShard()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void aLeaderThatOnlyAPeerReachesGetsItsCopyThroughThatPeer() {
+    peersMap = ClusterMap.newBuilder().setHealth(NodeHealth.newBuilder().addReaches("c")).build();
+    Response served = Response.newBuilder().setId(1).build();
+    Response.Builder hint = Response.newBuilder();
+    hint.getFailureBuilder().setCode(Code.NOT_LEADER).getLeaderBuilder().setNode("c").setTerm(2);
+    Relay.Sender sender =
+        (node, copy, timeout) ->
+            completedFuture(
+                node.equals("b") && copy.getPassOnTo().equals("c") ? served : hint.build());
+    Request.Builder read = Request.newBuilder().setId(1).setEntity("e");
+    read.getReadBuilder();
+    Copies copies = new Copies(read.build(), new WriteIds(entity -> 0L, entity -> 0));
+    ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
+    try (Server server = startPeer();
+        Peers peers = new Peers(AllowedHosts.ANY);
+        Directory directory = directoryOf(server, peers)) {
+      directory.adopt(
+          directory.charter().toBuilder()
+              .setVersion(1)
+              .setShards(
+                  0,
+                  ShardLayout.newBuilder()
+                      .addReplicas("b")
+                      .setRange(HashRange.newBuilder().setUntil(KeyHash.SPACE)))
+              .build());
+      directory.start();
+
+      await("the answer through the peer")
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  loop.submit(() -> new Relay(copies, "e", directory, sender, loop).start())
+                      .get()
+                      .get(),
+              served::equals);
+      assertThat(directory.firstHopTo("d")).as("the way to a node that nobody reaches").isEmpty();
+    } finally {
+      loop.shutdownNow();
     }
   }
 

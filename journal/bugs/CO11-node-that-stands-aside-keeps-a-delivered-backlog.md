@@ -1,0 +1,13 @@
+# CO11. A node that stood aside kept a delivered backlog
+
+**How it showed.** A node came down to its reserve during an outage, and stood aside. The database returned and got its 250 MiB, but that node kept them, and stayed sick.
+
+**Who found it.** It was left over from [CO9](CO9-delivered-backlog-keeps-its-room.md).
+
+**Cause.** Only the log tells a replica what has been delivered, and one that stands aside takes no log.
+
+**Fix.** Each node's health says what its replicas have queued. A replica that is short of room takes part again while the others' queues are at most half of its own, and smaller by an eighth of the reserve. Once it has caught up it stands aside again, and `Reclaimer` frees the room. Coming back on a timer was rejected, since that spends the reserve when there is nothing to gain.
+
+**Cost.** Catching up may take half of the reserve, and the node shows as up meanwhile. A replica that needs a larger copy than that still waits for an operator to make room.
+
+**Test.** `ParticipationTest`, and the case CO11, which now also demands that the room is free.
