@@ -23,6 +23,9 @@ public final class Findings {
   /** A problem if the fence is another's, or is lost. */
   public static final String OWNER = "owner";
 
+  /** A warning if the database needs its updates in the order of commits. */
+  public static final String CONSTRAINTS = "constraints";
+
   private Findings() {}
 
   public static Finding good(String subject, String detail) {

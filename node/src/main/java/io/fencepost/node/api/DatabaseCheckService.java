@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -43,6 +44,9 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
 
   private static final String SHARED_TABLE =
       "%s is mapped to this very table, so a deletion for either would destroy the other's data. Map all of its columns in one database.";
+
+  private static final String WAS_ORDERED =
+      "Its latest updates went in the order of their commits, since %s.";
 
   private final Semaphore roomForChecks = new Semaphore(MAX_CHECKS);
 
@@ -122,6 +126,9 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
       }
       prepareForFirstEvents(database);
       findings.addAll(await(target.check()));
+      if (findings.stream().noneMatch(DatabaseCheckService::asksForOrder)) {
+        orderOfDeliveries(database).ifPresent(findings::add);
+      }
       if (request.getMustBeEmpty() && isWell(findings)) {
         boolean hasPage = !await(target.page("", 1, false)).isEmpty();
         findings.add(contents(hasPage || await(target.holdsAnything())));
@@ -154,6 +161,22 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
                   : "The database cannot be used: " + cause.getMessage()));
     }
     return findings;
+  }
+
+  private static boolean asksForOrder(Finding finding) {
+    return finding.getSubject().equals(Findings.CONSTRAINTS)
+        && finding.getLevel() == Finding.Level.WARNING;
+  }
+
+  /** They may have met a tie that the catalogue does not show. */
+  private Optional<Finding> orderOfDeliveries(Database database) {
+    return host.router().stream()
+        .map(open -> open.shards().report().exceptionally(untold -> List.of()))
+        .flatMap(it -> it.completeOnTimeout(List.of(), 1, TimeUnit.SECONDS).join().stream())
+        .flatMap(replica -> replica.getLeading().getQueuesList().stream())
+        .filter(it -> it.getDatabaseId() == database.getId() && !it.getOrderedBecause().isEmpty())
+        .findFirst()
+        .map(it -> Findings.warning(Findings.CONSTRAINTS, WAS_ORDERED.formatted(it.getOrderedBecause())));
   }
 
   /** An empty batch under the present options makes the table that their tokens will need. */

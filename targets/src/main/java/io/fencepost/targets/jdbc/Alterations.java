@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.protocol.Write;
 import io.fencepost.targets.NotStamped;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,6 +13,9 @@ import java.util.function.BooleanSupplier;
  * right, only what needs it is to fail, and {@link Checkup} names the statements.
  */
 final class Alterations {
+  static final String AWAITED =
+      "Its key does not fit the table of deleted keys, which has yet to follow the key column. See `fencepost database check`.";
+
   /** One that fails may have held its table for long, or kept a batch waiting for it. */
   private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -27,6 +31,23 @@ final class Alterations {
     this.dialect = dialect;
     this.strategy = strategy;
     this.stamps = stamps;
+  }
+
+  /**
+   * Whether it is a deletion with a value that did not fit, while a table has yet to be altered.
+   */
+  static boolean mayMend(
+      Connection connection, WriteStrategy strategy, Write write, SQLException refusal)
+      throws SQLException {
+    if (!write.getValue().isEmpty()
+        || write.getKind() == Write.Kind.TOKEN_ONLY
+        || strategy.mayAwaitAlterations()
+        || !String.valueOf(refusal.getSQLState()).startsWith("22")) {
+      return false;
+    }
+    boolean isBehind = !strategy.alterations(connection).isEmpty();
+    connection.rollback();
+    return isBehind;
   }
 
   /** Outside a transaction. It begins none that lasts. */

@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * One transaction: hold the stamp, lock the fences and the rows, judge the writes, run them in
@@ -45,6 +47,9 @@ final class Attempt {
   private final Manner manner;
   private List<Write> begun = List.of();
   private boolean inDoubt;
+  private SideEffects sideEffects = SideEffects.ROW_BY_ROW;
+  private Optional<Step> lastCheck = Optional.empty();
+  private Optional<Predicate<SQLException>> siftsOut = Optional.empty();
 
   Attempt(
       WriteStrategy strategy,
@@ -64,10 +69,23 @@ final class Attempt {
     tokens = new LockedTokens(strategy, writes);
   }
 
+  /** It runs after all that the department's code writes, and takes no round trip of its own. */
+  void checkLast(Step check) {
+    lastCheck = Optional.of(check);
+  }
+
+  /** It then commits nothing, and ends as {@link Sieve.Sifted}. */
+  void onlySift(Predicate<SQLException> isRefusal) {
+    siftsOut = Optional.of(isRefusal);
+  }
+
   /** After a failure the caller must roll back. Nothing that was still queued is sent then. */
   List<Answer> commit(Connection connection) throws SQLException {
     try {
       return run(connection);
+    } catch (SQLException failure) {
+      boolean mayHaveMet = begun.size() > 1 && !inDoubt && sideEffects.mayBeLeftover(failure);
+      throw mayHaveMet ? new Entangled(Entangled.By.COMMIT) : failure;
     } finally {
       Transactions.of(connection).abandon();
     }
@@ -84,8 +102,7 @@ final class Attempt {
     RepeatGuard.Look repeats = repeatGuard.look(connection, tokens);
     Map<String, Long> advanced = new HashMap<>();
     List<Answer> answers = new ArrayList<>(writes.size());
-    SideEffects sideEffects =
-        strategy.fence().sideEffects(connection, events.writingBeside(strategy));
+    sideEffects = strategy.fence().sideEffects(connection, events.writingBeside(strategy));
     Succession succession = new Succession(connection, tokens, rows, restores, events, sideEffects);
     Set<String> taken = tokens.takenByRivals(connection, rows.doubted());
     Set<Write> unlike =
@@ -123,6 +140,9 @@ final class Attempt {
     }
     atomicity.requireRepeatable(connection, succession.passed());
     begun = succession.passed();
+    if (siftsOut.isPresent()) {
+      throw new Sieve.Sifted(succession.sift(siftsOut.get()));
+    }
     succession.run(manner == Manner.IN_ANY_ORDER);
     List<Write> passed = succession.passed();
     if (passed.stream().map(Write::getEntity).distinct().count() < passed.size()
@@ -130,7 +150,8 @@ final class Attempt {
       sideEffects.requireNoVersioning();
     }
     if (!passed.isEmpty()) {
-      anticipateCommit(sideEffects, rows);
+      anticipateCommit(rows);
+      lastCheck.ifPresent(check -> Sql.queue(connection, check));
     }
     tokens.note(connection, rows.finish(passed));
     events.finish(connection);
@@ -179,7 +200,7 @@ final class Attempt {
         : answer.toBuilder().setDataToken(applied.dataToken()).build();
   }
 
-  private void anticipateCommit(SideEffects sideEffects, RowChanges rows) throws SQLException {
+  private void anticipateCommit(RowChanges rows) throws SQLException {
     boolean isWorkLeft = sideEffects.awaitCommit();
     if (isWorkLeft) {
       if (writes.size() > 1 && manner != Manner.AS_ONE) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,8 +31,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers one batch, in one transaction if all goes well. If that fails for a reason that lies with
  * some of its writes, each half is tried in a transaction of its own, until those writes stand
- * alone. A failure that looks like an outage makes {@link Suspects} of them instead. Writes that a
- * key refuses get {@link SecondTries}, and those that are {@link Entangled} are run further apart.
+ * alone. Many such go through the {@link Sieve}. A failure that looks like an outage makes {@link
+ * Suspects} of them instead. Writes that a key refuses get {@link SecondTries}, and those that are
+ * {@link Entangled} are run further apart.
  *
  * <p>A batch in the order of commits takes effect in that order. A write that is locked or failing
  * keeps its {@link Precedence}, until it is refused or there is proof against it.
@@ -78,6 +80,7 @@ final class Delivery {
       BatchSizer batchSizer,
       Suspects suspects,
       LockWaits lockWaits,
+      Sieve.Memory sifting,
       KnownTies ties,
       UnansweredWrites unanswered,
       Function<Throwable, String> words) {
@@ -104,6 +107,7 @@ final class Delivery {
 
   private final SecondTries secondTries;
   private final Precedence precedence;
+  private final Sieve sieve;
   private final boolean inOrder;
 
   /** Null until the first connection. */
@@ -127,6 +131,7 @@ final class Delivery {
   private boolean waitsForLocks;
   private long waitedNanos;
   private boolean mayShareStatements = true;
+  private boolean hasRenewedTies;
   private boolean hasMetLock;
   private boolean hasCommitted;
   private int conflicts;
@@ -140,6 +145,7 @@ final class Delivery {
     dialect = shared.dialect();
     answers = new BatchAnswers(batch);
     secondTries = new SecondTries(batch, answers);
+    sieve = new Sieve(shared.sifting(), batch);
     precedence = new Precedence(shared, batch);
     inOrder = batch.get(0).getCommittedUs() != 0 || precedence.isOutOfTurn();
     turns = new ArrayDeque<>(shared.suspects().turnsFor(batch, inOrder, answers::failed));
@@ -156,12 +162,9 @@ final class Delivery {
     if (ties == null) {
       ties = shared.ties().forBatch(connection, batch.size());
     }
-    if (ties.needOrder()
-        && batch.get(0).getCouldBeOrdered()
-        && !(precedence.isOutOfTurn() && shared.ties().tyingFields(ties).isPresent())) {
-      return withFirst(answers.all(), first -> first.setNeedsOrder(true));
+    if (!lacksOrder()) {
+      askStandInIfAlone(connection);
     }
-    askStandInIfAlone(connection);
     while (!turns.isEmpty()) {
       while (!pieces.isEmpty() && !shouldReport()) {
         if (!mayLead.getAsBoolean()) {
@@ -183,12 +186,23 @@ final class Delivery {
     if (!waitsForLocks) {
       dialect.waitForLocks(connection, true);
     }
+    // A courier heeds no verdict beside this. So if there are some, its next batch is told.
+    if (lacksOrder() && !answers.hasAny()) {
+      return withFirst(answers.all(), first -> first.setNeedsOrder(true));
+    }
     if (!inOrder) {
       return answers.all();
     }
     boolean isWell = !mayBeOutage || othersPass || precedence.isOutOfTurn();
     List<Answer> all = isWell ? precedence.mark(answers.all()) : answers.all();
     return ties.needOrder() ? all : withFirst(all, first -> first.setUntied(true));
+  }
+
+  /** Whether the courier has yet to learn that these writes must come in order. */
+  private boolean lacksOrder() {
+    return requireNonNull(ties).needOrder()
+        && batch.get(0).getCouldBeOrdered()
+        && !(precedence.isOutOfTurn() && shared.ties().tyingFields(ties).isPresent());
   }
 
   private void holdThoseThatRest() {
@@ -281,11 +295,24 @@ final class Delivery {
 
   private void settleNext(Connection connection) throws SQLException {
     List<Integer> piece = nextPiece(connection);
-    if (piece.isEmpty()) {
-      return;
+    List<Integer> toSift = mayChangePlaces() ? sieve.take(piece) : List.of();
+    if (!toSift.isEmpty()) {
+      Set<Integer> taken = Set.copyOf(toSift);
+      pieces.addFirst(piece.stream().filter(place -> !taken.contains(place)).toList());
+      settle(connection, toSift, /* onlySifts= */ true);
+    } else if (!piece.isEmpty()) {
+      settle(connection, piece, /* onlySifts= */ false);
     }
+  }
+
+  private void settle(Connection connection, List<Integer> piece, boolean onlySifts)
+      throws SQLException {
     List<Write> writes = writesOf(piece);
     Attempt attempt = shared.attempt(writes, repeats, manner(), isRehearsing);
+    shared.ties().backstop().check(requireNonNull(ties)).ifPresent(attempt::checkLast);
+    if (onlySifts) {
+      attempt.onlySift(this::isRefusal);
+    }
     if (piece.size() == 1
         && !isRehearsing
         && shared.suspects().isOnLastTry(writes.get(0), inOrder)) {
@@ -313,6 +340,7 @@ final class Delivery {
         shared.suspects().acquit(writes);
       }
       shared.lockWaits().committed();
+      sieve.noteCommitted(attempt.begun().size());
       hasCommitted = true;
       failuresInARow = 0;
       conflicts = 0;
@@ -338,9 +366,15 @@ final class Delivery {
     if (turns.getFirst().split() == Suspects.Split.NEVER) {
       return Attempt.Manner.AS_ONE;
     }
-    return mayShareStatements && !inOrder && !requireNonNull(ties).needOrder()
+    return mayShareStatements && mayChangePlaces()
         ? Attempt.Manner.IN_ANY_ORDER
         : Attempt.Manner.IN_ORDER;
+  }
+
+  private boolean mayChangePlaces() {
+    return !inOrder
+        && !requireNonNull(ties).needOrder()
+        && turns.getFirst().split() != Suspects.Split.NEVER;
   }
 
   /** As much as one transaction may take, without the entities that can go no further. */
@@ -381,8 +415,7 @@ final class Delivery {
   private void recover(
       Connection connection, List<Integer> piece, Attempt attempt, SQLException failure, long nanos)
       throws SQLException {
-    FailureKind trouble =
-        failure instanceof RejectedValue ? FailureKind.REJECTION : dialect.troubleOf(failure);
+    FailureKind trouble = troubleOf(failure);
     if (trouble != FailureKind.LOST_CONNECTION && shared.atomicity().hasLeftEffects(connection)) {
       rejectAsHalfDone(piece, attempt);
       return;
@@ -399,9 +432,17 @@ final class Delivery {
       connection.rollback();
       return;
     }
-    boolean isRefused = trouble == FailureKind.REJECTION || trouble == FailureKind.DUPLICATE;
+    if (failure instanceof Sieve.Sifted sifted) {
+      takeOutRefused(connection, piece, attempt, sifted.refusals());
+      return;
+    }
+    if (putsTiesInDoubt(failure)) {
+      pieces.addFirst(piece);
+      renewTies(connection, unforeseenBy(failure));
+      return;
+    }
     if (failure instanceof Rehearsal.Passed
-        || isRehearsing && (isRefused || trouble == FailureKind.LOCK_TIMEOUT)) {
+        || isRehearsing && (isRefusal(failure) || trouble == FailureKind.LOCK_TIMEOUT)) {
       connection.rollback();
       // A key may refuse it just because it is early, which shows a database that works.
       if (failure instanceof Rehearsal.Passed || shared.ties().noteIfConflict(failure)) {
@@ -436,12 +477,10 @@ final class Delivery {
             pieces.addFirst(piece);
           } else if (turns.getFirst().split() == Suspects.Split.NEVER) {
             abandonGroup(piece);
-          } else if (shared.ties().noteIfConflict(failure) && piece.size() == 1) {
-            long held = attempt.tokenBefore(batch.get(piece.get(0)));
-            shared.suspects().forget(writesOf(piece));
-            answers.conflicted(piece.get(0), held, wordsOfRejection(failure));
+          } else if (piece.size() == 1) {
+            refuse(connection, piece.get(0), attempt, failure);
           } else {
-            reject(piece, attempt, wordsOfRejection(failure));
+            divide(piece, piece.size() / 2);
           }
         }
       }
@@ -450,6 +489,79 @@ final class Delivery {
         pieces.addFirst(piece);
       }
       throw another;
+    }
+  }
+
+  private FailureKind troubleOf(SQLException failure) {
+    return failure instanceof RejectedValue ? FailureKind.REJECTION : dialect.troubleOf(failure);
+  }
+
+  private boolean isRefusal(SQLException failure) {
+    return Set.of(FailureKind.REJECTION, FailureKind.DUPLICATE).contains(troubleOf(failure));
+  }
+
+  /** A new key or trigger may refuse a valid write, just because that has come out of order. */
+  private boolean putsTiesInDoubt(SQLException failure) {
+    return !unforeseenBy(failure).isEmpty()
+        || isRefusal(failure) && mayHaveOldTies();
+  }
+
+  private boolean mayHaveOldTies() {
+    return batch.get(0).getCouldBeOrdered() && !hasRenewedTies;
+  }
+
+  private Set<KeyCatalogue.Name> unforeseenBy(SQLException failure) {
+    return shared.ties().backstop().unforeseenBy(requireNonNull(ties), failure);
+  }
+
+  private void renewTies(Connection connection, Set<KeyCatalogue.Name> written) throws SQLException {
+    connection.rollback();
+    ties = shared.ties().renew(connection, written);
+    hasRenewedTies = true;
+    precedence.forgetTies();
+  }
+
+  /** The others are then run in earnest. So is any whose refusal may not be its own fault. */
+  private void takeOutRefused(
+      Connection connection,
+      List<Integer> piece,
+      Attempt attempt,
+      Map<String, SQLException> refusals)
+      throws SQLException {
+    List<Integer> left = new ArrayList<>(piece);
+    pieces.addFirst(left);
+    sieve.noteSifted(piece.size(), refusals.size());
+    connection.rollback();
+    boolean lostRace = attempt.lostRace(connection);
+    connection.rollback();
+    if (!refusals.isEmpty() && mayHaveOldTies()) {
+      renewTies(connection, Set.of());
+    }
+    if (lostRace || !mayChangePlaces()) {
+      return;
+    }
+    for (Integer place : piece) {
+      SQLException refusal = refusals.get(batch.get(place).getEntity());
+      if (refusal != null && unforeseenBy(refusal).isEmpty()) {
+        refuse(connection, place, attempt, refusal);
+        left.remove(place);
+      }
+    }
+  }
+
+  private void refuse(Connection connection, int place, Attempt attempt, SQLException refusal)
+      throws SQLException {
+    Write write = batch.get(place);
+    sieve.noteRefused();
+    if (shared.ties().noteIfConflict(refusal)) {
+      shared.suspects().forget(List.of(write));
+      answers.conflicted(place, attempt.tokenBefore(write), wordsOfRejection(refusal));
+    } else if (!Alterations.mayMend(connection, shared.strategy(), write, refusal)) {
+      reject(List.of(place), attempt, wordsOfRejection(refusal));
+    } else if (inOrder) {
+      hold(place, Alterations.AWAITED);
+    } else {
+      fail(place, Alterations.AWAITED);
     }
   }
 
@@ -496,7 +608,7 @@ final class Delivery {
       shared.stamps().endStalledTransactions(connection);
     }
     hasMetLock = true;
-    if (dialect.isTableLocked(connection, failure, nanos)) {
+    if (dialect.isTableLocked(connection, failure, nanos) && !shared.ties().hasQueueForRow(connection, requireNonNull(ties))) {
       dialect.waitForLocks(connection, true);
       waitsForLocks = true;
       if (!inOrder && (isLate() || turns.getFirst().isSuspect())) {
@@ -640,6 +752,7 @@ final class Delivery {
     boolean hasHadItsTime =
         batch.get(0).getCanWait() ? System.nanoTime() - startNanos > BACKLOG_NANOS : isLate();
     return hasHadItsTime && answers.hasAny()
+        || lacksOrder()
         || failuresInARow >= MAX_FAILURES_IN_A_ROW
         || isRehearsing && (isLate() || !othersPass && failuresInARow >= MAX_FAILED_REHEARSALS);
   }

@@ -153,6 +153,7 @@ public final class JdbcTarget implements StampedTarget {
             new BatchSizer(),
             new Suspects(),
             new LockWaits(),
+            new Sieve.Memory(),
             new KnownTies(dialect, database.getJdbc()),
             new UnansweredWrites(),
             calls::describe);

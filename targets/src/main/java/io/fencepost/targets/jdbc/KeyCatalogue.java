@@ -3,7 +3,9 @@ package io.fencepost.targets.jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a server says of its tables' keys, and of the programs that may write those tables. */
@@ -43,18 +45,34 @@ interface KeyCatalogue {
    * @param columns in lower case, and in the order in which an insert takes them
    * @param programs all that a write sets off: triggers, rules, defaults and checks
    * @param view its query if it is one, which is "" if the account may not read it
+   * @param outlines for it and each of its partitions, a text that changes with the keys, triggers
+   *     and rules. Only {@link #askWritten} needs them
    */
   record Table(
       Name name,
       List<String> columns,
       List<Key> keys,
       List<Routine> programs,
-      Optional<String> view) {}
+      Optional<String> view,
+      Map<Name, String> outlines) {
+    Table(
+        Name name,
+        List<String> columns,
+        List<Key> keys,
+        List<Routine> programs,
+        Optional<String> view) {
+      this(name, columns, keys, programs, view, Map.of());
+    }
+  }
 
   /**
    * @param body empty if the account may not read it, or if it is not SQL
    */
   record Routine(Name name, List<String> parameters, String body) {}
+
+  interface WrittenCheck {
+    void check(Map<Name, String> outlines) throws SQLException;
+  }
 
   /**
    * Every table that the name may stand for.
@@ -68,4 +86,22 @@ interface KeyCatalogue {
 
   /** Whether a key refused the write, because of another row. */
   boolean isConflict(SQLException rejection);
+
+  /**
+   * Gives the check the outline of each table that the transaction has written so far, if the
+   * server can tell.
+   */
+  default Optional<Step> askWritten(WrittenCheck check) {
+    return Optional.empty();
+  }
+
+  /** The table whose unique or exclusion key refused a write. */
+  default Optional<Name> tableOfDuplicate(SQLException failure) {
+    return Optional.empty();
+  }
+
+  /** Whether a row of those tables is being waited for, while none of them is locked as a whole. */
+  default boolean hasQueueForRow(Connection connection, Set<String> tables) throws SQLException {
+    return false;
+  }
 }

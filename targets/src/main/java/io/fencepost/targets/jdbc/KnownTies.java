@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.DatabaseSpec;
+import io.fencepost.targets.jdbc.KeyCatalogue.Name;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class KnownTies {
 
   private final Dialect dialect;
   private final KeyCatalogue catalogue;
+  private final Backstop backstop;
   private final List<SqlSketch.Written> own = new ArrayList<>();
   private final List<String> statements;
   private final JdbcOptions options;
@@ -36,6 +38,7 @@ final class KnownTies {
   KnownTies(Dialect dialect, JdbcOptions options) {
     this.dialect = dialect;
     catalogue = dialect.inspector().keys();
+    backstop = new Backstop(catalogue, DatabaseSpec.fenceTable(options));
     own.add(SqlSketch.Written.byKey(DatabaseSpec.fenceTable(options), "entity", Set.of()));
     if (options.hasColumns()) {
       ColumnMapping mapping = options.getColumns();
@@ -73,19 +76,42 @@ final class KnownTies {
   /** It is called between transactions, and leaves none open. */
   Ties get(Connection connection) throws SQLException {
     Known last = known;
-    if (last == null || System.nanoTime() - last.sinceNanos > VALID_NANOS) {
-      last = new Known(search(connection), System.nanoTime());
-      connection.rollback();
-      known = last;
-      whyOrdered = last.ties.why();
-    }
-    return last.ties;
+    return last == null || System.nanoTime() - last.sinceNanos > VALID_NANOS
+        ? renew(connection, Set.of())
+        : last.ties;
+  }
+
+  /**
+   * As {@link #get}, by a new search.
+   *
+   * @param written tables that a transaction was seen to write
+   */
+  Ties renew(Connection connection, Set<Name> written) throws SQLException {
+    Ties ties = search(connection, written);
+    connection.rollback();
+    known = new Known(ties, System.nanoTime());
+    whyOrdered = ties.why();
+    return ties;
+  }
+
+  Backstop backstop() {
+    return backstop;
+  }
+
+  /** If so, a time-out that names no row was in that queue, whatever other table is locked. */
+  boolean hasQueueForRow(Connection connection, Ties ties) throws SQLException {
+    return catalogue.hasQueueForRow(connection, backstop.namesOfWritten(ties));
   }
 
   /** A catalogue that is kept from this account stops no delivery. */
   Ties search(Connection connection) throws SQLException {
+    return search(connection, Set.of());
+  }
+
+  private Ties search(Connection connection, Set<Name> written) throws SQLException {
     try {
-      Ties found = new TieSearch(catalogue, connection).run(own, statements);
+      Ties found =
+          backstop.complete(new TieSearch(catalogue, connection).run(own, statements), written);
       return options.getIndependentEntities() ? found.withoutDoubts() : found;
     } catch (SQLException failure) {
       if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {

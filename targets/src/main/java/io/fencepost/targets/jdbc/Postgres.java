@@ -67,13 +67,16 @@ record Postgres(String url, String code) implements Dialect {
 
   private static final Pattern ROW_ADDRESS = Pattern.compile("\\(\\d+,\\d+\\)");
 
-  /** Those, held or awaited, that keep writers out. */
+  /** Of a row of pg_locks, whether it is held or awaited. */
+  static final String KEEPS_WRITERS_OUT =
+      "locktype = 'relation' AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')";
+
+  static final String IN_THIS_DATABASE =
+      "database = (SELECT oid FROM pg_database WHERE datname = current_database())";
+
   private static final String TABLE_LOCKS =
-      """
-      SELECT 1 FROM pg_locks WHERE locktype = 'relation'
-        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-        AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
-      LIMIT 1""";
+      "SELECT 1 FROM pg_locks WHERE %s AND %s LIMIT 1"
+          .formatted(KEEPS_WRITERS_OUT, IN_THIS_DATABASE);
 
   /** A snapshot may be older than the lock. It then fails if the stamp has changed in between. */
   private static final String LOCK_STAMP =
@@ -414,7 +417,7 @@ record Postgres(String url, String code) implements Dialect {
         row -> true);
   }
 
-  private static @Nullable ServerErrorMessage serverMessageOf(SQLException failure) {
+  static @Nullable ServerErrorMessage serverMessageOf(SQLException failure) {
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (cause instanceof PSQLException own && own.getServerErrorMessage() != null) {
         return own.getServerErrorMessage();

@@ -5,12 +5,16 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.postgresql.util.ServerErrorMessage;
 
 final class PostgresKeys implements KeyCatalogue {
   private static final Set<String> CONFLICTS = Set.of("23001", "23503", "23505", "23P01");
+  private static final Set<String> DUPLICATES = Set.of("23505", "23P01");
 
   /** A program may have a search path of its own, so its names are looked for in every schema. */
   private static final String TABLES =
@@ -108,6 +112,35 @@ final class PostgresKeys implements KeyCatalogue {
       WHERE proname IN (%s) AND prokind IN ('f', 'p')
         AND nspname NOT IN ('pg_catalog', 'information_schema')""";
 
+  /** A foreign key has triggers on both of its tables, and a view is a rule. A function that is replaced gets new dependencies, which show even where pg_proc may not be read. */
+  private static final String OUTLINES =
+      """
+      SELECT (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname, concat(c.oid,
+        ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND (indisunique OR indisexclusion) ORDER BY 1),
+        ARRAY(SELECT concat(oid, '/', ARRAY(SELECT xmin FROM pg_depend WHERE classid = 'pg_proc'::regclass
+            AND objid = tgfoid AND refclassid = 'pg_namespace'::regclass))
+          FROM pg_trigger WHERE tgrelid = c.oid ORDER BY oid),
+        ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY oid))
+      FROM pg_class c WHERE c.oid = ANY (ARRAY(%s))""";
+
+  private static final String OUTLINES_OF_TREE = OUTLINES.formatted(TREE + " TABLE tree");
+
+  /** Not the server's own, nor those that the transaction may have made, which no search sees. */
+  private static final String OUTLINES_OF_WRITTEN =
+      OUTLINES.formatted(
+              """
+              SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384
+                AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
+              GROUP BY relation HAVING every(mode = 'RowExclusiveLock')""")
+          + " AND relkind IN ('r', 'p', 'v') AND relpersistence <> 't'";
+
+  /** The first who waits for a row holds a lock on its tuple. */
+  private static final String QUEUE_FOR_ROW =
+      """
+      SELECT bool_or(locktype = 'tuple') AND NOT bool_or(%s)
+      FROM pg_locks JOIN pg_class c ON c.oid = relation WHERE %s AND relname = ANY (?::text[])"""
+          .formatted(Postgres.KEEPS_WRITERS_OUT, Postgres.IN_THIS_DATABASE);
+
   private record Found(long oid, Name name, Optional<String> view, List<String> columns) {}
 
   @Override
@@ -125,6 +158,11 @@ final class PostgresKeys implements KeyCatalogue {
                     nameAt(row, 2),
                     Optional.ofNullable(row.getString(4)),
                     listAt(row, 5)))) {
+      // They are read first, so that a change in between shows as one.
+      Map<Name, String> outlines = new HashMap<>();
+      Sql.queue(
+          connection,
+          readingOutlines(Step.of(OUTLINES_OF_TREE, List.of(found.oid)), outlines::putAll));
       Sql.Reply<List<Routine>> programs =
           Sql.queryLater(
               connection,
@@ -136,7 +174,7 @@ final class PostgresKeys implements KeyCatalogue {
                       List.of(),
                       row.getString(2)));
       List<Key> keys = keysOf(connection, found);
-      tables.add(new Table(found.name, found.columns, keys, programs.get(), found.view));
+      tables.add(new Table(found.name, found.columns, keys, programs.get(), found.view, outlines));
     }
     return tables;
   }
@@ -197,6 +235,36 @@ final class PostgresKeys implements KeyCatalogue {
             it ->
                 it instanceof SQLException sql
                     && CONFLICTS.contains(String.valueOf(sql.getSQLState())));
+  }
+
+  @Override
+  public Optional<Step> askWritten(WrittenCheck check) {
+    return Optional.of(readingOutlines(Step.of(OUTLINES_OF_WRITTEN), check));
+  }
+
+  private static Step readingOutlines(Step query, WrittenCheck check) {
+    Map<Name, String> outlines = new HashMap<>();
+    return query
+        .eachRow(row -> outlines.put(nameAt(row, 1), row.getString(3)))
+        .then((rows, rowsMet) -> check.check(outlines));
+  }
+
+  @Override
+  public Optional<Name> tableOfDuplicate(SQLException failure) {
+    ServerErrorMessage said = Postgres.serverMessageOf(failure);
+    if (said == null || !DUPLICATES.contains(String.valueOf(said.getSQLState()))) {
+      return Optional.empty();
+    }
+    String schema = said.getSchema();
+    String table = said.getTable();
+    return schema == null || table == null || schema.startsWith("pg_")
+        ? Optional.empty()
+        : Optional.of(new Name(schema, table));
+  }
+
+  @Override
+  public boolean hasQueueForRow(Connection connection, Set<String> tables) throws SQLException {
+    return Sql.text(connection, QUEUE_FOR_ROW, (Object) tables.toArray(String[]::new)).equals("t");
   }
 
   private static Name nameAt(ResultSet row, int column) throws SQLException {

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Each transaction asks anew, so that a new trigger counts at once. Any account may ask. */
 final class PostgresSideEffects implements SideEffects {
@@ -57,6 +59,13 @@ final class PostgresSideEffects implements SideEffects {
               "(lower\\()?old\\.[\\w\"]+\\)?",
               "(now\\(\\)|current_timestamp|transaction_timestamp\\(\\)|txid_current\\(\\)|pg_current_xact_id\\(\\))",
               "\\s*([<>=!]+|is\\s+(not\\s+)?distinct\\s+from)\\s*");
+
+  /**
+   * The errors about an object that is there already, is in use, or is not as it was expected. A
+   * temporary table or a cursor may last until the commit. A missing right or table is not meant.
+   */
+  private static final Pattern ABOUT_AN_OBJECT =
+      Pattern.compile("(?!42501|42P01|55P03)(24|2B|34|42|55)...");
 
   private final Connection connection;
   private final LocalSettings settings;
@@ -131,6 +140,14 @@ final class PostgresSideEffects implements SideEffects {
     if (settings.canReadRoutines()) {
       Sql.queue(connection, Step.of(MET_VERSIONING).eachRow(refuse));
     }
+  }
+
+  @Override
+  public boolean mayBeLeftover(SQLException failure) {
+    ServerErrorMessage said = Postgres.serverMessageOf(failure);
+    return said != null
+        && said.getWhere() != null
+        && ABOUT_AN_OBJECT.matcher(String.valueOf(said.getSQLState())).matches();
   }
 
   @Override

@@ -43,6 +43,10 @@ final class Precedence {
     stuck.set(place);
   }
 
+  void forgetTies() {
+    untied = null;
+  }
+
   boolean holdsAny() {
     return isOutOfTurn() || !stuck.isEmpty();
   }

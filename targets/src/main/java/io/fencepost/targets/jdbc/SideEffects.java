@@ -34,6 +34,11 @@ interface SideEffects {
   /** Queues a check that an entity's updates may share this transaction. */
   default void requireNoVersioning() {}
 
+  /** Whether an update may have failed so over what an earlier one left in the transaction. */
+  default boolean mayBeLeftover(SQLException failure) {
+    return false;
+  }
+
   /** Whether the commit may run triggers, or empty a temporary table. */
   default boolean awaitCommit() throws SQLException {
     return false;

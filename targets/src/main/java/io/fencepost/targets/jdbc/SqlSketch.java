@@ -181,6 +181,10 @@ final class SqlSketch {
     return doubts;
   }
 
+  boolean catchesErrors() {
+    return CATCHES.matcher(text).find();
+  }
+
   List<Called> calls() {
     List<Called> found = new ArrayList<>();
     for (Matcher call = CALL.matcher(text); call.find(); ) {
@@ -256,7 +260,7 @@ final class SqlSketch {
             namesAll ? Optional.of(given) : Optional.empty(),
             verb.equals("INSERT")
                 && !UPSERT.matcher(write.group() + rest).find()
-                && !CATCHES.matcher(text).find()));
+                && !catchesErrors()));
   }
 
   /** The columns in which the statement or subquery that begins here demands the entity's key. */

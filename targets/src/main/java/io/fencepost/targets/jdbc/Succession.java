@@ -6,8 +6,11 @@ import com.google.common.collect.Sets;
 import io.fencepost.protocol.Write;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -95,6 +98,30 @@ final class Succession {
         runSingly(stretch);
       }
     }
+  }
+
+  /**
+   * In place of {@link #run}: runs each write alone, and takes it back. No entity comes twice.
+   *
+   * @return the refusals, by entity
+   */
+  Map<String, SQLException> sift(Predicate<SQLException> isRefusal) throws SQLException {
+    Map<String, SQLException> refusals = new HashMap<>();
+    Savepoint untouched = connection.setSavepoint();
+    for (Write write : passed()) {
+      try {
+        isJustRead = entity -> true;
+        runTogether(List.of(write));
+        Sql.flush(connection);
+      } catch (SQLException failure) {
+        if (!isRefusal.test(failure)) {
+          throw failure;
+        }
+        refusals.put(write.getEntity(), failure);
+      }
+      connection.rollback(untouched);
+    }
+    return refusals;
   }
 
   /** Neighbours of which either all or none are sharable. */

@@ -41,6 +41,12 @@ final class TieSearch {
   private final Set<Source> sources = new LinkedHashSet<>();
   private final Set<List<Object>> followed = new HashSet<>();
   private final Set<String> doubts = new LinkedHashSet<>();
+  private final Map<Name, String> outlines = new HashMap<>();
+
+  /** The tables that are written by or for code that catches errors. It must hear of their keys. */
+  private final Set<Name> handled = new HashSet<>();
+
+  private boolean isUnderHandler;
 
   TieSearch(KeyCatalogue catalogue, Connection connection) {
     this.catalogue = catalogue;
@@ -79,8 +85,13 @@ final class TieSearch {
         between,
         keys.stream().filter(this::leadsOutside).toList(),
         List.copyOf(doubts),
-        keys.stream().map(Key::deferrable).filter(it -> !it.isEmpty()).toList(),
-        tyingColumns(own.get(own.size() - 1), between, partsReachFurther));
+        keys.stream()
+            .filter(key -> !handled.contains(key.table()) && !handled.contains(key.parent()))
+            .map(Key::deferrable)
+            .filter(it -> !it.isEmpty())
+            .toList(),
+        tyingColumns(own.get(own.size() - 1), between, partsReachFurther),
+        outlines);
   }
 
   /** Empty unless nothing but the part decides the values that those keys see of it. */
@@ -148,10 +159,12 @@ final class TieSearch {
   }
 
   private void follow(Name program, String sql, Set<String> entityWords) throws SQLException {
-    if (!followed.add(List.of(program, sql, entityWords))) {
+    if (!followed.add(List.of(program, sql, entityWords, isUnderHandler))) {
       return;
     }
     SqlSketch sketch = new SqlSketch(sql, entityWords);
+    boolean wasUnderHandler = isUnderHandler;
+    isUnderHandler |= sketch.catchesErrors();
     sketch.doubts().forEach(it -> doubts.add(program.name() + " " + it));
     for (Written written : sketch.writes()) {
       follow(program, written);
@@ -163,6 +176,7 @@ final class TieSearch {
       }
     }
     followCalls(program, sketch.calls());
+    isUnderHandler = wasUnderHandler;
   }
 
   private void followCalls(Name program, List<Called> calls) throws SQLException {
@@ -216,7 +230,10 @@ final class TieSearch {
 
   private void follow(Table table, Written given) throws SQLException {
     Written written = given.into(table.name(), table.columns());
-    if (!followed.add(List.of(written))) {
+    if (isUnderHandler) {
+      handled.add(table.name());
+    }
+    if (!followed.add(List.of(written, isUnderHandler))) {
       return;
     }
     Use use = uses.computeIfAbsent(table.name(), name -> new Use(table, new ArrayList<>()));
@@ -238,9 +255,10 @@ final class TieSearch {
   /** A cascade only frees keys, which {@link #changesRows} allows for. But it fires triggers. */
   private void followEffects(Table table, Set<String> entityColumns, boolean cascades)
       throws SQLException {
-    if (!followed.add(List.of(table.name(), entityColumns, cascades))) {
+    if (!followed.add(List.of(table.name(), entityColumns, cascades, isUnderHandler))) {
       return;
     }
+    outlines.putAll(table.outlines());
     Set<String> words = new HashSet<>();
     for (String column : entityColumns) {
       words.addAll(List.of("NEW." + SqlWords.escaped(column), "OLD." + SqlWords.escaped(column)));

@@ -4,10 +4,12 @@ import com.google.common.base.CharMatcher;
 import io.fencepost.protocol.Finding;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.KeyCatalogue.Key;
+import io.fencepost.targets.jdbc.KeyCatalogue.Name;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -19,22 +21,24 @@ import java.util.Set;
  * @param doubts each says why the order of entities may matter although no key shows it
  * @param deferrable as {@code SET CONSTRAINTS} names them
  * @param tying the columns by which alone a part can meet those keys, if that is known
+ * @param outlines those of all the tables that a delivery may write
  */
 record Ties(
     List<Key> between,
     List<Key> outside,
     List<String> doubts,
     List<String> deferrable,
-    Optional<Set<String>> tying) {
+    Optional<Set<String>> tying,
+    Map<Name, String> outlines) {
   static final Ties UNKNOWN =
       new Ties(
           List.of(),
           List.of(),
           List.of("the catalogue cannot be read"),
           List.of(),
-          Optional.empty());
+          Optional.empty(),
+          Map.of());
 
-  private static final String SUBJECT = "constraints";
   private static final String IN_ORDER =
       "So this database gets all updates in the order of their commits, one batch at a time, and after an outage new ones that may be tied to the backlog wait for it.";
 
@@ -53,7 +57,11 @@ record Ties(
   }
 
   Ties withoutDoubts() {
-    return new Ties(between, outside, List.of(), deferrable, tying);
+    return with(List.of(), outlines);
+  }
+
+  Ties with(List<String> otherDoubts, Map<Name, String> otherOutlines) {
+    return new Ties(between, outside, otherDoubts, deferrable, tying, otherOutlines);
   }
 
   /** For the present transaction. Triggers are left as they are. */
@@ -68,19 +76,19 @@ record Ties(
     if (!between.isEmpty()) {
       findings.add(
           Findings.warning(
-              SUBJECT,
+              Findings.CONSTRAINTS,
               "Entities are tied together by %s. %s".formatted(listed(between), IN_ORDER)));
     } else if (!doubts.isEmpty()) {
       findings.add(
           Findings.warning(
-              SUBJECT,
+              Findings.CONSTRAINTS,
               "One entity's update may depend on another's, since %s. %s If you know that none does, set the option independent_entities."
                   .formatted(why(), IN_ORDER)));
     }
     if (!outside.isEmpty()) {
       findings.add(
           Findings.good(
-              SUBJECT,
+              Findings.CONSTRAINTS,
               "Rows that others write may hold an update up, by %s. It is then parked, and tried again until it passes."
                   .formatted(listed(outside))));
     }

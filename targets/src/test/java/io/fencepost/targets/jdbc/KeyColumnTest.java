@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc;
 
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.FAILED;
 import static io.fencepost.protocol.Answer.Verdict.REJECTED;
 import static io.fencepost.protocol.Answer.Verdict.STALE;
 import static io.fencepost.targets.TargetConformance.write;
@@ -164,6 +165,27 @@ class KeyColumnTest extends OnEachServer {
           .as("What is left to alter")
           .anyMatch(it -> it.getDetail().contains("ALTER TABLE"));
     }
+  }
+
+  @Test
+  void aDeletionWhoseKeyAwaitsTheAlterationIsNotRejected() throws SQLException {
+    createTable("int");
+    Target target = connect(MAPPING);
+    offer(target, write("p/1", 1, 0));
+    server.execute(
+        server.either("ALTER TABLE t ALTER id TYPE bigint", "ALTER TABLE t MODIFY id bigint"));
+    offer(target, write("p/5000000000", 1, 0));
+    Write deletion = write("p/5000000000", 2, 1, "");
+    try (Connection backup = server.process().connect()) {
+      backup.setAutoCommit(false);
+      Sql.run(backup, "SELECT 1 FROM fencepost_fence_deleted");
+      assertThat(verdicts(target, deletion)).containsExactly(FAILED);
+      assertThat(offer(target, deletion.toBuilder().setCommittedUs(1).build()).get(0).getWaits())
+          .isTrue();
+      backup.rollback();
+    }
+
+    assertThat(verdicts(connect(MAPPING), deletion)).containsExactly(APPLIED);
   }
 
   @Test

@@ -55,6 +55,38 @@ class SharedTransactionTest extends OnEachServer {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "CREATE TEMPORARY TABLE scratch (n int) ON COMMIT DROP",
+        "CREATE TEMPORARY TABLE IF NOT EXISTS scratch (n int) ON COMMIT DROP; ALTER TABLE scratch ADD m int",
+        "EXECUTE format('CREATE TEMPORARY TABLE IF NOT EXISTS scratch (%1$I int) ON COMMIT DROP; SELECT %1$I FROM scratch', NEW.id)",
+        "DECLARE walk refcursor = 'walk'; BEGIN OPEN walk FOR SELECT 1; END",
+        "DECLARE walk refcursor; BEGIN TRUNCATE other; OPEN walk FOR TABLE other; END"
+      })
+  void whatOneUpdateLeavesInTheWayOfTheNextIsNoOutage(String leaving) {
+    server.execute("CREATE TABLE t (id text PRIMARY KEY, v int)", "CREATE TABLE other (n int)");
+    addTrigger("t", leaving);
+
+    assertThat(verdicts(connect(MAPPED), write("a", 1, 0), write("b", 2, 0), write("c", 3, 0)))
+        .containsOnly(APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unique_violation", "SQLSTATE '23505'", "OTHERS"})
+  void aHandlerHearsOfAKeyThatCouldBeDeferred(String caught) {
+    server.execute(
+        "CREATE TABLE t (id text PRIMARY KEY, v int)",
+        "CREATE TABLE seen (v int UNIQUE DEFERRABLE, times int DEFAULT 1)");
+    addTrigger(
+        "t",
+        "BEGIN INSERT INTO seen VALUES (NEW.v); EXCEPTION WHEN %s THEN UPDATE seen SET times = times + 1; END"
+            .formatted(caught));
+
+    assertThat(verdicts(connect(MAPPED), write("a", 1, 0), write("b", 1, 0))).containsOnly(APPLIED);
+    assertThat(server.query("SELECT times FROM seen")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "OLD.since <> now()",
         "CURRENT_TIMESTAMP > OLD.since",
         "OLD.xmin <> xid(pg_current_xact_id())"

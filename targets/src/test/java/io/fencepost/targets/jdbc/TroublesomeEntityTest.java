@@ -66,6 +66,30 @@ class TroublesomeEntityTest extends OnEachServer {
     }
   }
 
+  /** The server names the row only to the first who waits for it. */
+  @Test
+  void aQueueForARowIsNoOutageWhileAnUnrelatedTableIsLocked() throws Exception {
+    if (server == Server.POSTGRES) {
+      server.execute("CREATE TABLE other (n int)");
+      Target target = connect("{}");
+      offer(target, write("bad", 1, 0));
+      String lock = "SELECT 1 FROM fencepost_parts WHERE entity = 'bad' FOR UPDATE";
+      Thread secondClerk = new Thread(() -> server.query(lock));
+      try (Connection clerk = server.process().connect()) {
+        clerk.setAutoCommit(false);
+        Sql.run(clerk, "LOCK TABLE other IN SHARE MODE; " + lock);
+        secondClerk.start();
+        while (server.query("SELECT 1 FROM pg_locks WHERE locktype = 'tuple'").isEmpty()) {
+          Thread.sleep(10);
+        }
+
+        assertThat(verdicts(target, write("bad", 2, 1), write("a", 1, 0)))
+            .containsExactly(Answer.Verdict.FAILED, APPLIED);
+      }
+      secondClerk.join();
+    }
+  }
+
   @Test
   void aFunctionThatChokesOnAFieldIsARejection() {
     server.execute("CREATE TABLE births (day date)");
