@@ -31,5 +31,7 @@ The first version filtered the rehearsals by the same rule as real writes, so no
 ## What remains
 
 - An entity that is parked as `FAILING` is overtaken. So a fault that lasts over ten seconds, and hits some tied updates but not others, can still leave a conflict for `reconcile`.
+  An update that always fails must be parked within some bound (DB3, DC23), and up to any bound a valid one can look just the same. So no bound avoids this.
+  A lock counts as such a fault if the department's code waits for it beyond the call's deadline, as with `GET_LOCK` or a `lock_timeout` of its own. That was read in the code, and not run.
 - Updates that wait take up room in their shard's loan. Once 2,000 wait behind a locked row, later tied ones wait too, even if none of those 2,000 is tied.
 - A deletion, and any update with events, always counts as tied.

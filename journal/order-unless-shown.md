@@ -7,13 +7,13 @@ Independent checks found eight such ways to a key, from a hyphen in a name to dy
 
 ## The options
 
-Only the last was built. The others were dropped by argument, so they have no figures.
+Only the last decides. The others were dropped by argument, so they have no figures.
 
 | option | why not |
 | --- | --- |
 | Teach the search each of the eight | The ninth would park updates again |
 | Order every database with a trigger, a statement or an event | It deletes most of the code. But every audit trigger and every plain `INSERT` would lose its parallel catch-up at the upgrade |
-| Ask PostgreSQL's `pg_locks` what each transaction has touched | It proves no independence, since it misses a branch that was not taken. MariaDB has nothing like it. It would still help in the ten seconds after a change of schema |
+| Ask PostgreSQL's `pg_locks` what each transaction has touched | It proves no independence, since it misses a branch that was not taken. MariaDB has nothing like it. It serves as [a backstop](#the-backstop) |
 | **Keep the search, and let each thing that it cannot follow be a doubt** | Chosen. A doubt orders the database as a key does |
 
 Too slow shows as lag, and one `database set` mends it. A wrong order cannot be mended. So `check` and status give the reason, and the option `independent_entities` answers doubts.
@@ -25,6 +25,22 @@ Rows that entities share are doubts too, with or without a key: an update that d
 
 - The first version took any condition with the entity's key for proof. A tester passed it with a join, with a condition on another column, with an update that gives a row to another entity, and with `ON CONFLICT DO NOTHING`.
 - The first version trusted its last search for ten seconds, also across an outage ([DB1](bugs/DB1-keys-behind-the-ready-made-table-are-missed.md)).
+
+## The backstop
+
+The search reads SQL by patterns, and is up to ten seconds old. So on PostgreSQL each transaction lists the tables on which it holds a writer's lock, each with an outline of its unique keys, triggers and rules.
+If a table or an outline is not what the search saw, the transaction rolls back and the search is repeated. A table that it still does not find becomes a doubt. The question travels with the last round trip before the commit.
+
+| question | answer |
+| --- | --- |
+| Why not order the database at the first surprise? | A new audit trigger or partition would order it. The repeated search accounts for those |
+| What if the entities are declared independent? | The search is repeated, since a key that it finds still counts. The doubt is answered like any other |
+| Why outlines? | A new key, or a trigger that only reads, adds no written table |
+| What if the update fails before the check? | A batch's first refusal repeats the search, on MariaDB too. A duplicate names its table, which counts as written |
+| Why is the doubt not stored? | Each node checks its own transactions, also those in order. So a node that lacks the doubt learns it before it commits such a write |
+
+It misses a changed procedure that writes only the tables which it wrote before, unless that is a trigger's own function. The next search finds that.
+`UnforeseenWritesTest` hides a write behind an operator, which the search does not follow, and makes eight changes between two searches.
 
 ## What it costs
 

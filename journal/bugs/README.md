@@ -582,6 +582,10 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [XB6. Tokens never leapt when a guessed database answered](XB6-tokens-never-leap-when-a-guessed-database-answers.md)
 - [XB7. An override kept an old part that was queued in the copy](XB7-override-keeps-an-old-part-that-was-queued-in-the-copy.md)
 - [ST6. Rejected updates hold up valid ones](ST6-rejected-updates-hold-up-valid-ones.md)
+- [WA10. A scratch table showed its database as down](WA10-scratch-table-shows-its-database-as-down.md)
+- [DR19. A lock on an unrelated table turned a locked row into an outage](DR19-unrelated-table-lock-makes-an-outage.md)
+- [DOC22, JO16. A deletion stayed parked after a backup](DOC22-deletion-stays-parked-after-a-backup.md)
+- [A deferred key passed a procedure's handler](deferred-key-passes-its-handler.md)
 - [OP7. A lost table of event tokens lists false losses](OP7-lost-table-of-event-tokens-lists-false-losses.md)
 - [XA1. A Python patch was too old for a shard that had been down](XA1-python-patch-is-too-old-for-a-shard-that-was-down.md)
 - [XA2. One node's old password kept all from a database](XA2-one-nodes-old-password-keeps-all-from-a-database.md)

@@ -176,7 +176,10 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
         .flatMap(replica -> replica.getLeading().getQueuesList().stream())
         .filter(it -> it.getDatabaseId() == database.getId() && !it.getOrderedBecause().isEmpty())
         .findFirst()
-        .map(it -> Findings.warning(Findings.CONSTRAINTS, WAS_ORDERED.formatted(it.getOrderedBecause())));
+        .map(
+            it ->
+                Findings.warning(
+                    Findings.CONSTRAINTS, WAS_ORDERED.formatted(it.getOrderedBecause())));
   }
 
   /** An empty batch under the present options makes the table that their tokens will need. */

@@ -288,6 +288,7 @@ final class Delivery {
 
   private void beginTurn() {
     pieces.clear();
+    sieve.beginTurn();
     if (!turns.isEmpty()) {
       pieces.add(turns.getFirst().places());
     }
@@ -502,8 +503,7 @@ final class Delivery {
 
   /** A new key or trigger may refuse a valid write, just because that has come out of order. */
   private boolean putsTiesInDoubt(SQLException failure) {
-    return !unforeseenBy(failure).isEmpty()
-        || isRefusal(failure) && mayHaveOldTies();
+    return !unforeseenBy(failure).isEmpty() || isRefusal(failure) && mayHaveOldTies();
   }
 
   private boolean mayHaveOldTies() {
@@ -514,7 +514,8 @@ final class Delivery {
     return shared.ties().backstop().unforeseenBy(requireNonNull(ties), failure);
   }
 
-  private void renewTies(Connection connection, Set<KeyCatalogue.Name> written) throws SQLException {
+  private void renewTies(Connection connection, Set<KeyCatalogue.Name> written)
+      throws SQLException {
     connection.rollback();
     ties = shared.ties().renew(connection, written);
     hasRenewedTies = true;
@@ -608,7 +609,8 @@ final class Delivery {
       shared.stamps().endStalledTransactions(connection);
     }
     hasMetLock = true;
-    if (dialect.isTableLocked(connection, failure, nanos) && !shared.ties().hasQueueForRow(connection, requireNonNull(ties))) {
+    if (dialect.isTableLocked(connection, failure, nanos)
+        && !shared.ties().hasQueueForRow(connection, requireNonNull(ties))) {
       dialect.waitForLocks(connection, true);
       waitsForLocks = true;
       if (!inOrder && (isLate() || turns.getFirst().isSuspect())) {

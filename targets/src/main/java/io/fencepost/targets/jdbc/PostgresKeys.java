@@ -112,7 +112,10 @@ final class PostgresKeys implements KeyCatalogue {
       WHERE proname IN (%s) AND prokind IN ('f', 'p')
         AND nspname NOT IN ('pg_catalog', 'information_schema')""";
 
-  /** A foreign key has triggers on both of its tables, and a view is a rule. A function that is replaced gets new dependencies, which show even where pg_proc may not be read. */
+  /**
+   * A foreign key has triggers on both of its tables, and a view is a rule. A function that is
+   * replaced gets new dependencies, which show even where pg_proc may not be read.
+   */
   private static final String OUTLINES =
       """
       SELECT (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname, concat(c.oid,

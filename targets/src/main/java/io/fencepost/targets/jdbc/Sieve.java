@@ -55,6 +55,11 @@ final class Sieve {
     this.batch = batch;
   }
 
+  /** Writes that a key has refused may get another turn. */
+  void beginTurn() {
+    sifted.clear();
+  }
+
   void noteRefused() {
     refused++;
   }
@@ -71,7 +76,7 @@ final class Sieve {
     return refusals >= LEAST_REFUSALS && refusals * WRITES_FOR_A_REFUSAL >= others;
   }
 
-  /** Those of the places that are to be sifted first, if any. None is sifted twice. */
+  /** Those of the places that are to be sifted first, if any. None is sifted twice in a turn. */
   List<Integer> take(List<Integer> places) {
     if (!memory.hasPaid && !areMany(refused, committed)) {
       return List.of();

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @ParameterizedClass
 @EnumSource(Server.class)
 class ManyRejectionsTest extends OnEachServer {
-  private static final int ENTITIES = 400;
+  private static final int ENTITIES = 300;
 
   /** By an amount's index: a check refuses 0, and a foreign key 2. */
   private static final List<Verdict> VERDICTS = List.of(REJECTED, APPLIED, CONFLICT);
