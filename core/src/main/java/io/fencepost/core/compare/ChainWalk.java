@@ -52,13 +52,14 @@ final class ChainWalk implements Predicate<QueueEntry> {
     return found == null;
   }
 
+  /** A chain that ends before its newest update has been confirmed up to that. */
   NextUpdate result() {
     return new NextUpdate(
         Optional.ofNullable(found),
         found != null && found.token() == lastDecision,
         before,
         Optional.ofNullable(firstEvents),
-        confirmed);
+        found == null && reached < search.newest() ? search.newest() : confirmed);
   }
 
   private void visit(QueueEntry entry) {

@@ -97,7 +97,7 @@ public record Expected(
   /** The note of a repair that a queued update is to finish, if the database has that token. */
   Optional<Resumption> resumptionAt(long held) {
     return resumption
-        .filter(Expected::awaitsCourier)
+        .filter(note -> awaitsCourier(note) && held >= confirmed)
         .filter(
             note ->
                 held == note.getFollows() || (note.getToken() <= held && held < note.getPart()));

@@ -38,8 +38,9 @@ public record NextUpdate(
    *
    * @param delivered the database has had the updates up to this token
    * @param held the database's own token, below which it takes nothing
+   * @param newest the token of an update that was committed before the search began
    */
-  public record Search(String entity, long delivered, long held, long above) {}
+  public record Search(String entity, long delivered, long held, long above, long newest) {}
 
   /**
    * That many consecutive queued updates, with tokens above {@code after} and up to {@code

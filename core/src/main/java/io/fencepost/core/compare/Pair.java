@@ -68,7 +68,8 @@ public final class Pair {
 
   /** For its next part above a token. A foreign token says nothing of what the database has had. */
   public NextUpdate.Search search(long above) {
-    return new NextUpdate.Search(entity(), is(Standing.AHEAD) ? 0 : held(), held(), above);
+    return new NextUpdate.Search(
+        entity(), is(Standing.AHEAD) ? 0 : held(), held(), above, expected.token());
   }
 
   /** Whether its chain has gone on since it was read, so that a repair would rest on the past. */

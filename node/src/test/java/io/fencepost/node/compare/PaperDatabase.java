@@ -38,6 +38,9 @@ final class PaperDatabase implements Target {
   /** The rest of a batch gets no verdict, as when time runs short. */
   int mostAnswers = Integer.MAX_VALUE;
 
+  /** A read of values waits for this. */
+  CompletableFuture<Boolean> valuesAreRead = CompletableFuture.completedFuture(true);
+
   /** It runs before each write of a repair. */
   Runnable beforeRestore = () -> {};
 
@@ -64,6 +67,9 @@ final class PaperDatabase implements Target {
 
   @Override
   public CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues) {
+    if (withValues && !valuesAreRead.isDone()) {
+      return valuesAreRead.thenCompose(now -> read(entities, true));
+    }
     return call(() -> entities.stream().map(this::row).toList());
   }
 

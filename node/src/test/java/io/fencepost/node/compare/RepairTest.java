@@ -5,6 +5,7 @@ import static io.fencepost.node.compare.Run.ENTITIES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Decision;
@@ -17,8 +18,10 @@ import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedChain.Reason;
 import io.fencepost.protocol.ReconcileRequest;
 import io.fencepost.protocol.ReconcileRequest.Step;
+import io.fencepost.protocol.RecordCursor;
 import io.fencepost.protocol.SeenRows;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.StampedTarget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +74,87 @@ class RepairTest {
       assertThat(database.row(entity).getValue()).isEqualTo(run.partOf(entity));
     }
     assertThat(losses).extracting(Loss::getCause).containsOnly(Loss.Cause.WENT_BACK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whatIsDeliveredAndLostWhileAResyncWaitsForItsRowsIsListed(int seed) {
+    Run run = new Run(seed);
+    run.drain();
+    run.withEvents = seed % 2 == 0;
+    PaperDatabase database = run.shards.database;
+    String entity = ENTITIES.get(0);
+    HeldRow onStandby = database.row(entity);
+    List<Long> undone = new ArrayList<>(update(run, entity, 1));
+    run.drain();
+    database.refusesUpdates = true;
+    undone.addAll(update(run, entity, 2));
+
+    database.valuesAreRead = new CompletableFuture<>();
+    CompareRequest request =
+        CompareRequest.newBuilder()
+            .setDatabase(DATABASE)
+            .setFrom(RecordCursor.newBuilder().setHash(KeyHash.of(entity)))
+            .setUntilHash(KeyHash.SPACE)
+            .setRestore(true)
+            .build();
+    CompletableFuture<?> page = run.shards.comparerFor(KeyHash.of(entity)).compare(request);
+    run.pass(2_000);
+    database.refusesUpdates = false;
+    run.drain();
+    database.rows.put(entity, onStandby);
+    database.valuesAreRead.complete(true);
+    if (seed % 3 == 0) {
+      run.pass(run.random.nextInt(100));
+      run.shards.electEverywhere();
+    }
+    run.until(page::isDone);
+    run.sweep(/* restore= */ true);
+    run.drain();
+
+    List<Loss> losses = losses(run);
+    assertThat(undone).as("Losses unlisted").allMatch(it -> isListed(entity, it, losses));
+    assertThat(database.row(entity).getValue()).isEqualTo(run.partOf(entity));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void allThatFailOversTakeInTheMidstOfResyncsIsListed(int seed) {
+    Run run = new Run(seed);
+    run.withEvents = seed % 2 == 0;
+    PaperDatabase database = run.shards.database;
+    for (int failOvers = 0; failOvers < 4; failOvers++) {
+      Map<String, HeldRow> standby = Map.copyOf(database.rows);
+      int kept = database.history.size();
+      Runnable failOver =
+          () -> {
+            database.history.subList(kept, database.history.size()).clear();
+            database.rows.putAll(standby);
+          };
+      run.pass(500);
+      failOver.run();
+      Sweep sweep = new Sweep(run, /* restore= */ true);
+      run.pass(run.random.nextInt(2_000));
+      failOver.run();
+      run.until(sweep::isDone);
+    }
+    run.busy = false;
+    run.pass(3_000);
+    Sweep last = new Sweep(run, /* restore= */ true);
+    run.until(last::isDone);
+    for (String entity : last.left) {
+      reconcile(run, Step.KEEP_PART, entity, Reason.DATABASE_BEHIND);
+    }
+    run.drain();
+
+    List<Loss> losses = losses(run);
+    for (String entity : ENTITIES) {
+      List<Write> updates =
+          database.history.stream().filter(it -> StampedTarget.hasUpdates(List.of(it))).toList();
+      List<Long> missing = new ArrayList<>(run.saved.get(entity));
+      missing.removeAll(tokensOf(entity, updates));
+      assertThat(missing).as("Losses unlisted").allMatch(it -> isListed(entity, it, losses));
+    }
   }
 
   @ParameterizedTest
