@@ -1,13 +1,28 @@
-# WA2. A lax procedure cuts a value
+# WA2, XC1. MariaDB cuts a value, and leaves no warning (open)
 
-**How it showed.** A dose of 500 was stored as 127 by a procedure that was made in a lax mode, on a strict server.
+**How it showed.** A dose of 500 was stored as 127 by a procedure that was made in a lax mode. `IGNORE` and `JSON_TABLE` do the same on a strict server.
 
-**Who found it.** An independent check of the connectors.
+**Who found it.** Independent checks of the connectors.
 
-**Cause.** Warnings were read only if the session was lax. The server also forgets a warning at the next statement that uses a table.
+**Cause.** Warnings were read only if the session was lax. The server also keeps only 64 of them, forgets them at the next statement that uses a table, and drops those of a function or a trigger.
 
-**Fix.** Warnings are always read, as in WA9. **It is still open** where a lax procedure, trigger or compound statement goes on to another statement. Refusing all such code would stop every department whose routines came from an old dump.
+**What is fixed.**
 
-**Cost.** See WA9.
+- Warnings are always read, as in WA9. The server now keeps 65,535, and a statement that gives as many is rejected.
+- A compound statement is sent within a handler, which turns such a warning into an error.
+- A department's `read` had every warning 1292 ignored, so `'2,5'` was adopted as 2, and the key `2b` found the row 2. It is now ignored only if it quotes the key, and no row was found.
 
-**Test.** `SilentChangesTest`, and the case WA2.
+**What is still open.** A cut in a function or a trigger, or in a procedure that goes on to another statement. These were tried on MariaDB 10.11, with each of the three:
+
+| attempt | result |
+| --- | --- |
+| A handler around the call | It never runs. A handler sees only the warnings of its own program |
+| `@@warning_count`, with `sql_warnings` and the largest `max_error_count` | It is 0 |
+| All of `SHOW SESSION STATUS`, with and without a cut | No counter of warnings or errors differs |
+
+So none of these tells the session. The performance schema is off by default, and takes a restart. A stored program keeps the mode in which it was made, so a strict session does not help.
+That leaves refusing all such code unseen. It would stop every department whose routines came from an old dump, or skip duplicates with `INSERT IGNORE`, although their SQL does just what it does in their own sessions.
+
+**Cost.** See WA9. A delivery also turns `sql_notes` off, since a handler cannot tell a note from a warning.
+
+**Test.** `SilentChangesTest`. The cases WA2 and XC1 are expected to fail.

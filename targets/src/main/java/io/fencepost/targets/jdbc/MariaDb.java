@@ -27,7 +27,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   private static final int SYNTAX = 1064;
   static final int NO_SUCH_TABLE = 1146;
   private static final int TABLE_NEWER_THAN_SNAPSHOT = 1412;
-  private static final int LOCK_WAIT_TIMEOUT = 1205;
+  static final int LOCK_WAIT_TIMEOUT = 1205;
   private static final int SIGNALLED = 1644;
 
   private static final int MAX_DECIMAL_DIGITS = 65;
@@ -90,26 +90,6 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
           1526, // No partition takes the value.
           1643, 1644, // A SIGNAL.
           3819); // A check, in MySQL.
-
-  /** The warnings that a value was out of range, cut, or converted to another. */
-  private static final Set<Integer> ALTERING_CODES =
-      Set.of(1048, 1263, 1264, 1265, 1292, 1366, 1406, 1411, 1916, 1918);
-
-  /**
-   * Even a strict server only warns under IGNORE, in JSON_TABLE, or in a procedure of a lax one.
-   */
-  private static final Step REQUIRE_WHOLE_EFFECT =
-      Step.of("SHOW WARNINGS")
-          .asDepartments()
-          .eachRow(
-              row -> {
-                if (row.getInt(2) == LOCK_WAIT_TIMEOUT) {
-                  throw new SQLException("A row stayed locked.", "HY000", LOCK_WAIT_TIMEOUT);
-                }
-                if (row.getString(1).equals("Warning") && ALTERING_CODES.contains(row.getInt(2))) {
-                  throw new RejectedValue(row.getString(3));
-                }
-              });
 
   static {
     // The driver would log each error, with whatever data it quotes.
@@ -253,7 +233,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
       Sql.queue(
           connection,
           Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it)));
-      Sql.queue(connection, REQUIRE_WHOLE_EFFECT);
+      Sql.queue(connection, MariaDbWarnings.REQUIRE_WHOLE_EFFECT);
     }
   }
 
@@ -263,7 +243,14 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     if (refusal.isPresent()) {
       throw new SQLException(refusal.get());
     }
-    return withoutDo(sql);
+    String sent = withoutDo(sql);
+    String modes =
+        Transactions.of(connection)
+            .session()
+            .handover()
+            .statementFor(Handover.Settings.DEPARTMENTS);
+    return MariaDbWarnings.watched(
+        sent, NamedStatement.outline(this, sent), modes.contains("ORACLE"));
   }
 
   @Override

@@ -25,8 +25,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A department's {@code read} and {@code keys}. Each runs behind a savepoint that is rolled back,
@@ -40,8 +42,11 @@ final class OwnReads {
   /** MariaDB only warns when GROUP_CONCAT or JSON_ARRAYAGG has left rows out. */
   private static final int CUT_SHORT = 1260;
 
-  /** It only means that the key, being of another kind, names no row. */
-  private static final int KEY_IS_NO_NUMBER = 1292;
+  /** A value was cut, or replaced, to make one of another type. */
+  private static final int MISREAD = 1292;
+
+  /** What a warning quotes, as far as the server has neither shortened nor escaped it. */
+  private static final Pattern QUOTED = Pattern.compile("'((?:(?!\\.{3})[ -~&&[^'?\\\\]])*+)");
 
   private static final ByteString NOT_JSON = ByteString.copyFromUtf8("-");
 
@@ -174,7 +179,8 @@ final class OwnReads {
         }
       }
     }
-    Optional<String> warning = warningOf(statement, "read");
+    // A key of another kind names no row. If it finds one, that is another entity's.
+    Optional<String> warning = warningOf(statement, "read", json == null ? entity : null);
     if (warning.isPresent()) {
       return unfit(warning.get());
     }
@@ -192,14 +198,19 @@ final class OwnReads {
     return text.indexOf(0xfffd) >= 0 && !Utf8.isWellFormed(result.getBytes(1));
   }
 
-  /** MariaDB only warns where it gives NULL for what it cannot compute, or leaves rows out. */
-  private static Optional<String> warningOf(PreparedStatement statement, String option)
-      throws SQLException {
+  /**
+   * MariaDB only warns where it gives NULL for what it cannot compute, or leaves rows out.
+   *
+   * @param key an argument that need not fit the type of its column
+   */
+  private static Optional<String> warningOf(
+      PreparedStatement statement, String option, @Nullable String key) throws SQLException {
     SQLWarning first = statement.getWarnings();
     statement.clearWarnings();
     return Stream.iterate(first, Objects::nonNull, SQLWarning::getNextWarning)
+        .filter(warning -> key == null || !isAbout(key, warning))
         .map(SQLWarning::getErrorCode)
-        .filter(code -> code != 0 && code != KEY_IS_NO_NUMBER)
+        .filter(code -> code != 0)
         .findFirst()
         .map(
             code ->
@@ -207,6 +218,12 @@ final class OwnReads {
                     ? "The server cut its value short. Raise group_concat_max_len."
                     : "The %s statement gives warning %d, so its answer may lack something. Run it by hand, and see SHOW WARNINGS."
                         .formatted(option, code));
+  }
+
+  /** A statement may use only a piece of the key. */
+  private static boolean isAbout(String key, SQLWarning warning) {
+    Matcher quoted = QUOTED.matcher(String.valueOf(warning.getMessage()));
+    return warning.getErrorCode() == MISREAD && quoted.find() && key.contains(quoted.group(1));
   }
 
   private boolean goesOnAlike(PreparedStatement statement, List<String> page, int most)
@@ -252,7 +269,7 @@ final class OwnReads {
         page.add(key);
       }
     }
-    Optional<String> warning = warningOf(statement, "keys");
+    Optional<String> warning = warningOf(statement, "keys", after);
     if (warning.isPresent()) {
       throw new SQLException(warning.get());
     }

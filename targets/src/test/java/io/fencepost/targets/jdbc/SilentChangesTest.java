@@ -117,6 +117,40 @@ class SilentChangesTest {
           .containsExactly(REJECTED, APPLIED);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+        delimiter = '|',
+        value = {
+          "NO_ENGINE_SUBSTITUTION | BEGIN NOT ATOMIC INSERT INTO t VALUES (1, :value.dose); DELETE FROM t WHERE id = 0; END",
+          "ORACLE | BEGIN NOT ATOMIC INSERT INTO t VALUES (1, :value.dose); DELETE FROM t WHERE id = 0; END; -- done",
+          "STRICT_ALL_TABLES | IF TRUE THEN INSERT IGNORE INTO t VALUES (1, :value.dose + 0.001); DELETE FROM t WHERE id = 0; END IF",
+          "STRICT_ALL_TABLES | INSERT IGNORE INTO t SELECT 1, IF(seq = 99, :value.dose, 5) FROM seq_1_to_99"
+        })
+    void noLaterStatementOrEarlierWarningHidesACut(String mode, String sql) {
+      server.execute("CREATE TABLE t (id int PRIMARY KEY, dose decimal(3,1))");
+      String url = server.process().url() + "&sessionVariables=sql_mode=" + mode;
+      Target target = connect(url, "{statements: {write: \"%s\"}}".formatted(sql));
+
+      assertThat(verdicts(target, write("a", 1, 0, json("{'dose':500}"))))
+          .containsExactly(REJECTED);
+      assertThat(verdicts(target, write("b", 1, 0, json("{'dose':5}")))).containsExactly(APPLIED);
+      assertThat(server.query("SELECT dose FROM t")).containsExactly("5.0");
+    }
+
+    @Test
+    void aReadThatCutsAValueOrItsKeyGivesNoPart() {
+      server.execute(
+          "CREATE TABLE t (id int, dose text)", "INSERT INTO t VALUES (1, '2,5'), (2, '3')");
+      Target target =
+          connect(READING.formatted("SELECT CAST(dose AS SIGNED) FROM t WHERE id = :entity"));
+      offer(target);
+
+      assertThat(target.read(List.of("1", "2", "2b", "ward/7", "x".repeat(400)), true).join())
+          .extracting(it -> it.getUnfit().isEmpty() ? it.getValue().toStringUtf8() : "unfit")
+          .containsExactly("unfit", "3", "unfit", "", "");
+      assertThat(target.ownKeys("", 9).join()).containsExactly("1", "2");
+    }
+
     @Test
     void aDeletionThatIgnoresALockIsNotApplied() throws SQLException {
       server.execute(

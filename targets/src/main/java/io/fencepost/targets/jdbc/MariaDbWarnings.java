@@ -1,0 +1,68 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Even a strict server only warns of a value that it cuts under IGNORE, in JSON_TABLE, or in a
+ * procedure of a lax one. It forgets a warning at the next statement that uses a table. See
+ * journal/bugs/WA2-lax-procedure-cuts-a-value.md.
+ */
+final class MariaDbWarnings {
+  /** The server can keep no more of one statement. */
+  static final int MOST_KEPT = 65_535;
+
+  /** The warnings that a value was out of range, cut, or converted to another. */
+  private static final List<Integer> ALTERING_CODES =
+      List.of(1048, 1263, 1264, 1265, 1292, 1366, 1406, 1411, 1916, 1918);
+
+  private static final Pattern COMPOUND =
+      Pattern.compile("(?i)\\s*(BEGIN|DECLARE|IF|CASE|LOOP|REPEAT|WHILE|FOR)\\b");
+
+  private static final String HANDLERS =
+      """
+      DECLARE EXIT HANDLER FOR %s RESIGNAL SQLSTATE '22000';
+      %%s EXIT HANDLER FOR %s RESIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = %<s;"""
+          .formatted(Joiner.on(", ").join(ALTERING_CODES), MariaDb.LOCK_WAIT_TIMEOUT);
+
+  /** It follows each of a department's statements. */
+  static final Step REQUIRE_WHOLE_EFFECT =
+      Step.of("SHOW WARNINGS").asDepartments().eachRow(MariaDbWarnings::requireHarmless);
+
+  private MariaDbWarnings() {}
+
+  /**
+   * Makes a compound statement fail at such a warning. Its own handlers still come first.
+   *
+   * @param isOracleMode whether the session has the other syntax for blocks
+   */
+  static String watched(String sql, String outline, boolean isOracleMode) {
+    if (!COMPOUND.matcher(outline).lookingAt()) {
+      return sql;
+    }
+    int end = CharMatcher.whitespace().or(CharMatcher.is(';')).trimTrailingFrom(outline).length();
+    String opening =
+        isOracleMode
+            ? HANDLERS.formatted("") + " BEGIN "
+            : "BEGIN NOT ATOMIC " + HANDLERS.formatted("DECLARE");
+    return opening + sql.substring(0, end) + "; END";
+  }
+
+  private static void requireHarmless(ResultSet warning) throws SQLException {
+    int code = warning.getInt(2);
+    if (code == MariaDb.LOCK_WAIT_TIMEOUT) {
+      throw new SQLException("A row stayed locked.", "HY000", code);
+    }
+    if (warning.getString(1).equals("Warning") && ALTERING_CODES.contains(code)) {
+      throw new RejectedValue(warning.getString(3));
+    }
+    if (warning.getRow() == MOST_KEPT) {
+      throw new RejectedValue(
+          "The statement gives more warnings than the server keeps, so it may have cut a value.");
+    }
+  }
+}
