@@ -100,10 +100,11 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
         applied.cells().stream().filter(it -> it.column() == none.column()).findAny().orElse(none);
     for (Cell noted : notesOn(row, found, place, applied)) {
       if (noted.value() == cell.value()
-          || noted.type() != cell.type() && row.isConvertedFrom(place, noted)) {
+          || noted.type() != cell.type()
+              && (noted.converted() == cell.value() || row.isConvertedFrom(place, noted))) {
         return cell;
       }
-      other = new Cell(cell.column(), noted.type(), noted.value());
+      other = new Cell(cell.column(), noted.type(), noted.value(), noted.converted());
     }
     return other;
   }

@@ -219,8 +219,12 @@ final class MappedRows implements LockedRows {
   RowDigest digestOf(Row row) {
     List<Cell> cells = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
-      String value = Spelling.of(table.columns().get(i).form(), row.values().get(i));
-      cells.add(Cell.of(nameOfColumn(i), types.get(i), row.key(), value));
+      Column column = table.columns().get(i);
+      String value = Spelling.of(column.form(), row.values().get(i));
+      String foreseen = ForeseenSpellings.of(column, row.values().get(i));
+      Cell cell = Cell.of(nameOfColumn(i), types.get(i), row.key(), value);
+      boolean staysAlike = foreseen == null || foreseen.equals(value);
+      cells.add(staysAlike ? cell : cell.becoming(Cell.hashOfValue(row.key(), foreseen)));
     }
     return RowDigest.of(identity, cells);
   }

@@ -3,89 +3,131 @@ package io.fencepost.targets.jdbc;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Forms whose field is the server's text, and which an earlier version adopted as JSON. */
-enum PostgresTexts implements ValueForm {
+final class PostgresTexts {
+  private static final String QUOTED = "\"(?:[^\"\\\\]++|\\\\.)*+\"";
+  private static final Pattern PAIR =
+      Pattern.compile("(?s)(?<key>%1$s)=>(?<value>%1$s|NULL)(?:, )?".formatted(QUOTED));
+
+  /** Of an array. It leaves out only the commas. */
+  private static final Pattern TOKEN = Pattern.compile("(?s)[{}]|" + QUOTED + "|[^{},]++");
+
+  /** Of a composite, which doubles a quotation mark. */
+  private static final Pattern ATTRIBUTE =
+      Pattern.compile("(?s)\\G[(,](?<text>(?:" + QUOTED + ")++|[^,)]*+)");
+
+  private static final Pattern ESCAPED = Pattern.compile("(?s)[\\\\\"](.)");
+
+  private PostgresTexts() {}
+
   /** It was an object of strings and nulls. */
-  HSTORE {
+  record Hstore() implements ValueForm {
     @Override
     public boolean isOutdated(JsonNode field) {
       return field.isObject();
     }
 
     @Override
-    boolean means(JsonNode field, String text) {
+    public boolean sameValue(JsonNode field, JsonNode held) {
+      return Scalar.TEXT.sameValue(field, held)
+          || (isOutdated(field) && means(field, held.asText()));
+    }
+
+    private static boolean means(JsonNode field, String text) {
       ObjectNode pairs = JsonNodeFactory.instance.objectNode();
       Matcher pair = PAIR.matcher(text);
       for (int at = 0; at < text.length(); at = pair.end()) {
         if (!pair.region(at, text.length()).lookingAt()) {
           return false;
         }
-        pairs.put(unquoted(pair.group("key")), unquoted(pair.group("value")));
+        pairs.put(unquoted(pair.group("key"), "NULL"), unquoted(pair.group("value"), "NULL"));
       }
       return pairs.equals(field);
     }
-  },
-
-  /**
-   * It was an array, which meant NULL by a null and another dimension by an array within it. JSON's
-   * own nulls and arrays were adopted just so, as were other bounds, and match nothing.
-   */
-  JSON_ARRAY {
-    @Override
-    public boolean isOutdated(JsonNode field) {
-      return field.isArray();
-    }
-
-    @Override
-    boolean means(JsonNode field, String text) {
-      Matcher token = TOKEN.matcher(text);
-      return comesNext(field, token) && !token.find();
-    }
-  };
-
-  private static final String QUOTED = "\"(?:[^\"\\\\]++|\\\\.)*+\"";
-  private static final Pattern PAIR =
-      Pattern.compile("(?s)(?<key>%1$s)=>(?<value>%1$s|NULL)(?:, )?".formatted(QUOTED));
-
-  /** It leaves out only the commas. */
-  private static final Pattern TOKEN = Pattern.compile("(?s)[{}]|" + QUOTED + "|[^{},]++");
-
-  private static final Pattern ESCAPED = Pattern.compile("(?s)\\\\(.)");
-
-  /** Whether an outdated field can mean only what the server prints as that text. */
-  abstract boolean means(JsonNode field, String text);
-
-  @Override
-  public boolean sameValue(JsonNode field, JsonNode held) {
-    return Scalar.TEXT.sameValue(field, held) || (isOutdated(field) && means(field, held.asText()));
   }
 
-  private static boolean comesNext(JsonNode field, Matcher token) {
-    if (!token.find()
-        || token.group().equals("}")
-        || token.group().equals("{") != field.isArray()) {
-      return false;
+  /**
+   * An array or a composite with JSON, arrays or an hstore within it. It meant NULL by a null, and
+   * another dimension by an array within an array. JSON's own nulls and arrays were adopted just
+   * so, as were other bounds, and match nothing.
+   *
+   * @param shape the form that it would have as JSON
+   */
+  record Nested(ValueForm shape) implements ValueForm {
+    @Override
+    public boolean isOutdated(JsonNode field) {
+      return shape instanceof ArrayOf ? field.isArray() : field.isObject();
     }
-    if (!field.isArray()) {
-      String json = unquoted(token.group());
-      return field.isNull() ? json == null : json != null && JsonText.spells(json, field);
+
+    @Override
+    public boolean sameValue(JsonNode field, JsonNode held) {
+      return isOutdated(field)
+          ? means(shape, field, held.asText())
+          : ofText().sameValue(field, held);
     }
-    for (JsonNode element : field) {
-      if (!comesNext(element, token)) {
+
+    @Override
+    public ValueForm ofText() {
+      return shape.ofText();
+    }
+  }
+
+  /** Whether the JSON can mean only what the server prints as that text. */
+  private static boolean means(ValueForm form, JsonNode field, @Nullable String text) {
+    boolean isNull = field.isNull() || field.isMissingNode();
+    if (text == null || isNull) {
+      return text == null && isNull;
+    } else if (form instanceof ValueForm.ArrayOf array) {
+      Matcher token = TOKEN.matcher(text);
+      return field.isArray() && comesNext(array.element(), field, token) && !token.find();
+    } else if (form instanceof ValueForm.Composite composite) {
+      return field.isObject() && hasAttributes(composite.attributes(), field, text);
+    } else if (form == ValueForm.Scalar.JSON) {
+      return JsonText.spells(text, field);
+    } else if (form == ValueForm.Scalar.NUMBER && field.isBoolean()) {
+      return text.equals(field.asBoolean() ? "t" : "f");
+    }
+    return form.same(field, TextNode.valueOf(text));
+  }
+
+  private static boolean hasAttributes(Map<String, ValueForm> forms, JsonNode field, String text) {
+    Matcher attribute = ATTRIBUTE.matcher(text);
+    for (Map.Entry<String, ValueForm> each : forms.entrySet()) {
+      if (!attribute.find()
+          || !means(
+              each.getValue(), field.path(each.getKey()), unquoted(attribute.group("text"), ""))) {
         return false;
       }
     }
-    return token.find() && token.group().equals("}");
+    return field.propertyStream().allMatch(given -> forms.containsKey(given.getKey()));
   }
 
-  private static @Nullable String unquoted(String token) {
+  private static boolean comesNext(ValueForm element, JsonNode field, Matcher token) {
+    if (!token.find() || token.group().equals("}")) {
+      return false;
+    }
+    if (!token.group().equals("{")) {
+      return !(element == ValueForm.Scalar.JSON && field.isArray())
+          && means(element, field, unquoted(token.group(), "NULL"));
+    }
+    for (JsonNode inner : field) {
+      if (!comesNext(element, inner, token)) {
+        return false;
+      }
+    }
+    return field.isArray() && token.find() && token.group().equals("}");
+  }
+
+  private static @Nullable String unquoted(String token, String spellingOfNull) {
     if (token.startsWith("\"")) {
       return ESCAPED.matcher(token.substring(1, token.length() - 1)).replaceAll("$1");
     }
-    return token.equals("NULL") ? null : token;
+    return token.equals(spellingOfNull) ? null : token;
   }
 }

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +49,7 @@ final class PostgresTypes {
       SELECT attname, format_type(atttypid, atttypmod) AS declared, atttypmod AS modifier,
         attgenerated <> '' AS is_generated, attidentity = 'a' AS is_identity, %s
       FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-      WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped"""
+      WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum"""
           .formatted(ENTRY);
 
   /**
@@ -153,22 +154,19 @@ final class PostgresTypes {
     Encoding encoding = isHstore ? Encoding.TEXT : Encoding.SCALAR;
     return OF_EXTENSIONS.contains(Sql.text(connection, sql, type.oid()) + "." + type.name())
         ? new Type(
-            type.name(), type.bare(), isHstore ? PostgresTexts.HSTORE : Scalar.TEXT, encoding)
+            type.name(), type.bare(), isHstore ? new PostgresTexts.Hstore() : Scalar.TEXT, encoding)
         : null;
   }
 
   private @Nullable Type array(Entry type) throws SQLException {
     Type element = innerType(entry(type.inner(), -1));
-    if (element != null && element.encoding() == Encoding.JSON) {
-      return new Type("", type.bare(), PostgresTexts.JSON_ARRAY, Encoding.TEXT);
-    }
     return element == null
         ? null
         : container(type, new ValueForm.ArrayOf(element.form()), Encoding.ARRAY, nests(element));
   }
 
   private @Nullable Type composite(Entry type) throws SQLException {
-    Map<String, ValueForm> forms = new HashMap<>();
+    Map<String, ValueForm> forms = new LinkedHashMap<>();
     boolean allNest = true;
     for (Attribute attribute : attributes(type.inner())) {
       Type inner = innerType(attribute.type());
@@ -197,7 +195,7 @@ final class PostgresTypes {
   private static Type container(Entry type, ValueForm form, Encoding encoding, boolean fitsJson) {
     return fitsJson
         ? new Type("", type.bare(), form, encoding)
-        : new Type("", type.bare(), form.ofText(), Encoding.TEXT);
+        : new Type("", type.bare(), new PostgresTexts.Nested(form), Encoding.TEXT);
   }
 
   /** Within JSON, a json would mix up its null with NULL, and an array would lose its bounds. */

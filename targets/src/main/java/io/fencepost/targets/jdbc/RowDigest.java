@@ -6,7 +6,9 @@ import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +22,26 @@ import org.jspecify.annotations.Nullable;
 record RowDigest(int table, List<Cell> cells) implements Baseline.Seen {
   static final RowDigest NO_ROW = new RowDigest(0, List.of());
 
+  /**
+   * A converted value is stored after all the cells, as one whose column has these bits flipped. An
+   * earlier version takes it for a column that is no longer mapped.
+   */
+  private static final int CONVERTED = 0x55555555;
+
   private static final int TYPE_BITS = 16;
   private static final int CELL_BYTES = Integer.BYTES + Long.BYTES;
 
   /**
    * @param type the same for types that spell their values alike
    * @param value 0 for NULL
+   * @param converted the hash of its {@linkplain ForeseenSpellings foreseen spelling}, or else
+   *     {@code value}
    */
-  record Cell(int column, int type, long value) {
+  record Cell(int column, int type, long value, long converted) {
+    Cell(int column, int type, long value) {
+      this(column, type, value, value);
+    }
+
     /** The key is hashed too, so that a digest does not show which rows have the same value. */
     static Cell of(String column, String type, String key, @Nullable String value) {
       return new Cell((int) hashOf(column), (char) hashOf(type), hashOfValue(key, value));
@@ -53,6 +67,10 @@ record RowDigest(int table, List<Cell> cells) implements Baseline.Seen {
       return value == 0;
     }
 
+    Cell becoming(long convertedValue) {
+      return new Cell(column, type, value, convertedValue);
+    }
+
     Cell holding(long otherValue) {
       return new Cell(column, type, otherValue);
     }
@@ -72,17 +90,31 @@ record RowDigest(int table, List<Cell> cells) implements Baseline.Seen {
     }
     int table = bytes.getInt();
     List<Cell> cells = new ArrayList<>();
+    Map<Integer, Integer> places = new HashMap<>();
     while (bytes.hasRemaining()) {
       int column = bytes.getInt();
       long both = bytes.getLong();
-      cells.add(new Cell(column, (char) both, both >>> TYPE_BITS));
+      Integer place = places.get(column ^ CONVERTED);
+      if (place == null) {
+        places.put(column, cells.size());
+        cells.add(new Cell(column, (char) both, both >>> TYPE_BITS));
+      } else {
+        cells.set(place, cells.get(place).becoming(both >>> TYPE_BITS));
+      }
     }
     return new RowDigest(table, cells);
   }
 
   String encoded() {
-    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + cells.size() * CELL_BYTES).putInt(table);
-    cells.forEach(it -> bytes.putInt(it.column).putLong(it.value << TYPE_BITS | it.type));
+    List<Cell> stored = new ArrayList<>(cells);
+    for (Cell cell : cells) {
+      if (cell.converted != cell.value) {
+        stored.add(new Cell(cell.column ^ CONVERTED, cell.type, cell.converted));
+      }
+    }
+    ByteBuffer bytes =
+        ByteBuffer.allocate(Integer.BYTES + stored.size() * CELL_BYTES).putInt(table);
+    stored.forEach(it -> bytes.putInt(it.column).putLong(it.value << TYPE_BITS | it.type));
     return Base64.getEncoder().withoutPadding().encodeToString(bytes.array());
   }
 

@@ -23,6 +23,8 @@ class ConvertedColumnTest extends OnEachServer {
   /** The field is JSON with single quotes, and the correction is SQL. */
   private record Change(String from, String to, String field, String correction) {}
 
+  private static final String DRUGS = "[" + "{'route':'oral','drug':'x','mg':1},".repeat(90) + "1]";
+
   private static final List<Change> ON_BOTH =
       List.of(
           new Change("varchar(4)", "varchar(9)", "'0150'", "'0150-0042'"),
@@ -45,6 +47,12 @@ class ConvertedColumnTest extends OnEachServer {
           new Change("float(24)", "float(53)", "-1.5e20", "1.5e20"),
           new Change("float(53)", "numeric(6,2)", "36.6", "36.61"),
           new Change("numeric(6,2)", "float(53)", "36.6", "36.61"),
+          new Change("numeric(6,2)", "varchar(9)", "1.5", "'1.500'"),
+          new Change("numeric(6,2)", "text", "100", "'100.0'"),
+          new Change("numeric(9,8)", "text", "0", "'0.0'"),
+          new Change("varchar(9)", "int", "'007'", "70"),
+          new Change("varchar(9)", "char(9)", "'007'", "'7'"),
+          new Change("varchar(9)", "numeric(6,2)", "'5.500'", "5.51"),
           new Change("text", "json", "{'a':1}", "'{\"a\":2}'"),
           new Change("json", "text", "{'a':1}", "'{\"a\":2}'"));
 
@@ -54,6 +62,10 @@ class ConvertedColumnTest extends OnEachServer {
           new Change("varchar(4)[]", "varchar(12)[]", "['nuts']", "'{nuts,penicillin}'"),
           new Change("real[]", "float8[]", "[0.1,null,2]", "'{0.1,1,2}'"),
           new Change("json", "jsonb", "{'zip':1,'at':[{'y':1,'x':2}]}", "'{\"zip\":1}'"),
+          new Change("json", "jsonb", DRUGS, "jsonb_set(c, '{7,mg}', '2')"),
+          new Change("text", "jsonb", DRUGS, "jsonb_set(c, '{7,mg}', '2')"),
+          new Change("json", "jsonb", "{'éa':1e3,'zzz':1.50,'zz':-0,'a':[2E-2]}", "c - 'a'"),
+          new Change("numeric(6,2)[]", "text[]", "[1.5,null,2.25]", "'{1.500,NULL,2.25}'"),
           new Change("timestamp", "timestamptz", "'2020-02-02T10:00:00'", "'2020-02-02 10:01'"));
 
   private static final List<Change> ON_MARIADB =

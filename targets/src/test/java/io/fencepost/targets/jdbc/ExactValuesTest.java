@@ -91,6 +91,12 @@ class ExactValuesTest extends OnEachServer {
       hstore | 'a=>1, b=>NULL, c=>"NULL"' | {"c":"NULL","b":null,"a":"1"} | {"a":1,"b":null,"c":"NULL"}; {"a":"1","c":"NULL"}; {"a":"1","b":null,"c":null}
       hstore | hstore('"=>', '", \\ $1') | {"\\"=>":"\\", \\\\ $1"} | {}
       hstore | '' | {} | {"a":null}; []
+      hstore[] | ARRAY['a=>1'::hstore, NULL] | [{"a":"1"},null] | [{"a":"2"},null]; [{"a":"1"}]
+      dosing | ROW(ARRAY[1, 2], NULL, NULL, NULL, NULL) | {"doses":[1,2],"note":null,"at":null,"ok":null,"more":null} | {"doses":[1,3]}; {"doses":[1]}; {"doses":[1,2],"note":""}; {"doses":[1,2],"x":1}; {}
+      dosing | ROW('{}', 'a,"b" \\(', '2020-02-02 10:00', false, '[{"a":"x,y"}]') | {"doses":[],"note":"a,\\"b\\" \\\\(","at":"2020-02-02T10:00:00","ok":false,"more":[{"a":"x,y"}]} | {"doses":[]}
+      dosing | ROW(NULL, '', NULL, true, NULL) | {"note":"","ok":true} | {"ok":true}; {"note":"","ok":false}
+      dosing | ROW('[0:0]={1}', NULL, NULL, NULL, NULL) |  | {"doses":[1]}
+      dosing[] | ARRAY[ROW(ARRAY[1, 2], 'NULL', NULL, NULL, '{"a":1}')::dosing] | [{"doses":[1,2],"note":"NULL","more":{"a":1}}] | [{"doses":[1,2],"more":{"a":1}}]; [null]
       """;
 
   ExactValuesTest(Server server) {
@@ -166,6 +172,8 @@ class ExactValuesTest extends OnEachServer {
       Target target = connect(TypeSamples.prepare(server), MAPPING);
       SoftAssertions softly = new SoftAssertions();
       int key = 0;
+      server.execute(
+          "CREATE TYPE dosing AS (doses int[], note text, at timestamp, ok bool, more jsonb)");
       for (String line : ADOPTED_AS_JSON.lines().toList()) {
         List<String> words = Splitter.on(" | ").splitToList(line);
         createTable("v " + words.get(0));
