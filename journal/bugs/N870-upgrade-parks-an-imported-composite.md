@@ -1,4 +1,4 @@
-# N870. After an upgrade, imported rows with some composites take no update (open)
+# N870. After an upgrade, imported rows with some composites took no update
 
 **How it showed.** Commit cffc0f2 had adopted a composite that holds an array. After the upgrade, an update of another field was parked.
 
@@ -6,9 +6,10 @@
 
 **Cause.** That of [N780](N780-upgrade-parks-money-and-blobs.md): such a value is now spelled as the server's text, and the part keeps it as JSON.
 
-**Still open.** There are two kinds. The update is kept in both, and its message names the column.
+**Fix.** The server's text of a composite or an array is taken apart, at any depth, and compared with the JSON. A field that means what its column holds leaves that as it is.
+Comparing the field with that of the replaced part would have helped only once, since only the first update after an upgrade carries that part.
 
-- The old spelling could mean two values, so no exact fix is possible. That holds for an array whose bounds do not begin at 1, and for an array of JSON with an element that is itself an array or JSON's `null`.
-- No comparison was built for a composite that holds JSON, arrays or an `hstore`, nor for an array of those, of arrays or of `hstore`. It would have to relate the server's text for every inner type to its JSON.
+**What remains.** Some old spellings could mean two values, so no exact fix is possible. That holds for an array whose bounds do not begin at 1, for JSON's own `null`, and for a JSON array as an array's element.
+The update is kept, and its message names the column.
 
-**Test.** The case N870, which is expected to fail.
+**Test.** The case N870, and `ExactValuesTest`.

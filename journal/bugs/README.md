@@ -237,7 +237,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N852. `database check` demanded a right that a function has for itself](N852-check-refuses-a-sequence-behind-a-function.md)
 - [N860. A repeated `nodes replace` did not declare a dead node gone](N860-repeated-replace-leaves-a-dead-node.md)
 - [N861. A leader's freeze used up the receipts of late commits](N861-freeze-uses-up-a-receipt.md)
-- [N870. After an upgrade, imported rows with some composites take no update (open)](N870-upgrade-parks-an-imported-composite.md)
+- [N870. After an upgrade, imported rows with some composites took no update](N870-upgrade-parks-an-imported-composite.md)
 - [N880. A deletion that was given up still hid a lost row](N880-given-up-deletion-hides-a-lost-row.md)
 - [N881. A node ended a department's own PostgreSQL sessions](N881-departments-sessions-are-ended.md)
 - [N882. `database remove` dropped a part that a given-up update had left unchecked](N882-remove-drops-a-given-up-part.md)
@@ -559,7 +559,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [VB2. Keeping rows erases a field that statements never wrote](VB2-keeping-rows-erases-a-field-that-statements-never-wrote.md)
 - [VB3. Keeping a row erases a nested field that `read` never gives](VB3-keeping-a-row-erases-a-nested-field-that-read-never-gives.md)
 - [WA1. A policy dropped a query, or an event on the mapped table](WA1-policy-drops-a-select-or-an-event-on-the-mapped-table.md)
-- [WA2. A lax procedure cuts a value](WA2-lax-procedure-cuts-a-value.md)
+- [WA2, XC1. MariaDB cuts a value, and leaves no warning (open)](WA2-lax-procedure-cuts-a-value.md)
 - [WA3. PostgreSQL took numbers for text or floats](WA3-postgres-takes-numbers-for-text-or-floats.md)
 - [WA4. The order was dropped where a read was missed](WA4-order-is-dropped-where-a-read-is-missed.md)
 - [WA5. A versioned table missed a batch's versions](WA5-versioned-table-misses-a-batchs-versions.md)
@@ -577,6 +577,8 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [WB6. A resync overwrites a changed row of a tied table](WB6-resync-overwrites-a-corrected-row-beside-a-unique-key.md)
 - [WB7. A field that moves to a new column passes for erased](WB7-field-that-moves-to-an-empty-column-passes-for-cleared.md)
 - [WB8. A restore adopts the rows of a table that was left](WB8-restore-adopts-the-rows-of-a-table-that-was-left.md)
+- [WB9. A fail-over during a resync left lost updates unlisted](WB9-fail-over-during-a-resync.md)
+- [UA5. A column's new type parked rows that nobody had changed](UA5-converted-column-parks-rows.md)
 - [WC1. A try slipped out while a give-up was being logged](WC1-try-slips-out-while-a-give-up-is-logged.md)
 - [XB5. A last mark hid the restore of imported rows](XB5-last-mark-hides-the-restore-of-imported-rows.md)
 - [XB6. Tokens never leapt when a guessed database answered](XB6-tokens-never-leap-when-a-guessed-database-answers.md)
