@@ -579,6 +579,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [WB8. A restore adopts the rows of a table that was left](WB8-restore-adopts-the-rows-of-a-table-that-was-left.md)
 - [WB9. A fail-over during a resync left lost updates unlisted](WB9-fail-over-during-a-resync.md)
 - [UA5. A column's new type parked rows that nobody had changed](UA5-converted-column-parks-rows.md)
+- [YC2, YC3. Updates that had arrived were listed as lost for sure](YC2-arrived-updates-are-listed-as-lost.md)
 - [WC1. A try slipped out while a give-up was being logged](WC1-try-slips-out-while-a-give-up-is-logged.md)
 - [XB5. A last mark hid the restore of imported rows](XB5-last-mark-hides-the-restore-of-imported-rows.md)
 - [XB6. Tokens never leapt when a guessed database answered](XB6-tokens-never-leap-when-a-guessed-database-answers.md)

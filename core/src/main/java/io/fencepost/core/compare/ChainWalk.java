@@ -74,7 +74,7 @@ final class ChainWalk implements Predicate<QueueEntry> {
   private void pass(QueueEntry entry) {
     if (entry.token() <= search.held()) {
       // A database that is ahead may have had it in a past that the cluster has lost.
-      before = before.and(entry).andEventsOf(entry);
+      before = before.and(entry, /* belowHeld= */ true);
       return;
     }
     if (!entry.keepsValue()) {

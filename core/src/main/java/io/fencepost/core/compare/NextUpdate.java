@@ -47,26 +47,33 @@ public record NextUpdate(
    * through}.
    *
    * @param events how many of their events do not run
+   * @param beginsBelowHeld whether the database has the token of the first, or a higher one
    * @param earlier the run before this one. The updates between the two are not passed over
    */
   public record Passed(
-      long updates, long after, long through, long events, @Nullable Passed earlier) {
-    public static final Passed NONE = new Passed(0, 0, 0, 0, null);
+      long updates,
+      long after,
+      long through,
+      long events,
+      boolean beginsBelowHeld,
+      @Nullable Passed earlier) {
+    public static final Passed NONE = new Passed(0, 0, 0, 0, false, null);
 
     /** With a later update of the entity. */
     public Passed and(QueueEntry entry) {
+      return and(entry, /* belowHeld= */ false);
+    }
+
+    Passed and(QueueEntry entry, boolean belowHeld) {
+      int unrun = belowHeld ? entry.events().size() : 0;
       return updates > 0 && entry.previous() == through
-          ? new Passed(updates + 1, after, entry.token(), events, earlier)
-          : new Passed(1, entry.previous(), entry.token(), 0, this);
+          ? new Passed(updates + 1, after, entry.token(), events + unrun, beginsBelowHeld, earlier)
+          : new Passed(1, entry.previous(), entry.token(), unrun, belowHeld, this);
     }
 
     /** This and the earlier runs, latest first. */
     public Stream<Passed> runs() {
       return Stream.iterate(this, run -> run.updates > 0, run -> requireNonNull(run.earlier));
-    }
-
-    Passed andEventsOf(QueueEntry entry) {
-      return new Passed(updates, after, through, events + entry.events().size(), earlier);
     }
   }
 

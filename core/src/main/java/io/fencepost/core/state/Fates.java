@@ -147,6 +147,9 @@ public final class Fates {
   void replay(QueueControl control) {
     Linker linker = new Linker();
     for (Loss loss : control.getLossesList()) {
+      if (loss.getCause() == Loss.Cause.WENT_BACK) {
+        doubtRunsAround(loss.getEntity(), loss.getAfter());
+      }
       listed.put(RepairNotes.placeOf(loss), loss);
       linker.link(loss);
     }
@@ -161,6 +164,19 @@ public final class Fates {
       accepted.delete(RepairNotes.placeOf(loss));
     }
     control.getForgottenLossesList().forEach(loss -> listed.delete(RepairNotes.placeOf(loss)));
+  }
+
+  /** A database that is found with a token which it had lost has got a newer backup. */
+  private void doubtRunsAround(String entity, long held) {
+    for (Notes<Loss> notes : List.of(listed, accepted)) {
+      for (Loss run : notes.of(entity)) {
+        if (run.getCause() == Loss.Cause.WENT_BACK
+            && run.getAfter() < held
+            && held < run.getThrough()) {
+          notes.put(RepairNotes.placeOf(run), run.toBuilder().setUnsure(true).build());
+        }
+      }
+    }
   }
 
   void giveUp(GiveUp giveUp) {

@@ -1,6 +1,7 @@
 package io.fencepost.core.compare;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.state.QueueEntry;
@@ -9,6 +10,7 @@ import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRow.Since;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Resumption;
 import io.fencepost.protocol.Write;
@@ -136,6 +138,19 @@ class ResyncPlanTest {
 
     expected = expecting(5, 4, HELD);
     assertThat(plan(pair()).orElseThrow().losses()).isEmpty();
+  }
+
+  @Test
+  void whatMayHaveArrivedBeforeAnOverrideIsNotLostForSure() {
+    row.setToken(7);
+    queue(part(11), List.of());
+    var passed = NextUpdate.Passed.NONE.and(part(6), /* belowHeld= */ true).and(part(10));
+    next = new NextUpdate(next.update(), true, passed, Optional.empty(), 0);
+    database.setOverriddenThrough(8);
+
+    assertThat(new RepairPlan(pair(), next, database.build(), word.build()).deciding().losses())
+        .extracting(Loss::getThrough, Loss::getUnsure)
+        .containsExactly(tuple(10L, false), tuple(6L, true));
   }
 
   private void queueAnEventAndAPart(@Nullable ByteString replaces) {

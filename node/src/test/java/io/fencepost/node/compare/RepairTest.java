@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -155,6 +156,28 @@ class RepairTest {
       missing.removeAll(tokensOf(entity, updates));
       assertThat(missing).as("Losses unlisted").allMatch(it -> isListed(entity, it, losses));
     }
+  }
+
+  @Test
+  void whatANewerBackupBringsBackIsNoLongerLostForSure() {
+    Run run = new Run(1);
+    String entity = ENTITIES.get(0);
+    run.drain();
+    List<HeldRow> backups = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      update(run, entity, 1);
+      run.drain();
+      backups.add(run.shards.database.row(entity));
+    }
+    for (HeldRow backup : backups.subList(0, 2)) {
+      run.shards.database.rows.put(entity, backup);
+      run.sweep(/* restore= */ true);
+    }
+
+    assertThat(losses(run))
+        .extracting(Loss::getAfter, Loss::getUnsure)
+        .containsExactly(
+            tuple(backups.get(0).getToken(), true), tuple(backups.get(1).getToken(), false));
   }
 
   @ParameterizedTest

@@ -234,6 +234,9 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
           connection,
           Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it)));
       Sql.queue(connection, MariaDbWarnings.REQUIRE_WHOLE_EFFECT);
+      if (sent.contains(MariaDbWarnings.WITHOUT_NOTES)) {
+        Sql.queue(connection, MariaDbWarnings.TAKE_NOTES_AGAIN);
+      }
     }
   }
 

@@ -221,8 +221,6 @@ final class MariaDbSession implements Session {
     limits.put("lock_wait_timeout", MariaDb.TABLE_WAIT_SECONDS);
     limits.put("sql_select_limit", Long.toUnsignedString(-1));
     limits.put("max_error_count", MariaDbWarnings.MOST_KEPT);
-    // A handler cannot tell a note, as of a rounded decimal, from a warning.
-    limits.put("sql_notes", 0);
     limits.put("net_read_timeout", Dialect.IDLE_SECONDS);
     limits.put("net_write_timeout", Dialect.IDLE_SECONDS);
     limits.put("idle_transaction_timeout", Dialect.IDLE_SECONDS);

@@ -5,6 +5,7 @@ import com.google.common.base.Joiner;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -16,9 +17,19 @@ final class MariaDbWarnings {
   /** The server can keep no more of one statement. */
   static final int MOST_KEPT = 65_535;
 
-  /** The warnings that a value was out of range, cut, or converted to another. */
+  /**
+   * Any other warning rejects an update. These are about a row that IGNORE skips whole, a column
+   * that is given no value, a search without a result, the department's own SIGNAL, old syntax, and
+   * the binary log.
+   */
+  private static final Set<Integer> HARMLESS_CODES =
+      Set.of(1022, 1062, 1586, 1451, 1452, 1369, 3819, 4025, 1364, 1329, 1642, 1287, 1681, 1592);
+
+  /** The warnings that a value was cut or replaced. A handler has to name them. */
   private static final List<Integer> ALTERING_CODES =
-      List.of(1048, 1263, 1264, 1265, 1292, 1366, 1406, 1411, 1916, 1918);
+      List.of(
+          1048, 1260, 1263, 1264, 1265, 1292, 1299, 1300, 1301, 1365, 1366, 1367, 1406, 1411, 1441,
+          1916, 1917, 1918, 1977);
 
   private static final Pattern COMPOUND =
       Pattern.compile("(?i)\\s*(BEGIN|DECLARE|IF|CASE|LOOP|REPEAT|WHILE|FOR)\\b");
@@ -32,6 +43,12 @@ final class MariaDbWarnings {
   /** It follows each of a department's statements. */
   static final Step REQUIRE_WHOLE_EFFECT =
       Step.of("SHOW WARNINGS").asDepartments().eachRow(MariaDbWarnings::requireHarmless);
+
+  /** It follows a statement that {@link #watched} has wrapped. */
+  static final Step TAKE_NOTES_AGAIN = Step.of("SET sql_notes = DEFAULT").asDepartments();
+
+  /** A handler cannot tell a note, as of a rounded decimal, from a warning. */
+  static final String WITHOUT_NOTES = " SET sql_notes = 0; ";
 
   private MariaDbWarnings() {}
 
@@ -49,7 +66,7 @@ final class MariaDbWarnings {
         isOracleMode
             ? HANDLERS.formatted("") + " BEGIN "
             : "BEGIN NOT ATOMIC " + HANDLERS.formatted("DECLARE");
-    return opening + sql.substring(0, end) + "; END";
+    return opening + WITHOUT_NOTES + sql.substring(0, end) + "; END";
   }
 
   private static void requireHarmless(ResultSet warning) throws SQLException {
@@ -57,7 +74,7 @@ final class MariaDbWarnings {
     if (code == MariaDb.LOCK_WAIT_TIMEOUT) {
       throw new SQLException("A row stayed locked.", "HY000", code);
     }
-    if (warning.getString(1).equals("Warning") && ALTERING_CODES.contains(code)) {
+    if (warning.getString(1).equals("Warning") && !HARMLESS_CODES.contains(code)) {
       throw new RejectedValue(warning.getString(3));
     }
     if (warning.getRow() == MOST_KEPT) {

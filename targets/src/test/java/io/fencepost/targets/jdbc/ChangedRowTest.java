@@ -413,7 +413,7 @@ class ChangedRowTest extends OnEachServer {
             "1 1 SAC+00IaDSFD1w9iBEM1T5wkvumEqm3yUimxDw",
             "1 1 r1byUwTJ2adD1w9iBEM1T67xHNaEqm3yUimxDw");
     server.execute("UPDATE fencepost_fence SET applied = '%s'".formatted(ofEarlierVersions));
-    assertThat(verdicts(target, visit(2, 2))).containsExactly(APPLIED);
+    assertThat(verdicts(target, visit(1, 2))).containsExactly(APPLIED);
   }
 
   private boolean someoneWaits() throws SQLException {

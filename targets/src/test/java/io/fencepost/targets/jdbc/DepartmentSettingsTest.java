@@ -62,7 +62,7 @@ class DepartmentSettingsTest extends OnEachServer {
     String expected =
         server.either(
             "jit|random_page_cost|client_min_messages|client_encoding|application_name",
-            "max_statement_time|sql_select_limit|autocommit|tx_isolation|session_track.*|(character_set|collation)_(client|connection|results|database)");
+            "max_statement_time|sql_select_limit|max_error_count|autocommit|tx_isolation|session_track.*|(character_set|collation)_(client|connection|results|database)");
 
     assertThat(valueOf(noting("", changed)).split(","))
         .allSatisfy(name -> assertThat(name).matches(".*_timeout|" + expected));

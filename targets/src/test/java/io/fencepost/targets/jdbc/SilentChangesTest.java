@@ -103,6 +103,7 @@ class SilentChangesTest {
     @ValueSource(
         strings = {
           "INSERT IGNORE INTO t VALUES (:value.dose)",
+          "INSERT IGNORE INTO t VALUES (LENGTH(CONVERT(IF(:value.dose > 9, 'Ł', 'L') USING latin1)))",
           "INSERT INTO t SELECT n FROM JSON_TABLE(:value, '$' COLUMNS (n tinyint PATH '$.dose')) AS j"
         })
     void aStrictServerCutsNoValueEither(String sql) {
