@@ -47,4 +47,4 @@ It misses a changed procedure that writes only the tables which it wrote before,
 More databases are ordered, above all on MariaDB, where an account needs the right `TRIGGER` to read a trigger.
 The benchmark's audit triggers leave no doubt on either server, so it needs no declaration. No time was measured.
 
-The search still reads SQL by patterns. It takes any expression of the entity's key for that key, and a view's column for the table's column of that name.
+The search still reads SQL by patterns. It takes the key without its prefix for the key where rows are changed, and a view's column for the table's column of that name.

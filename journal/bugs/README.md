@@ -589,6 +589,10 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [DR19. A lock on an unrelated table turned a locked row into an outage](DR19-unrelated-table-lock-makes-an-outage.md)
 - [DOC22, JO16. A deletion stayed parked after a backup](DOC22-deletion-stays-parked-after-a-backup.md)
 - [A deferred key passed a procedure's handler](deferred-key-passes-its-handler.md)
+- [YB1. Changes of shared rows passed for an entity's own](YB1-shared-row-passes-for-the-entitys-own.md)
+- [YB2. A partition passed for a table that nobody writes](YB2-partition-hides-a-read-and-a-foreign-key.md)
+- [YB3. Two spellings passed for two tables](YB3-capital-in-a-tables-name-hides-its-keys.md)
+- [YB9. A history lost versions of a backlog](YB9-history-trigger-still-misses-a-batchs-versions.md)
 - [OP7. A lost table of event tokens lists false losses](OP7-lost-table-of-event-tokens-lists-false-losses.md)
 - [XA1. A Python patch was too old for a shard that had been down](XA1-python-patch-is-too-old-for-a-shard-that-was-down.md)
 - [XA2. One node's old password kept all from a database](XA2-one-nodes-old-password-keeps-all-from-a-database.md)

@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,6 +20,7 @@ final class MariaDbKeys implements KeyCatalogue {
   private static final Set<Integer> CONFLICTS =
       Set.of(1062, 1169, 1586, 1761, 1762, 1216, 1452, 1217, 1451);
 
+  private static final String IGNORES_CASE = "SELECT @@lower_case_table_names";
   private static final String OF_TABLE = " table_schema = ? AND table_name = ?";
 
   private static final String COLUMNS =
@@ -71,7 +73,11 @@ final class MariaDbKeys implements KeyCatalogue {
 
   @Override
   public List<Table> tables(Connection connection, Name given, String home) throws SQLException {
-    Name name = new Name(schemaOr(connection, given.schema(), home), given.name());
+    boolean ignoresCase =
+        Transactions.of(connection)
+            .once(
+                IGNORES_CASE, Boolean.class, () -> !Sql.text(connection, IGNORES_CASE).equals("0"));
+    Name name = nameOf(schemaOr(connection, given.schema(), home), given.name(), ignoresCase);
     List<String> which = List.of(name.schema(), name.name());
     List<Map.Entry<String, Boolean>> columns =
         Sql.query(
@@ -109,7 +115,7 @@ final class MariaDbKeys implements KeyCatalogue {
                     name,
                     row.getString(1),
                     listAt(row, 2),
-                    new Name(row.getString(3), row.getString(4)),
+                    nameOf(row.getString(3), row.getString(4), ignoresCase),
                     listAt(row, 5),
                     List.of(),
                     !restricting.contains(row.getString(1)),
@@ -168,6 +174,13 @@ final class MariaDbKeys implements KeyCatalogue {
   public boolean isConflict(SQLException rejection) {
     return Throwables.getCausalChain(rejection).stream()
         .anyMatch(it -> it instanceof SQLException sql && CONFLICTS.contains(sql.getErrorCode()));
+  }
+
+  /** A table must have only one, however it is spelled. */
+  private static Name nameOf(String schema, String table, boolean ignoresCase) {
+    return ignoresCase
+        ? new Name(schema.toLowerCase(Locale.ROOT), table.toLowerCase(Locale.ROOT))
+        : new Name(schema, table);
   }
 
   private static String schemaOr(Connection connection, String schema, String home)

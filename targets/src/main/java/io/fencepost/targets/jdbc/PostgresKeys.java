@@ -16,16 +16,25 @@ final class PostgresKeys implements KeyCatalogue {
   private static final Set<String> CONFLICTS = Set.of("23001", "23503", "23505", "23P01");
   private static final Set<String> DUPLICATES = Set.of("23505", "23P01");
 
+  /** A partition or a child table has rows of its root's, and so goes by that name. */
+  private static final String ROOT =
+      """
+      (WITH RECURSIVE up(id, depth) AS (SELECT %s, 0 UNION ALL
+          SELECT inhparent, depth + 1 FROM pg_inherits JOIN up ON inhrelid = id)
+        SELECT id FROM up ORDER BY depth DESC, id LIMIT 1)""";
+
   /** A program may have a search path of its own, so its names are looked for in every schema. */
   private static final String TABLES =
       """
-      SELECT c.oid::int8, nspname, relname, CASE relkind WHEN 'v' THEN pg_get_viewdef(c.oid) END,
+      SELECT r.oid::int8, rn.nspname, r.relname, CASE c.relkind WHEN 'v' THEN pg_get_viewdef(c.oid) END,
         ARRAY(SELECT lower(attname) FROM pg_attribute
           WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
-      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE relname IN (?::name, lower(?)::name) AND relkind IN ('r', 'p', 'v')
-        AND lower(?) IN ('', lower(nspname)) AND (? OR pg_table_is_visible(c.oid))
-      ORDER BY 2, 3""";
+      FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+        JOIN pg_class r ON r.oid = %s JOIN pg_namespace rn ON rn.oid = r.relnamespace
+      WHERE c.relname IN (?::name, lower(?)::name) AND c.relkind IN ('r', 'p', 'v')
+        AND lower(?) IN ('', lower(n.nspname)) AND (? OR pg_table_is_visible(c.oid))
+      ORDER BY 2, 3"""
+          .formatted(ROOT.formatted("c.oid"));
 
   private static final String TREE =
       """
@@ -95,15 +104,18 @@ final class PostgresKeys implements KeyCatalogue {
 
   private static final String FOREIGN =
       """
-      SELECT conname, %s, %s, %s, cn.nspname, c.relname, pn.nspname, p.relname,
+      %s SELECT conname, %s, %s, %s, cn.nspname, c.relname, pn.nspname, p.relname,
         confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r') FROM pg_constraint k
-        JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace cn ON cn.oid = c.relnamespace
-        JOIN pg_class p ON p.oid = confrelid JOIN pg_namespace pn ON pn.oid = p.relnamespace
-      WHERE contype = 'f' AND conparentid = 0 AND ?::int8::oid IN (conrelid, confrelid) ORDER BY 1"""
+        JOIN pg_class c ON c.oid = %s JOIN pg_namespace cn ON cn.oid = c.relnamespace
+        JOIN pg_class p ON p.oid = %s JOIN pg_namespace pn ON pn.oid = p.relnamespace
+      WHERE contype = 'f' AND conparentid = 0 AND (conrelid IN (TABLE tree) OR confrelid IN (TABLE tree)) ORDER BY 1"""
           .formatted(
+              TREE,
               COLUMNS.formatted("conrelid", "conkey"),
               DEFERRABLE,
-              COLUMNS.formatted("confrelid", "confkey"));
+              COLUMNS.formatted("confrelid", "confkey"),
+              ROOT.formatted("conrelid"),
+              ROOT.formatted("confrelid"));
 
   private static final String ROUTINES =
       """

@@ -47,18 +47,28 @@ final class PostgresSideEffects implements SideEffects {
         SELECT FROM pg_locks JOIN awaiting ON relation = id
         WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')) END""";
 
-  /** A trigger that asks whether this very transaction wrote the old row, by its id or its time. */
+  private static final String TIME =
+      "(now\\(\\)|current_timestamp|localtimestamp|transaction_timestamp\\(\\))";
+
+  private static final String DIFFERS = "\\s*([<>!][>=]?|is\\s+(not\\s+)?distinct\\s+from)\\s*";
+
+  /**
+   * A trigger that may ask whether this very transaction wrote the old row. It uses the
+   * transaction's id. Or it uses its time, and compares that, or compares the old row with anything
+   * but the new one or a constant, or lets a key decide.
+   */
   private static final String MET_VERSIONING =
       """
-      SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgenabled <> 'D'
+      SELECT FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled <> 'D'
         AND tgrelid = ANY (ARRAY(SELECT relation FROM pg_locks
           WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'))
-        AND (SELECT probin ~ 'temporal_tables|periods' OR prosrc ~* $$\\mxmin\\M|%1$s%3$s%2$s|%2$s%3$s%1$s$$
-          FROM pg_proc WHERE oid = tgfoid)"""
-          .formatted(
-              "(lower\\()?old\\.[\\w\"]+\\)?",
-              "(now\\(\\)|current_timestamp|transaction_timestamp\\(\\)|txid_current\\(\\)|pg_current_xact_id\\(\\))",
-              "\\s*([<>=!]+|is\\s+(not\\s+)?distinct\\s+from)\\s*");
+        AND (SELECT probin ~ 'temporal_tables|periods' OR code ~* $$\\m(xmin\\M|txid_current|pg_current_xact_id)$$
+            OR code ~* $$%1$s$$ AND (code ~* $$on\\s+conflict|%2$s(%1$s|[\\w(]*old\\.)|%1$s\\)*(%2$s|\\s*=)$$
+              OR code ~* $$\\m(where|and|or|if)\\s+[\\w.()"]+\\s*=\\s*%1$s|\\mold\\.[\\w"):]+(%2$s|\\s*=\\s*)[a-z_("]$$)
+          FROM pg_proc p, regexp_replace(prosrc || pg_get_triggerdef(t.oid),
+            $$(old|new)\\.[\\w"]+(%2$s|\\s*=\\s*)(old|new)\\.$$, '', 'gi') AS code
+          WHERE p.oid = tgfoid)"""
+          .formatted(TIME, DIFFERS);
 
   /**
    * The errors about an object that is there already, is in use, or is not as it was expected. A

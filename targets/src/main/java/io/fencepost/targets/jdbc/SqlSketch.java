@@ -53,19 +53,29 @@ final class SqlSketch {
               + "(?:WHERE|GROUP|ORDER|HAVING|LIMIT|UNION|SELECT|RETURNING|INTO|SET|LOOP|DUPLICATE)\\b");
   private static final Pattern LISTED =
       Pattern.compile("(?i) ?(?:(?:ONLY|LATERAL)\\b ?)?(?:(?<bracket>\\()|" + NAME + ")");
-  private static final Pattern FUNCTION =
-      Pattern.compile(START + "(?<!AS |::)(?!CAST\\b)" + WORD + " ?\\(");
   private static final Pattern WHERE = Pattern.compile(START + "WHERE\\b");
   private static final Pattern UNION = Pattern.compile(START + "UNION\\b");
-  private static final Pattern SUBQUERY = Pattern.compile("(?i)\\( ?SELECT\\b.*");
   private static final Pattern ASSIGNS_LIST = Pattern.compile("\\) ?=");
+  private static final Pattern NOTHING = Pattern.compile("(?!)");
   private static final Pattern COMMA = Pattern.compile(",");
-  private static final Pattern OR = Pattern.compile(START + "X?OR\\b");
+  private static final Pattern AND = Pattern.compile(START + "AND\\b");
+  private static final Pattern FROM_OTHERS = Pattern.compile(START + "(?:FROM|USING)\\b");
+  private static final Pattern NEXT_ROW = Pattern.compile("\\) ?, ?\\(?");
+
+  /** Beside one of these, a term need not hold. MariaDB's two bars mean OR. */
+  private static final Pattern CHOICE = Pattern.compile(START + "(?:X?OR|CASE|SELECT)\\b|\\|\\|");
+
+  private static final Pattern END_OF_CONDITION =
+      Pattern.compile(START + "(?:RETURNING|GROUP|HAVING|ORDER|LIMIT|FOR|LOCK|INTO|ON|LOOP)\\b");
+  private static final Pattern EQUATION =
+      Pattern.compile(
+          "(?:(?:%1$s\\.)?(?<table>%1$s)\\.)?(?<column>%1$s) ?=(?<value>.*)".formatted(WORD));
 
   /** What follows the table's name in an update or a deletion that has only that one. */
   private static final Pattern ONE_TABLE =
       Pattern.compile(
-          "(?i)(?: AS)?(?: %s)? ?(?:(?:SET|WHERE|USING|RETURNING)\\b|\\)|$)".formatted(WORD));
+          "(?i)(?: AS)?(?: (?<alias>%s))?? ?(?:(?:SET|WHERE|USING|RETURNING)\\b|\\)|$)"
+              .formatted(WORD));
 
   /** SQL that is put together as it runs, and the other ways to change tables. */
   private static final Pattern OBSCURE =
@@ -82,9 +92,6 @@ final class SqlSketch {
       Pattern.compile("(?i)(?: AS \\w++)?\\s*+(?:VALUES?\\s*+\\(|SELECT\\b)");
   private static final Pattern CLAUSE =
       Pattern.compile("(?i)\\s(?:AND|OR|WHERE|FROM|ON|THEN|RETURNING|LIMIT)\\b");
-
-  /** An expression with one of these is more than the key under another spelling. */
-  private static final Pattern OTHER_DATA = Pattern.compile("(?i):value|=>|\\b(?:SELECT|CASE)\\b");
 
   /**
    * @param entityColumns in lower case: those that get the entity's key, or are compared with it
@@ -147,7 +154,7 @@ final class SqlSketch {
 
   private final String text;
   private final List<Source> chosen = new ArrayList<>();
-  private final List<Pattern> entityWords = new ArrayList<>();
+  private final EntityKey key;
   private final List<Written> writes = new ArrayList<>();
   private final List<String> doubts = new ArrayList<>();
 
@@ -156,10 +163,7 @@ final class SqlSketch {
    */
   SqlSketch(String sql, Set<String> entityWords) {
     text = SqlWords.of(sql);
-    for (String word : entityWords) {
-      this.entityWords.add(
-          Pattern.compile("(?i)(?<![\\w$.])" + Pattern.quote(word) + "(?![\\w$])"));
-    }
+    key = new EntityKey(text, entityWords);
     if (OBSCURE.matcher(text).find()) {
       doubts.add("has SQL that cannot be followed");
     }
@@ -199,8 +203,10 @@ final class SqlSketch {
     List<Source> found = new ArrayList<>(chosen);
     for (Matcher source = SOURCE.matcher(text); source.find(); ) {
       String query = text.substring(source.start());
-      boolean joins = JOIN.matcher(query.substring(0, endOfClause(query, WHERE))).find();
-      Set<String> demanded = joins ? Set.of() : demandedBy(query, this::isWholeEntity);
+      String from = query.substring(0, endOfClause(query, WHERE)).strip();
+      String alias = from.substring(Math.max(from.lastIndexOf(' '), from.lastIndexOf('.')) + 1);
+      Set<String> demanded =
+          JOIN.matcher(from).find() ? Set.of() : demandedBy(query, alias, key::isWhole);
       tablesIn(text.substring(source.end())).forEach(it -> found.add(new Source(it, demanded)));
     }
     return found;
@@ -209,7 +215,7 @@ final class SqlSketch {
   /** Those in the list of sources that begins here. A subquery or a join has a list of its own. */
   private static List<Name> tablesIn(String sql) {
     List<Name> tables = new ArrayList<>();
-    for (String item : divided(sql.substring(0, endOfClause(sql, END_OF_SOURCES)))) {
+    for (String item : divided(sql.substring(0, endOfClause(sql, END_OF_SOURCES)), COMMA)) {
       Matcher first = LISTED.matcher(item);
       if (first.lookingAt()) {
         tables.addAll(
@@ -226,30 +232,37 @@ final class SqlSketch {
     Name table = nameOf(write);
     String changes = rest.substring(0, endOfClause(rest, WHERE));
     Set<String> given = columnsIn(EQUALS, changes);
+    Matcher oneTable = ONE_TABLE.matcher(rest);
+    boolean hasOneTable = oneTable.lookingAt();
+    String alias =
+        hasOneTable ? Objects.toString(oneTable.group("alias"), write.group("name")) : "";
+    List<String> assignments =
+        hasOneTable && oneTable.end() < changes.length()
+            ? items(changes, oneTable.end())
+            : List.of();
+    Set<String> entityColumns = equalToEntity(assignments, alias, key::is);
     if (!verb.equals("INSERT") && !verb.equals("REPLACE")) {
-      Set<String> kept = new HashSet<>(demandedBy(rest, this::isEntity));
-      kept.removeAll(Sets.difference(given, equalToEntity(changes, this::isEntity)));
+      Set<String> kept = new HashSet<>(demandedBy(rest, alias, key::is));
+      kept.removeAll(Sets.difference(given, entityColumns));
       chosen.add(new Source(table, kept));
-      if (kept.isEmpty() || !ONE_TABLE.matcher(rest).lookingAt()) {
+      entityColumns.addAll(kept);
+      if (kept.isEmpty() || !hasOneTable || has(changes, FROM_OTHERS)) {
         doubts.add("may change other entities' rows of " + table.name());
       }
     }
-    Set<String> entityColumns = new HashSet<>();
     Matcher row = ROW.matcher(rest);
     boolean byPlace = row.lookingAt();
-    Set<Integer> places = byPlace ? entityPlaces(items(rest, row.end())) : Set.of();
+    Set<Integer> places = byPlace ? entityPlacesOfRows(rest.substring(row.end())) : Set.of();
     boolean namesAll = !ASSIGNS_LIST.matcher(rest).find();
     int close = rest.indexOf(')');
     int open = rest.lastIndexOf('(', close);
     if (!byPlace && open >= 0 && row.region(close + 1, rest.length()).lookingAt()) {
       List<String> names = items(rest, open + 1).stream().map(SqlSketch::columnOf).toList();
       given.addAll(names);
-      entityPlaces(items(rest, row.end())).stream()
+      entityPlacesOfRows(rest.substring(row.end())).stream()
           .filter(place -> place < names.size())
           .forEach(place -> entityColumns.add(names.get(place)));
-    } else if (ONE_TABLE.matcher(rest).lookingAt()) {
-      entityColumns.addAll(equalToEntity(rest, this::isEntity));
-    } else {
+    } else if (!hasOneTable) {
       namesAll = false;
     }
     writes.add(
@@ -264,19 +277,35 @@ final class SqlSketch {
   }
 
   /** The columns in which the statement or subquery that begins here demands the entity's key. */
-  private Set<String> demandedBy(String sql, Predicate<String> isKey) {
+  private static Set<String> demandedBy(String sql, String alias, Predicate<String> isKey) {
     String query = sql.substring(0, endOfClause(sql, UNION));
-    String condition = query.substring(endOfClause(query, WHERE));
-    return endOfClause(condition, OR) < condition.length()
-        ? Set.of()
-        : equalToEntity(SUBQUERY.matcher(condition).replaceFirst(""), isKey);
+    String rest = WHERE.matcher(query.substring(endOfClause(query, WHERE))).replaceFirst("");
+    return equalToEntity(
+        termsOf(rest.substring(0, endOfClause(rest, END_OF_CONDITION))), alias, isKey);
   }
 
-  private static Set<String> equalToEntity(String sql, Predicate<String> isKey) {
+  /** Those that must all hold for the condition to hold. */
+  private static List<String> termsOf(String condition) {
+    List<String> terms = new ArrayList<>();
+    for (String each : has(condition, CHOICE) ? List.<String>of() : divided(condition, AND)) {
+      String term = each.strip();
+      boolean isBracket =
+          term.startsWith("(") && endOfBracket(term.substring(1)) == term.length() - 2;
+      terms.addAll(isBracket ? termsOf(term.substring(1, term.length() - 1)) : List.of(term));
+    }
+    return terms;
+  }
+
+  /** The columns of that table which one of the terms equates with the key, and says no more. */
+  private static Set<String> equalToEntity(
+      List<String> terms, String alias, Predicate<String> isKey) {
     Set<String> columns = new HashSet<>();
-    for (Matcher equals = EQUALS.matcher(sql); equals.find(); ) {
-      if (isKey.test(items(sql, equals.end()).get(0))) {
-        columns.add(columnOf(equals.group(1)));
+    for (String term : terms) {
+      Matcher equation = EQUATION.matcher(term.strip());
+      if (equation.matches()
+          && alias.equalsIgnoreCase(Objects.toString(equation.group("table"), alias))
+          && isKey.test(equation.group("value"))) {
+        columns.add(columnOf(equation.group("column")));
       }
     }
     return columns;
@@ -301,38 +330,50 @@ final class SqlSketch {
   private Set<Integer> entityPlaces(List<String> expressions) {
     Set<Integer> places = new HashSet<>();
     for (int i = 0; i < expressions.size(); i++) {
-      if (isEntity(expressions.get(i))) {
+      if (key.is(expressions.get(i))) {
         places.add(i);
       }
     }
     return places;
   }
 
-  private boolean isEntity(String expression) {
-    return entityWords.stream().anyMatch(word -> word.matcher(expression).find())
-        && !OTHER_DATA.matcher(expression).find();
-  }
-
-  /** A function may give the same for several entities, as for price/7 and charge/7. */
-  private boolean isWholeEntity(String expression) {
-    return isEntity(expression) && !FUNCTION.matcher(expression).find();
+  /** The places at which all the rows of an insert have the key. It begins within the first. */
+  private Set<Integer> entityPlacesOfRows(String rows) {
+    Set<Integer> places = entityPlaces(items(rows, 0));
+    Matcher next = NEXT_ROW.matcher(rows);
+    for (int at = 0;
+        next.region(at + endOfBracket(rows.substring(at)), rows.length()).lookingAt();
+        at = next.end()) {
+      places.retainAll(entityPlaces(items(rows, next.end())));
+    }
+    return UNION.matcher(rows).find() ? Set.of() : places;
   }
 
   /** What commas divide, up to the end of the bracket or the clause. There is at least one. */
   private static List<String> items(String sql, int from) {
     String rest = sql.substring(from);
-    return divided(rest.substring(0, endOfClause(rest, CLAUSE)));
+    return divided(rest.substring(0, endOfClause(rest, CLAUSE)), COMMA);
   }
 
-  private static List<String> divided(String list) {
+  private static List<String> divided(String list, Pattern divider) {
     String rest = list;
     List<String> items = new ArrayList<>();
-    for (int end = endOfClause(rest, COMMA); end < rest.length(); end = endOfClause(rest, COMMA)) {
-      items.add(rest.substring(0, end));
-      rest = rest.substring(end + 1);
+    Matcher next = divider.matcher(rest);
+    while (next.reset(rest).region(endOfClause(rest, divider), rest.length()).lookingAt()) {
+      items.add(rest.substring(0, next.start()));
+      rest = rest.substring(next.end());
     }
     items.add(rest);
     return items;
+  }
+
+  /** Outside brackets. */
+  private static boolean has(String sql, Pattern pattern) {
+    return endOfClause(sql, pattern) < endOfBracket(sql);
+  }
+
+  private static int endOfBracket(String sql) {
+    return endOfClause(sql, NOTHING);
   }
 
   /** Where the pattern first stands outside brackets, or else the bracket or the statement ends. */

@@ -24,6 +24,8 @@ class OrderNeededTest extends OnEachServer {
   private static final String CALL = own("CALL p(:entity, :value.bed)");
   private static final String COUNTING = "INSERT INTO log (id, bed) SELECT :entity, count(*) FROM ";
   private static final String MOVE = "UPDATE stays SET bed = there WHERE id = who";
+  private static final String PARTED =
+      "CREATE TABLE parted (id text, mother text) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF parted DEFAULT";
 
   private record Schema(String options, List<String> sql) {
     Schema(String options, String... sql) {
@@ -84,6 +86,29 @@ class OrderNeededTest extends OnEachServer {
             new Schema(own(COUNTING + "(SELECT 1 AS one) AS a, log WHERE bed = one")),
             new Schema(own(COUNTING + "t JOIN stays ON t.id = stays.id, log")),
             new Schema(own(COUNTING + "log WHERE id = RIGHT(:entity, 2)")),
+            new Schema(
+                own("UPDATE t SET bed = 1 WHERE bed > 0 AND (id = :entity OR id = :value.x)")),
+            new Schema(own("UPDATE t SET bed = 1 WHERE NOT id = :entity")),
+            new Schema(own("DELETE FROM t WHERE NOT (bed = 1 AND id = :entity)")),
+            new Schema(own("DELETE FROM t WHERE (id = :entity) IS FALSE")),
+            new Schema(own("DELETE FROM t WHERE id = LEFT(:entity, 3)")),
+            new Schema(own("DELETE FROM t WHERE id = SUBSTR(:entity, 1, 3)")),
+            new Schema(
+                own(
+                    "UPDATE t SET id = (SELECT bed FROM stays WHERE id = :entity) WHERE id = :entity")),
+            new Schema(
+                own(
+                    "UPDATE t SET bed = (SELECT count(*) FROM t AS u WHERE t.id = :entity) WHERE id = :entity")),
+            new Schema(own("INSERT INTO t VALUES (:entity, 1), (:value.x, 1)" + orUpdate())),
+            new Schema(
+                own(
+                    "INSERT INTO t (id, bed) SELECT :entity, 1 UNION SELECT :value.x, 1"
+                        + orUpdate())),
+            new Schema(CALL, procedure("p", "DELETE FROM t WHERE id = coalesce(there, who)")),
+            new Schema(CALL, procedure("p", "DELETE FROM t WHERE id = who + 1")),
+            new Schema(
+                CALL,
+                procedure("p", "SELECT max(id) INTO who FROM stays; DELETE FROM t WHERE id = who")),
             new Schema(CALL, procedure("p", MOVE)),
             new Schema(CALL, procedure("p", "CALL unknown(who)")),
             new Schema(CALL, procedure("p", "INSERT INTO unknown VALUES (who)")),
@@ -95,6 +120,19 @@ class OrderNeededTest extends OnEachServer {
   private Stream<Schema> onPostgres() {
     return Stream.of(
         new Schema(own(COUNTING + "ONLY log")),
+        new Schema(own("UPDATE log SET bed = 1 FROM t WHERE t.id = :entity AND n = t.bed")),
+        new Schema(own("DELETE FROM log USING t WHERE t.id = :entity AND n = t.bed")),
+        new Schema(own("INSERT INTO parted SELECT :entity, max(id) FROM rest"), PARTED),
+        new Schema(own("INSERT INTO rest SELECT :entity, max(id) FROM parted"), PARTED),
+        new Schema(
+            MAPPED.replace(
+                "}}}", "}}, events: {e: 'INSERT INTO parted VALUES (:entity, :value)'}}"),
+            PARTED,
+            "ALTER TABLE rest ADD FOREIGN KEY (mother) REFERENCES t"),
+        new Schema(
+            MAPPED.replace("}}}", "}}, events: {e: 'INSERT INTO rest VALUES (:entity, :value)'}}"),
+            PARTED,
+            "ALTER TABLE parted ADD FOREIGN KEY (mother) REFERENCES t"),
         new Schema(own(COUNTING + "(TABLE log) AS a")),
         new Schema(own(COUNTING + "generate_series(1, 2) AS a(n), log")),
         new Schema(MAPPED, "CREATE RULE r AS ON UPDATE TO t DO ALSO UPDATE stays SET bed = 1"),
@@ -138,6 +176,10 @@ class OrderNeededTest extends OnEachServer {
         Stream.of(
             new Schema("{}"),
             new Schema(MAPPED),
+            new Schema(own("INSERT INTO t VALUES (:entity, 1), (:entity, 2)" + orUpdate())),
+            new Schema(
+                own("UPDATE t AS u SET bed = 1 WHERE (bed = 2 OR bed = 3) AND (u.id = :entity)")),
+            new Schema(own("DELETE FROM t WHERE t.id = CAST(SUBSTR(:entity, 9) AS char(9))")),
             new Schema(
                 own(
                     "INSERT INTO log (id, bed) SELECT :entity, count(*) FROM log WHERE id = :entity")),
@@ -212,6 +254,11 @@ class OrderNeededTest extends OnEachServer {
           }
         });
     softly.assertAll();
+  }
+
+  private String orUpdate() {
+    return server.either(" ON CONFLICT (id) DO UPDATE SET", " ON DUPLICATE KEY UPDATE")
+        + " bed = 2";
   }
 
   private static String own(String write) {

@@ -89,13 +89,29 @@ class SharedTransactionTest extends OnEachServer {
       strings = {
         "OLD.since <> now()",
         "CURRENT_TIMESTAMP > OLD.since",
+        "OLD.since::timestamp < LOCALTIMESTAMP",
+        "OLD.since < (SELECT now())",
+        "NOT EXISTS (SELECT FROM history WHERE id = OLD.id AND since = now())",
+        "NOT EXISTS (SELECT FROM history WHERE id = OLD.id AND by = txid_current())",
         "OLD.xmin <> xid(pg_current_xact_id())"
       })
   void aTemporalTableKeepsEveryVersion(String isEarlier) {
+    assertEveryVersionIsKept("true", isEarlier);
+  }
+
+  @Test
+  void soDoesOneThatAsksInItsTriggersCondition() {
+    assertEveryVersionIsKept("OLD.since < now()", "true");
+  }
+
+  private void assertEveryVersionIsKept(String when, String isEarlier) {
     server.execute(
         "CREATE TABLE t (id text PRIMARY KEY, v int, since timestamptz DEFAULT now())",
-        "CREATE TABLE history (v int)");
-    addTrigger("t", "IF " + isEarlier + " THEN INSERT INTO history VALUES (OLD.v); END IF");
+        "CREATE TABLE history (v int, id text, since timestamptz DEFAULT now(), by int8 DEFAULT txid_current())",
+        "CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF %s THEN INSERT INTO history VALUES (OLD.v, OLD.id); END IF; RETURN NULL; END $$"
+            .formatted(isEarlier),
+        "CREATE TRIGGER keep AFTER UPDATE ON t FOR EACH ROW WHEN (%s) EXECUTE FUNCTION keep()"
+            .formatted(when));
 
     offer(
         connect(MAPPED),
