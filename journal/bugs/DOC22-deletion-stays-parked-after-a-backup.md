@@ -9,3 +9,7 @@
 **Fix.** While that table awaits an alteration, a deletion with a value that does not fit counts as failing, and so is tried again. In an ordered database it waits like a locked update, and holds back what may be tied to it.
 
 **Test.** `KeyColumnTest.aDeletionWhoseKeyAwaitsTheAlterationIsNotRejected`.
+
+**Still open.** A version before format 6 parks a key's refusal as `REJECTED`, and that stays parked after the upgrade. The case DOC22 shows it, and is expected to fail. Only the server's words tell such a chain from a true rejection, and no fix was tried.
+
+**Not reproduced.** JO16 also expects a false alarm if an empty table is mapped while entities that were once deleted are being updated. The case JO16 did that once with 400 entities, and no alarm came. It takes a repeat at the very moment of the change, so this does not rule it out.

@@ -589,6 +589,8 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [DR19. A lock on an unrelated table turned a locked row into an outage](DR19-unrelated-table-lock-makes-an-outage.md)
 - [DOC22, JO16. A deletion stayed parked after a backup](DOC22-deletion-stays-parked-after-a-backup.md)
 - [A deferred key passed a procedure's handler](deferred-key-passes-its-handler.md)
+- [DOC26. A restarted node may exceed its connections](DOC26-restarted-node-exceeds-its-connections.md)
+- [JH6. One barred leader may stop an ordered database](JH6-one-barred-leader-stops-an-ordered-database.md)
 - [YB1. Changes of shared rows passed for an entity's own](YB1-shared-row-passes-for-the-entitys-own.md)
 - [YB2. A partition passed for a table that nobody writes](YB2-partition-hides-a-read-and-a-foreign-key.md)
 - [YB3. Two spellings passed for two tables](YB3-capital-in-a-tables-name-hides-its-keys.md)
