@@ -88,13 +88,13 @@ public final class Participation {
         .anyMatch(theirs -> queuedBytes - theirs >= Math.max(theirs, room.reserveBytes() / 8));
   }
 
+  /** One that is back only to drop a backlog is still sick. */
   Ailment ailment() {
-    return ailment;
+    return gainsRoomByCatchingUp ? Ailment.SHORT_OF_DISK : ailment;
   }
 
   void judge(Verdicts verdicts, List<String> voters, boolean lacksRoomForCopy, Room room) {
-    Verdicts.Verdict verdict =
-        verdicts.on(group, voters, gainsRoomByCatchingUp ? Ailment.SHORT_OF_DISK : ailment);
+    Verdicts.Verdict verdict = verdicts.on(group, voters, ailment());
     gainsRoomByCatchingUp =
         verdict.ailment() == Ailment.SHORT_OF_DISK
             && stakeOf(room) > 0

@@ -21,6 +21,7 @@ class ParticipationTest {
 
     assertThat(standsAside(1_000, queuing(500), JUST_SHORT)).as("once half is delivered").isFalse();
     assertThat(part.bytesForCopy(JUST_SHORT)).isEqualTo(390);
+    assertThat(part.ailment()).isEqualTo(Ailment.SHORT_OF_DISK);
 
     assertThat(standsAside(500, queuing(500), JUST_SHORT)).as("once it has caught up").isTrue();
     assertThat(part.bytesForCopy(JUST_SHORT)).isZero();
