@@ -8,6 +8,6 @@
 
 **Fix.** Each node's health says what its replicas have queued. A replica that is short of room takes part again while the others' queues are at most half of its own, and smaller by an eighth of the reserve. Once it has caught up it stands aside again, and `Reclaimer` frees the room. Coming back on a timer was rejected, since that spends the reserve when there is nothing to gain.
 
-**Cost.** Catching up may take half of the reserve, and the node shows as up meanwhile. A replica that needs a larger copy than that still waits for an operator to make room.
+**Cost.** Catching up may take half of the reserve. A replica that needs a larger copy than that still waits for an operator to make room.
 
 **Test.** `ParticipationTest`, and the case CO11, which now also demands that the room is free.

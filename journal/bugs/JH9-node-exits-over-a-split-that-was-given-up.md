@@ -10,4 +10,4 @@
 
 **Cost.** Its port is closed for a moment.
 
-**Test.** The case JH9. `OverriddenSplitTest.aChildThatTheCharterHasForgottenIsSetAside` shows what the start does.
+**Test.** The case JH9, which failed before the fix. `OverriddenSplitTest.aChildThatTheCharterHasForgottenIsSetAside` shows what the start does.

@@ -10,4 +10,4 @@
 
 **Cost.** During an outage all nodes ask the database, and each keeps one idle connection for some minutes afterwards.
 
-**Test.** `CutWatchTest`, and the case RC5.
+**Test.** `CutWatchTest`, and the cases RC5 and A8. K7 fails on this engine, because it allows less than those 11.5 s, and so runs only on the other.

@@ -507,6 +507,17 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [JT4. A pause waited for a node that was named as stopped](JT4-pause-waits-for-a-stopped-node.md)
 - [Z11. The case missed its own split](Z11-case-misses-its-split.md)
 - [XB8. A paused database does not end the wait after a reboot](XB8-database-that-answers-does-not-end-the-wait.md)
+- [JO2. A slow leader keeps its shard on the default engine](JO2-slow-leader-keeps-its-shard.md)
+- [JH13. A caller that hangs up as its grant leaves holds up the next](JH13-caller-hangs-up-as-its-grant-leaves.md)
+- [JS4. One caller takes the whole budget for requests](JS4-one-caller-takes-the-whole-budget.md)
+- [JH16. An election makes a copy begin again](JH16-election-restarts-a-copy.md)
+- [JO18. A failover adds to the wait for a row](JO18-failover-adds-to-the-wait-for-a-row.md)
+- [JO20. A flood on one entity was said to delay the others](JO20-flood-on-one-entity-delays-the-others.md)
+- [JO7. Two restarts beside a dead node were said to take too long](JO7-restarts-beside-a-dead-node-take-long.md)
+- [JH14. The memory of many shards may add up](JH14-shards-memory-adds-up.md)
+- [JO23. A late call of placement may add a learner](JO23-late-call-adds-a-learner.md)
+- [DOC21. A full backlog refuses an update whole](DOC21-full-backlog-refuses-an-update-whole.md)
+- [JO22. A full budget of receipts outlasts its keys](JO22-full-budget-of-receipts-outlasts-its-keys.md)
 - [JH10. A lost child is not founded beside a suspended voter](JH10-suspended-voter-keeps-a-child-lost.md)
 - [JH11. A converted follower halts at every start](JH11-converted-follower-halts-at-every-start.md)
 - [JH12. A rotten copy ranks best in an override](JH12-rotten-copy-ranks-best.md)

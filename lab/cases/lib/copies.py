@@ -43,12 +43,14 @@ def pause(cluster, name, seconds):
         cluster.signal(name, signal.SIGCONT)
 
 
-def expect_one_copy(cluster, leader, node, term, disturbance):
-    def thrown_away():
-        return os.fstat(cluster.early_file).st_nlink == 0
+def thrown_away(cluster: Disks) -> bool:
+    """Whether a file from the start of the copy has been deleted."""
+    return os.fstat(cluster.early_file).st_nlink == 0
 
-    eventually("the first copy is over", lambda: thrown_away() or not copied_bytes(cluster, node), 120)
-    unlogged = ["Its first files were thrown away."] * thrown_away()
+
+def expect_one_copy(cluster, leader, node, term, disturbance):
+    eventually("the first copy is over", lambda: thrown_away(cluster) or not copied_bytes(cluster, node), 120)
+    unlogged = ["Its first files were thrown away."] * thrown_away(cluster)
     eventually("the copy ends or fails", lambda: unlogged or given_up(cluster, node) or cluster.states().get(node) == "up", 120)
     failed = given_up(cluster, node) or unlogged
     need(failed or cluster.disturbed, "the copy was over before it was disturbed")
