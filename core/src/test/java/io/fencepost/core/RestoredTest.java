@@ -18,8 +18,11 @@ import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.Read;
 import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Response;
+import io.fencepost.protocol.WriteId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -223,6 +226,82 @@ final class RestoredTest {
     world.pass(1_000);
     assertThat(codeOf(commit(token, part("records", "2"))))
         .isEqualTo(delivered ? Code.TOO_OLD : Code.FENCED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restore", "override", "override that keeps the parts"})
+  void aKeyWhoseReceiptIsLostNeverRunsAgainAndANewOneIsSaved(String loss) {
+    deliverInALostPast("lost");
+    if (loss.equals("restore")) {
+      restore();
+    } else {
+      override();
+    }
+    if (loss.endsWith("parts")) {
+      world.relist(2, List.of(RECORDS.toBuilder().setImporting(true).build(), PHARMACY));
+      world.pass(20);
+    }
+    assertThat(codeOf(patch("lost", increment("records")))).isEqualTo(Code.TOO_OLD);
+
+    endImport();
+    world.splitSomewhere();
+    world.pass(50);
+    assertThat(codeOf(patch("lost", increment("records")))).isEqualTo(Code.TOO_OLD);
+    assertThat(world.ask(patch("first", increment("records"))).getSaved().getVersion())
+        .isEqualTo(backedUp);
+    assertThat(world.ask(patch("new", increment("records"))).hasSaved()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAnEntityThatHasLostReceiptsNeedsItsDatabaseForANewKey(boolean hangs) {
+    deliverInALostPast("lost");
+    restore();
+    world.ask(read());
+    endImport();
+    Set<String> away = hangs ? tables.hung : tables.down;
+    away.add("records");
+
+    assertThat(codeOf(patch("new", increment("records")))).isEqualTo(Code.BUSY);
+    assertThat(world.ask(patch("new", increment("records")).setEntity("other")).hasSaved())
+        .isTrue();
+    assertThat(world.ask(patch("new", increment("pharmacy"))).hasSaved()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWriteIdFromBeforeAnOverrideRunsOnlyIfItsEntityHasLostNothing(boolean delivered) {
+    long bornMillis = world.leaderOf(PATIENT).timeMillis() + 20_000;
+    if (delivered) {
+      tables.put("records", PATIENT, backedUp + 1, "{\"n\":2}");
+    }
+    world.wallMillis += 30_000;
+    override();
+
+    Response repeat = world.ask(patchBornAt(bornMillis));
+    assertThat(repeat.hasSaved()).isEqualTo(!delivered);
+    assertThat(repeat.getFailure().getCode() == Code.TOO_OLD).isEqualTo(delivered);
+    assertThat(world.ask(patchBornAt(repeat.getLogTimeMs())).hasSaved()).isTrue();
+  }
+
+  private static Request.Builder patchBornAt(long millis) {
+    Request.Builder patch = patch("", increment("records"));
+    patch.getPatchBuilder().setWriteId(WriteId.newBuilder().setClient(1).setBornMs(millis));
+    return patch;
+  }
+
+  /** The same seed makes the same past, which then goes further. */
+  private void deliverInALostPast(String key) {
+    RestoredTest past = new RestoredTest();
+    past.found();
+    past.world.ask(patch(key, increment("records")));
+    past.world.pass(500);
+    tables.goOnFrom(past.tables);
+  }
+
+  private void endImport() {
+    world.relist(3, List.of(RECORDS, PHARMACY));
+    world.pass(20);
   }
 
   private void override() {

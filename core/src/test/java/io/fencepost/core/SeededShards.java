@@ -14,6 +14,7 @@ import io.fencepost.core.port.Workers;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.request.Caller;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.HeldRow;
@@ -81,6 +82,9 @@ final class SeededShards {
 
   /** A replica whose offers all fail. */
   @Nullable Shard barred;
+
+  /** What every wall clock shows. */
+  long wallMillis;
 
   int mergeCalls;
   private final PriorityQueue<Event> events =
@@ -298,7 +302,7 @@ final class SeededShards {
       Ports ports =
           new Ports(
               () -> nowNanos,
-              () -> 0,
+              () -> wallMillis,
               this,
               tables,
               new Reach(replicas.size()),
@@ -340,6 +344,15 @@ final class SeededShards {
           Consumer<List<HeldRow>> answered,
           Consumer<String> failed) {
         reach.read(database, entities, withValues, answered, failed);
+      }
+
+      @Override
+      public void mayHaveHad(
+          Database database,
+          List<AskedKey> keys,
+          Consumer<List<Boolean>> answered,
+          Consumer<String> failed) {
+        reach.mayHaveHad(database, keys, answered, failed);
       }
     }
 

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Databases;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.KeyTrace;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +37,8 @@ final class SeededTables implements Databases {
 
   private final SeededShards world;
   private final Map<Key, HeldRow> rows = new HashMap<>();
+
+  private final Set<KeyTrace> keys = new HashSet<>();
 
   SeededTables(SeededShards world) {
     this.world = world;
@@ -80,6 +84,26 @@ final class SeededTables implements Databases {
     }
   }
 
+  @Override
+  public void mayHaveHad(
+      Database database,
+      List<AskedKey> asked,
+      Consumer<List<Boolean>> answered,
+      Consumer<String> failed) {
+    if (down.contains(database.getName())) {
+      world.within(3, () -> failed.accept("It is down"));
+    } else if (!hung.contains(database.getName())) {
+      List<Boolean> had = asked.stream().map(it -> keys.contains(it.getKey())).toList();
+      world.within(3, () -> answered.accept(had));
+    }
+  }
+
+  /** As if these were the same databases, which another cluster reaches. */
+  void goOnFrom(SeededTables other) {
+    rows.putAll(other.rows);
+    keys.addAll(other.keys);
+  }
+
   private int delayMillis() {
     return world.random.nextInt(4) == 0 ? longestReadMillis : 3;
   }
@@ -109,6 +133,7 @@ final class SeededTables implements Databases {
       return answer.setVerdict(Verdict.UNADOPTED).build();
     }
     applied.add(new Applied(database, held, write));
+    keys.add(write.getKey());
     ByteString value =
         write.getKind() == Write.Kind.TOKEN_ONLY ? held.getValue() : write.getValue();
     put(database, write.getEntity(), write.getToken(), value.toStringUtf8());

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts among fixed members. Each scene goes wrong without one of the guard's rules. */
@@ -256,6 +257,19 @@ class GuardTest extends Scene {
     assertThat(a.ledTerm).isZero();
     assertThat(a.status().waitingFor()).containsExactly(c.id);
     assertThat(requireNonNull(a.note).sound()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Start.class)
+  void foundersThatLackTheFirstSnapshotElectNobodyAndNameItsLostHolder(Start start) {
+    Snapshot first = Snapshot.founding(new Position(1, 1), Members.of(ids(a, b, c)));
+    ReplicaState founder = ReplicaState.founder(HISTORY, first, /* holdsIt= */ false);
+    a.restartEmpty();
+    List.of(b, c).forEach(it -> it.open(List.of(founder), StoredReplica.of(founder), start));
+    stage.pass(1_000);
+
+    assertThat(List.of(a, b, c)).noneMatch(stage::canElect);
+    assertThat(a.status().lostDisks()).containsExactly(a.id);
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.Finding;
@@ -129,6 +130,11 @@ public final class OwnedTarget implements Target {
   @Override
   public CompletableFuture<List<HeldRow>> tokens(String after, int mostRows) {
     return asOwner(() -> fence.tokens(after, mostRows));
+  }
+
+  @Override
+  public CompletableFuture<List<Boolean>> mayHaveHad(List<AskedKey> keys) {
+    return asOwner(() -> fence.mayHaveHad(keys));
   }
 
   @Override

@@ -2,11 +2,13 @@ package io.fencepost.targets;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -48,6 +50,14 @@ public interface Target extends RowSource, AutoCloseable {
   /** Likewise, for a read without values. */
   default CompletableFuture<List<HeldRow>> readTokensWithOthers(List<String> entities) {
     return read(entities, /* withValues= */ false);
+  }
+
+  /**
+   * For each key, in order: whether a write with it may have been applied within its lifetime. A
+   * database that has not kept all keys for that long says so of every one.
+   */
+  default CompletableFuture<List<Boolean>> mayHaveHad(List<AskedKey> keys) {
+    return CompletableFuture.completedFuture(Collections.nCopies(keys.size(), true));
   }
 
   /**

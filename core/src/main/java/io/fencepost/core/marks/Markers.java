@@ -11,6 +11,7 @@ import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
@@ -214,6 +215,15 @@ public final class Markers implements Databases {
       Consumer<List<HeldRow>> answered,
       Consumer<String> failed) {
     ports.databases().read(database, entities, withValues, answered, failed);
+  }
+
+  @Override
+  public void mayHaveHad(
+      Database database,
+      List<AskedKey> keys,
+      Consumer<List<Boolean>> answered,
+      Consumer<String> failed) {
+    ports.databases().mayHaveHad(database, keys, answered, failed);
   }
 
   Ports ports() {

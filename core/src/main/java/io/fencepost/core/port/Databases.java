@@ -2,6 +2,7 @@ package io.fencepost.core.port;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
@@ -36,6 +37,18 @@ public interface Databases {
       boolean withValues,
       Consumer<List<HeldRow>> answered,
       Consumer<String> failed);
+
+  /**
+   * Likewise, with whether it may have applied an update under each key. A database that cannot
+   * tell says that it may have.
+   */
+  default void mayHaveHad(
+      Database database,
+      List<AskedKey> keys,
+      Consumer<List<Boolean>> answered,
+      Consumer<String> failed) {
+    failed.accept("It cannot be asked about keys.");
+  }
 
   /** Whether a value that was read is what writing that part leaves. It is for workers. */
   default boolean matches(Database database, ByteString part, ByteString held) {

@@ -60,6 +60,7 @@ final class Patches implements Turns {
   private final ReceiptBudget receiptBudget;
   private final PatchOutput output;
   private final CostlyTurns costly;
+  private final LostReceipts lostReceipts;
 
   /** The patches that are waiting or in flight, each with the further copies that wait for it. */
   private final Map<Identity, List<Call>> open = new LinkedHashMap<>();
@@ -76,6 +77,7 @@ final class Patches implements Turns {
     this.reign = reign;
     output = new PatchOutput(reign.share());
     receiptBudget = new ReceiptBudget(reign);
+    lostReceipts = new LostReceipts(reign);
     costly = new CostlyTurns(reign.ports().nanoClock());
     databaseIds =
         reign.state().queues().all().stream()
@@ -192,6 +194,7 @@ final class Patches implements Turns {
   }
 
   void end() {
+    lostReceipts.end();
     running.forEach(waiter -> waiter.call.fail(Failures.NOT_LEADER));
     open.values().forEach(copiesToRetry::addAll);
     copiesToRetry.forEach(copy -> copy.fail(Failures.OUTCOME_UNKNOWN));
@@ -245,6 +248,16 @@ final class Patches implements Turns {
       return;
     }
     open.put(Identity.of(call), new ArrayList<>());
+    lostReceipts.check(
+        call,
+        () -> join(call),
+        why -> {
+          answer(call, Response.newBuilder().setFailure(why));
+          close(call);
+        });
+  }
+
+  private void join(Call call) {
     Failure full = lackOfBacklogRoom(call);
     if (full == null) {
       reign.locks().join(new Waiter(call, reign.proposals().nextSequence()));
@@ -395,7 +408,7 @@ final class Patches implements Turns {
                 ? result.saved()
                 : result.saved().toBuilder().addAllUnknownParts(unknown).build();
         if (result.step().getPartsCount() > 0) {
-          intent.addSteps(result.step());
+          intent.addSteps(lostReceipts.traced(result.step(), waiter.call));
         }
         intent.addReceipts(Outcomes.receiptFor(waiter.call).setSaved(saved));
       } else {

@@ -8,6 +8,7 @@ import io.fencepost.core.port.OtherShards;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.port.Workers;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LogEntry;
@@ -118,6 +119,15 @@ final class ReignPorts {
           Consumer<List<Answer>> answered,
           Consumer<String> failed) {
         databases.offerWithOthers(database, writes, unlessEnded(answered), unlessEnded(failed));
+      }
+
+      @Override
+      public void mayHaveHad(
+          Database database,
+          List<AskedKey> keys,
+          Consumer<List<Boolean>> answered,
+          Consumer<String> failed) {
+        databases.mayHaveHad(database, keys, unlessEnded(answered), unlessEnded(failed));
       }
 
       @Override

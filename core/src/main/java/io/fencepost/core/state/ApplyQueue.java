@@ -331,7 +331,8 @@ public final class ApplyQueue {
             part.getValue(),
             replaced,
             part.getEventsList(),
-            part.getKeepsValue());
+            part.getKeepsValue(),
+            part.hasKey() ? part.getKey() : null);
     fates.queueing(entry);
     earlierOffers.queued(token);
     line.add(entry);

@@ -126,6 +126,9 @@ public final class Formats {
   /** A charter that says whose fence a database has inherited. */
   public static final int FORMER_FENCES = 8;
 
+  /** Updates that tell their databases of their keys. An older node would read those as marks. */
+  public static final int KEY_TRACES = 8;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 8;
 
@@ -217,7 +220,8 @@ public final class Formats {
    * Witnesses and their alarms do not count. Nobody asks for them, and a replica that passes over
    * them has the same records and queues. Nor does the mark on a part's first update: a replica
    * that passes over it has the same updates to deliver, and offers them as its version always did.
-   * Nor does the note that a fence was made, which a leader that lacks it logs again.
+   * Nor does the note that a fence was made, which a leader that lacks it logs again. Nor does the
+   * trace of a key, which only the databases heed.
    */
   private static int neededBy(LogEntry.Builder entry) {
     int format = entry.hasDigestsAfter() ? CHANGED_ROWS : neededBy(entry.getBeginReign());

@@ -2,6 +2,7 @@ package io.fencepost.core.state;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.BacklogEntryId;
+import io.fencepost.protocol.KeyTrace;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.StoredQueueEntry;
 import io.fencepost.protocol.Write;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param wallMicros the same by its leader's commit clock, or 0 if an earlier version queued it
  * @param replaces the part that it began from, if {@link ReplacedParts} keeps that
  * @param keepsValue whether it has only events, so that its empty value is no deletion
+ * @param key of its idempotency key, if it has one
  */
 public record QueueEntry(
     long position,
@@ -30,7 +32,8 @@ public record QueueEntry(
     ByteString value,
     @Nullable ByteString replaces,
     List<QueuedEvent> events,
-    boolean keepsValue) {
+    boolean keepsValue,
+    @Nullable KeyTrace key) {
 
   public static final long SHELVED = -1;
 
@@ -56,7 +59,8 @@ public record QueueEntry(
         stored.getValue(),
         stored.hasReplaces() ? stored.getReplaces() : null,
         stored.getEventsList(),
-        stored.getKeepsValue());
+        stored.getKeepsValue(),
+        stored.hasKey() ? stored.getKey() : null);
   }
 
   /** What it counts for in lag and against the budget. */
@@ -90,7 +94,8 @@ public record QueueEntry(
         other,
         null,
         List.of(),
-        false);
+        false,
+        key);
   }
 
   public Write toWrite() {
@@ -103,6 +108,9 @@ public record QueueEntry(
             .setValue(value);
     if (!events.isEmpty()) {
       write.addAllEvents(events).setKind(keepsValue ? Write.Kind.TOKEN_ONLY : Write.Kind.UPDATE);
+    }
+    if (key != null) {
+      write.setKey(key);
     }
     return (replaces == null ? write : write.setReplaces(replaces)).build();
   }
@@ -132,6 +140,9 @@ public record QueueEntry(
             .addAllEvents(events)
             .setKeepsValue(keepsValue)
             .setValue(value);
+    if (key != null) {
+      content.setKey(key);
+    }
     return replaces == null ? content : content.setReplaces(replaces);
   }
 

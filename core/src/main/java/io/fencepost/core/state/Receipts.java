@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How each recent write ended. Every key begins with its kind and a number that grows with time, so
- * that old receipts go by three range deletions and nobody has to look for them.
+ * that old receipts go by a few range deletions and nobody has to look for them.
  */
 public final class Receipts {
+  static final String ALL_ENTITIES = "";
   static final byte BY_TOKEN = 1;
   private static final byte BY_WRITE_ID = 2;
   private static final byte BY_KEY = 3;
+  private static final byte LOST = 4;
   private static final int PREFIX_BYTES = 1 + Long.BYTES;
   private static final long MARK_EVERY_MILLIS = 5_000;
 
@@ -38,6 +40,7 @@ public final class Receipts {
   private ReceiptHorizon horizon;
   private long highestToken;
   private long doubtedBelow;
+  private long overriddenAtMillis;
 
   Receipts(Storage storage, ReceiptsImage image) {
     this.storage = storage;
@@ -47,6 +50,7 @@ public final class Receipts {
     horizon = image.getHorizon();
     highestToken = image.getHighestToken();
     doubtedBelow = image.getDoubtedBelow();
+    overriddenAtMillis = image.getOverriddenAtMs();
     ofKeys = new BytesByAge(image.getBytesByKeyPeriodMap());
     withParts = new BytesByAge(image.getBytesByBornSecondMap());
     if (ofKeys.total() == 0) {
@@ -69,15 +73,9 @@ public final class Receipts {
 
   /** Whether the part was deleted after that version, as long as a receipt of it can be found. */
   public boolean wasDeletedAfter(long version, String entity, int database) {
-    for (long period = Math.max(0, horizon.getKeyPeriod() - 1);
-        period <= horizon.getKeyPeriod();
-        period++) {
-      byte[] token = storage.get(Table.RECEIPTS, deletionKey(entity, database, period));
-      if (token != null && Longs.fromByteArray(token) > version) {
-        return true;
-      }
-    }
-    return false;
+    return keptPeriods()
+        .mapToObj(period -> storage.get(Table.RECEIPTS, deletionKey(entity, database, period)))
+        .anyMatch(token -> token != null && Longs.fromByteArray(token) > version);
   }
 
   /** Whether a receipt for this identity may have existed, and been let go or lost. */
@@ -93,6 +91,40 @@ public final class Receipts {
 
   void doubtBelow(long token) {
     doubtedBelow = Math.max(doubtedBelow, token);
+  }
+
+  /**
+   * Whether the database has had updates of the entity whose receipts are lost, and which a caller
+   * may still repeat.
+   */
+  public boolean mayBeLost(String entity, int database) {
+    return doubtedBelow > 0
+        && keptPeriods()
+            .anyMatch(
+                period ->
+                    storage.get(Table.RECEIPTS, lossKey(entity, database, period)) != null
+                        || storage.get(Table.RECEIPTS, lossKey(ALL_ENTITIES, database, period))
+                            != null);
+  }
+
+  /** The note lasts as long as the receipt of a key that is used now. */
+  void noteLoss(String entity, int database, long throughToken) {
+    doubtBelow(throughToken + 1);
+    storage.put(
+        Table.RECEIPTS,
+        lossKey(entity, database, horizon.getKeyPeriod()),
+        Longs.toByteArray(throughToken));
+  }
+
+  public boolean predatesOverride(WriteId id) {
+    return id.getBornMs() < overriddenAtMillis;
+  }
+
+  /** The leap of the log's time uses up no key's lifetime, since it rests on wall clocks. */
+  void overriddenAt(long timeMillis, long leapMillis) {
+    overriddenAtMillis = timeMillis;
+    horizon =
+        horizon.toBuilder().setKeyPeriodFromMs(horizon.getKeyPeriodFromMs() + leapMillis).build();
   }
 
   /** Of the receipts of idempotency keys. */
@@ -146,6 +178,9 @@ public final class Receipts {
     dropBelow(BY_TOKEN, horizon.getToken(), next.getToken());
     dropBelow(BY_WRITE_ID, horizon.getBornMs(), next.getBornMs());
     dropBelow(BY_KEY, horizon.getKeyPeriod() - 1, next.getKeyPeriod() - 1);
+    if (doubtedBelow > 0) {
+      dropBelow(LOST, horizon.getKeyPeriod() - 1, next.getKeyPeriod() - 1);
+    }
     reclaim(BY_WRITE_ID, next.getBornMs(), withParts.dropBelow(next.getBornMs() / 1_000));
     reclaim(BY_KEY, next.getKeyPeriod() - 1, ofKeys.dropBelow(next.getKeyPeriod() - 1));
     tokenAtMillis.values().removeIf(token -> token <= next.getToken());
@@ -159,6 +194,7 @@ public final class Receipts {
         .setHorizon(horizon)
         .setHighestToken(highestToken)
         .setDoubtedBelow(doubtedBelow)
+        .setOverriddenAtMs(overriddenAtMillis)
         .addAllUnfiled(commits.unfiled())
         .putAllTokenAtMs(tokenAtMillis)
         .putAllBornMsBySecond(bornMillisBySecond)
@@ -251,6 +287,15 @@ public final class Receipts {
         .putInt(database)
         .put(name)
         .array();
+  }
+
+  private static byte[] lossKey(String entity, int database, long keyPeriod) {
+    byte[] name = entity.getBytes(UTF_8);
+    return prefix(LOST, keyPeriod, Integer.BYTES + name.length).putInt(database).put(name).array();
+  }
+
+  private LongStream keptPeriods() {
+    return LongStream.rangeClosed(Math.max(0, horizon.getKeyPeriod() - 1), horizon.getKeyPeriod());
   }
 
   static ByteBuffer prefix(byte kind, long age, int moreBytes) {

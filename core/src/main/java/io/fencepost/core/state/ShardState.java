@@ -177,6 +177,9 @@ public final class ShardState {
     format = Math.max(format, Formats.checked(entry.getFormat()));
     if (entry.hasBeginReign()) {
       leaderlessMillis += reign == 0 ? 0 : gapBefore(entry);
+      if (reign > 0) {
+        noteOverride(entry);
+      }
       wallMillis = entry.getWallMs();
       noteLeap(entry.getBeginReign().getSkipTokens());
       entry.getLineageNotesList().forEach(note -> lineage.replay(note, reign));
@@ -271,6 +274,31 @@ public final class ShardState {
     long least = entry.getBeginReign().getSinceLastLeaderMs();
     long most = least + LEADER_MISSED_WITHIN_MILLIS;
     return least <= byWallClocks && byWallClocks <= most ? byWallClocks : most;
+  }
+
+  /**
+   * An override sets the log's time back with the log. It catches up here, so that the write ids of
+   * the lost past lie before it. An operator may also end the comparing of rows that cannot be
+   * read, and any entity may then have lost receipts.
+   */
+  private void noteOverride(LogEntry entry) {
+    BeginReign begin = entry.getBeginReign();
+    boolean isOverridden = false;
+    for (Database next : begin.getDatabasesList()) {
+      if (begin.getDatabasesVersion() > queues.version() && queues.isListed(next.getId())) {
+        long through = queues.withId(next.getId()).database().getOverriddenThrough();
+        isOverridden |= next.getOverriddenThrough() > through;
+        if (next.getOverriddenThrough() < through && next.getImporting()) {
+          receipts.noteLoss(Receipts.ALL_ENTITIES, next.getId(), through);
+        }
+      }
+    }
+    if (isOverridden) {
+      long leapMillis = millisSinceLastEntry(entry.getWallMs());
+      timeMillis += leapMillis;
+      leaderlessMillis -= leapMillis;
+      receipts.overriddenAt(timeMillis, leapMillis);
+    }
   }
 
   /** The wall clock tells it from an earlier leap, from the same ceiling, that was lost in turn. */
@@ -394,7 +422,7 @@ public final class ShardState {
         ByteString replaced =
             replacedParts.replace(before, intent.getEntity(), step.getToken(), part);
         if (part.getAdopted()) {
-          noteAdoption(part, step.getToken());
+          noteAdoption(intent.getEntity(), part, step.getToken());
           continue;
         }
         queues
@@ -406,11 +434,11 @@ public final class ShardState {
   }
 
   /** A row with a token from before a leap was written by a past whose receipts are lost. */
-  private void noteAdoption(StepPart part, long token) {
+  private void noteAdoption(String entity, StepPart part, long token) {
     queues.withId(part.getDatabase()).witnesses().adopted(token);
     if (Restored.mayBeOfLostPast(
         queues.withId(part.getDatabase()).database(), part.getPrevious())) {
-      receipts.doubtBelow(part.getPrevious() + 1);
+      receipts.noteLoss(entity, part.getDatabase(), part.getPrevious());
     }
   }
 

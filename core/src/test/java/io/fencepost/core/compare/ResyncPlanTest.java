@@ -158,7 +158,8 @@ class ResyncPlanTest {
     queue(
         part(7),
         List.of(
-            new QueueEntry(0, "a", 6, 5, false, 0, 0, ByteString.EMPTY, replaces, charge, true)));
+            new QueueEntry(
+                0, "a", 6, 5, false, 0, 0, ByteString.EMPTY, replaces, charge, true, null)));
   }
 
   private void queue(QueueEntry part, List<QueueEntry> eventsBefore) {
@@ -169,7 +170,8 @@ class ResyncPlanTest {
   }
 
   private static QueueEntry part(long token) {
-    return new QueueEntry(1, "a", token, token - 1, false, 0, 0, QUEUED, null, List.of(), false);
+    return new QueueEntry(
+        1, "a", token, token - 1, false, 0, 0, QUEUED, null, List.of(), false, null);
   }
 
   private static Expected expecting(long token, long valueToken, ByteString value) {

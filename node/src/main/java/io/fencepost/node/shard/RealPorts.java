@@ -14,6 +14,7 @@ import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.node.loop.Lane;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LogEntry;
@@ -193,6 +194,16 @@ final class RealPorts {
             shardThread,
             answered,
             failed);
+      }
+
+      @Override
+      public void mayHaveHad(
+          Database database,
+          List<AskedKey> keys,
+          Consumer<List<Boolean>> answered,
+          Consumer<String> failed) {
+        node.bringBack(
+            node.call(database, target -> target.mayHaveHad(keys)), shardThread, answered, failed);
       }
 
       @Override

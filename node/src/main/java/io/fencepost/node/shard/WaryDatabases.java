@@ -3,6 +3,7 @@ package io.fencepost.node.shard;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Databases;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
@@ -54,6 +55,15 @@ record WaryDatabases(Databases real, BooleanSupplier isInTouch, Consumer<Runnabl
       Consumer<List<HeldRow>> answered,
       Consumer<String> failed) {
     send(() -> real.read(database, entities, withValues, answered, failed));
+  }
+
+  @Override
+  public void mayHaveHad(
+      Database database,
+      List<AskedKey> keys,
+      Consumer<List<Boolean>> answered,
+      Consumer<String> failed) {
+    send(() -> real.mayHaveHad(database, keys, answered, failed));
   }
 
   @Override

@@ -113,6 +113,20 @@ final class BackupFolderTest {
   }
 
   @Test
+  void aStateFromBeforeTheLastOverrideReplacesNoBackup() throws IOException {
+    Charter once = CLUSTER.toBuilder().addOverrides(7).build();
+    take(CLUSTER, "first");
+    take(once, "second");
+    take(once.toBuilder().addOverrides(9).build(), "third");
+
+    for (Charter older : List.of(CLUSTER, once)) {
+      assertThatThrownBy(() -> take(older, "old")).hasMessageContaining("earlier copies");
+    }
+    assertThat(contentsOf(root)).containsOnly("third");
+    assertThat(contentsOf(root.resolve("manifest.before-override-7"))).containsOnly("first");
+  }
+
+  @Test
   void aStateThatLacksSomeOfTheLastBackupDoesNotReplaceIt() throws IOException {
     takeOf(reign(1, 11, 50), reign(2, 22, 9));
     byte[] newer = Files.readAllBytes(root.resolve("manifest"));

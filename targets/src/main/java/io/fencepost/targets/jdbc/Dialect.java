@@ -51,6 +51,13 @@ interface Dialect {
 
   StampTable.Shape stampTable(String fence);
 
+  default KeySlots.Words wordsForKeys() {
+    return new KeySlots.Words(
+        "ON CONFLICT (slot) DO UPDATE SET",
+        "excluded.%s",
+        "(extract(epoch FROM now())::bigint / 3600)");
+  }
+
   Inspector inspector();
 
   /** Takes {@link WriteStrategy#writing}. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.Finding;
@@ -390,6 +391,16 @@ public final class JdbcTarget implements StampedTarget {
   @Override
   public CompletableFuture<List<ShardMark>> changeMarks(List<MarkChange> changes) {
     return calls.submit(connection -> marks.change(connection, changes));
+  }
+
+  @Override
+  public CompletableFuture<List<Boolean>> mayHaveHad(List<AskedKey> keys) {
+    return calls.submit(
+        connection -> {
+          dialect.beginSnapshot(connection);
+          stamps.requireOwn(connection);
+          return stamps.keys().mayHaveHad(connection, keys);
+        });
   }
 
   @Override

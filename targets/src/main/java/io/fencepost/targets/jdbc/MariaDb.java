@@ -178,6 +178,12 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   @Override
+  public KeySlots.Words wordsForKeys() {
+    return new KeySlots.Words(
+        "ON DUPLICATE KEY UPDATE", "VALUES(%s)", "(UNIX_TIMESTAMP() DIV 3600)");
+  }
+
+  @Override
   public Inspector inspector() {
     return new MariaDbInspector(new MariaDbEngines(this));
   }

@@ -98,7 +98,7 @@ final class MarkSlots {
   }
 
   private Map<Integer, Long> allSlots(Connection connection) throws SQLException {
-    return slots(connection, ">= ?", List.of(FIRST_SLOT));
+    return slots(connection, ">= ? AND slot < ?", List.of(FIRST_SLOT, KeySlots.FIRST_SLOT));
   }
 
   private Map<Integer, Long> slotsFrom(Connection connection, SortedSet<Integer> firstSlots)

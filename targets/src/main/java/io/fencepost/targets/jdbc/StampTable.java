@@ -76,6 +76,7 @@ final class StampTable {
   private final Dialect dialect;
   private final WriteStrategy strategy;
   private final Shape shape;
+  private final KeySlots keys;
   private final List<TokenTable> tokenTables = new ArrayList<>();
   private final Optional<FenceStamp> own;
   private final String select;
@@ -93,6 +94,7 @@ final class StampTable {
       strategy.givenUpTokens().ifPresent(it -> tokenTables.add(new TokenTable(it, OF_EVENTS)));
     }
     shape = dialect.stampTable(DatabaseSpec.fenceTable(options));
+    keys = new KeySlots(dialect.wordsForKeys(), shape);
     String name = shape.table().name();
     select = "SELECT slot, %s FROM %s WHERE slot < 0".formatted(shape.column(), name);
     insert = "INSERT INTO %s (%s, slot) VALUES (?, ?)".formatted(name, shape.column());
@@ -134,6 +136,10 @@ final class StampTable {
     if (pauseOf(readOwn(connection, /* locking= */ true)) != passedPause) {
       throw new NotStamped();
     }
+  }
+
+  KeySlots keys() {
+    return keys;
   }
 
   Shape shape() {
@@ -186,7 +192,13 @@ final class StampTable {
     if (!shape.table().isReadable(connection)) {
       create(connection, words);
     }
-    return replaceStamp(connection, seen, slots -> noteRowsAnew(connection, slots, seen));
+    return replaceStamp(
+        connection,
+        seen,
+        slots -> {
+          noteRowsAnew(connection, slots, seen);
+          keys.begin(connection, seen.getHasTokens());
+        });
   }
 
   /** The same, but the notes of rows stay as they are. */

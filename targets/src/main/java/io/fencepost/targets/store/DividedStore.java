@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.MarkChange;
@@ -80,6 +81,11 @@ public final class DividedStore implements Target {
   @Override
   public CompletableFuture<List<HeldRow>> read(List<String> entities, boolean withValues) {
     return scatter(entities, entity -> entity, (store, some) -> store.read(some, withValues));
+  }
+
+  @Override
+  public CompletableFuture<List<Boolean>> mayHaveHad(List<AskedKey> keys) {
+    return scatter(keys, AskedKey::getEntity, Target::mayHaveHad);
   }
 
   /** One store after the other. An entity tells which store it came from. */

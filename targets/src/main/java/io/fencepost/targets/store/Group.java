@@ -5,6 +5,7 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.AnswerBatch;
 import io.fencepost.protocol.AppliedWrite;
+import io.fencepost.protocol.KeyTrace;
 import io.fencepost.protocol.RunningHash;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.WriteBatch;
@@ -25,6 +26,7 @@ final class Group {
   private final HistoryMode history;
   private final Map<String, Row> changed = new HashMap<>();
   private final List<AppliedWrite> applied = new ArrayList<>();
+  private final List<KeyTrace> keys = new ArrayList<>();
   private final long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
 
   /** Takes the latest rows of the entities that the group names. */
@@ -49,6 +51,10 @@ final class Group {
     return applied;
   }
 
+  List<KeyTrace> keys() {
+    return keys;
+  }
+
   private Answer judge(Write write) {
     Row row = changed.get(write.getEntity());
     if (row == null) {
@@ -57,6 +63,9 @@ final class Group {
     Answer answer = FenceRule.judge(write, row.token(), row.value());
     if (answer.getVerdict() != Verdict.APPLIED) {
       return answer;
+    }
+    if (write.hasKey()) {
+      keys.add(write.getKey());
     }
     if (write.getKind() == Write.Kind.TOKEN_ONLY && write.getEventsCount() == 0) {
       changed.put(write.getEntity(), row.withToken(write.getToken()));

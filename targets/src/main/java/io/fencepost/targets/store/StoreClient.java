@@ -7,12 +7,15 @@ import com.google.common.net.HostAndPort;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AnswerBatch;
 import io.fencepost.protocol.AppliedWrite;
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.HistoryRequest;
+import io.fencepost.protocol.KeysRequest;
+import io.fencepost.protocol.KeysResponse;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.MarkRequest;
@@ -171,6 +174,19 @@ public final class StoreClient implements StampedTarget {
     stamp.ifPresent(request::setStamp);
     return this.<HeldRows>call((store, answer) -> store.page(request.build(), answer))
         .thenApply(HeldRows::getRowsList);
+  }
+
+  @Override
+  public CompletableFuture<List<Boolean>> mayHaveHad(List<AskedKey> keys) {
+    KeysRequest.Builder request = KeysRequest.newBuilder().addAllKeys(keys);
+    stamp.ifPresent(request::setStamp);
+    return this.<KeysResponse>call((store, answer) -> store.mayHaveHad(request.build(), answer))
+        .thenApply(KeysResponse::getMayHaveHadList)
+        .exceptionallyCompose(
+            failure ->
+                isUnimplemented(failure)
+                    ? StampedTarget.super.mayHaveHad(keys)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** A store of an older version checks no stamp, and so is as good as this target's own. */

@@ -49,6 +49,7 @@ import org.rocksdb.WriteOptions;
  * history   writes applied after a group  → that group's {@link AppliedWrites}
  *           the empty key                 → {@link FenceState}, for its stamp and its pause
  *           one zero byte                 → {@link ShardMarks}
+ *           from the byte 0xff on         → {@link StoreKeys}
  * </pre>
  */
 final class StoreFiles implements AutoCloseable {
@@ -65,6 +66,7 @@ final class StoreFiles implements AutoCloseable {
   private final RocksDB rocks;
   private final ColumnFamilyHandle rows;
   private final ColumnFamilyHandle history;
+  private final StoreKeys keys;
   private final HistoryMode mode;
   private final WriteOptions synced = new WriteOptions().setSync(true);
   private final ConfirmedMark confirmed;
@@ -88,6 +90,7 @@ final class StoreFiles implements AutoCloseable {
             families);
     this.rows = families.get(0);
     this.history = families.get(1);
+    this.keys = new StoreKeys(rocks, history);
   }
 
   static StoreFiles open(Path data, HistoryMode mode) throws IOException {
@@ -120,6 +123,10 @@ final class StoreFiles implements AutoCloseable {
 
   HistoryMode historyMode() {
     return mode;
+  }
+
+  StoreKeys keys() {
+    return keys;
   }
 
   long applied() {
@@ -157,6 +164,7 @@ final class StoreFiles implements AutoCloseable {
         AppliedWrites writes = AppliedWrites.newBuilder().addAllWrites(group.applied()).build();
         batch.put(history, Longs.toByteArray(appliedAfter), writes.toByteArray());
       }
+      keys.note(group.keys(), batch);
       rocks.write(synced, batch);
       confirmed.write(rocks.getLatestSequenceNumber());
       applied = appliedAfter;
@@ -187,6 +195,7 @@ final class StoreFiles implements AutoCloseable {
         saveStamp(request.getWanted(), request.getPause());
       }
     } else if (request.hasWanted() && state.build().equals(request.getSeen())) {
+      keys.begin(state.getHasTokens());
       saveStamp(request.getWanted(), pause);
     }
     return state.build();
@@ -248,6 +257,9 @@ final class StoreFiles implements AutoCloseable {
         rocks.newIterator(history),
         Longs.toByteArray(from),
         (key, value) -> {
+          if (StoreKeys.owns(key)) {
+            return List.of();
+          }
           List<AppliedWrite> writes = AppliedWrites.parseFrom(value).getWritesList();
           long earlierWrites = Longs.fromByteArray(key) - writes.size();
           int skipped = (int) Math.max(0, from - earlierWrites);

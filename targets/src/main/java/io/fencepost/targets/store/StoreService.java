@@ -11,6 +11,8 @@ import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRows;
 import io.fencepost.protocol.HistoryRequest;
+import io.fencepost.protocol.KeysRequest;
+import io.fencepost.protocol.KeysResponse;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.MarkRequest;
 import io.fencepost.protocol.PageRequest;
@@ -113,6 +115,14 @@ final class StoreService extends StoreGrpc.StoreImplBase {
           }
           return rows.build();
         });
+  }
+
+  @Override
+  public void mayHaveHad(KeysRequest request, StreamObserver<KeysResponse> caller) {
+    if (request.hasStamp() && refuses(request.getStamp(), caller)) {
+      return;
+    }
+    answerFromDisk(caller, () -> files.keys().mayHaveHad(request.getKeysList()));
   }
 
   @Override

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.targets.FenceOwner;
+import io.fencepost.targets.KeepingKeys;
 import io.fencepost.targets.KeepingMarks;
 import io.fencepost.targets.Owner;
 import io.fencepost.targets.Target;
@@ -41,6 +42,7 @@ class MarkSlotsTest extends OnEachServer implements KeepingMarks {
     server.executeAsAdmin(
         "CREATE USER " + user + server.either(" PASSWORD 'm'", " IDENTIFIED BY 'm'"),
         "GRANT SELECT, INSERT, UPDATE ON fencepost_parts TO " + user,
+        "GRANT SELECT, INSERT, UPDATE ON fencepost_parts_applied TO " + user,
         "GRANT SELECT, INSERT, UPDATE ON " + stampTable + " TO " + user,
         server.either("GRANT USAGE ON SCHEMA public TO " + user, "DO 0"));
     String url = server.process().url("marker") + "&password=m";
@@ -50,6 +52,8 @@ class MarkSlotsTest extends OnEachServer implements KeepingMarks {
     replace(target, mark(0, 1), mark(0, 2));
 
     assertThat(target.marks().join()).containsExactly(mark(0, 2));
+    assertApplies(target, KeepingKeys.keyed(1));
+    assertThat(KeepingKeys.mayHaveHad(target, 1, 2)).containsExactly(true, false);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.fencepost.targets.KeepingMarks.mark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.targets.FenceOwner;
+import io.fencepost.targets.KeepingKeys;
 import io.fencepost.targets.KeepingMarks;
 import io.fencepost.targets.Owner;
 import io.fencepost.targets.Target;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class StoreMarksTest implements KeepingMarks {
+class StoreMarksTest implements KeepingMarks, KeepingKeys {
   @TempDir Path data;
   private final List<Target> targets = new ArrayList<>();
   private StoreServer server;

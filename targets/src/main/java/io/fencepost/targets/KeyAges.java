@@ -1,0 +1,24 @@
+package io.fencepost.targets;
+
+import io.fencepost.protocol.KeyTrace;
+
+/**
+ * How long every kind of target keeps the traces of idempotency keys. Times are whole hours since
+ * 1970, by the database's clock.
+ */
+public final class KeyAges {
+  /** Since when a fence has kept keys, if it has done so from its first token. */
+  public static final long ALWAYS = 0;
+
+  private KeyAges() {}
+
+  /** A trace lasts as long as a receipt can. */
+  public static long hoursToKeep(KeyTrace key) {
+    return 2L * key.getHours();
+  }
+
+  /** Whether the key may have been used before the database began to keep keys, and still hold. */
+  public static boolean mayPredate(KeyTrace key, long keptSince, long now) {
+    return now <= keptSince + key.getHours();
+  }
+}

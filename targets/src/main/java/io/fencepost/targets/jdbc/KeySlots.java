@@ -1,0 +1,169 @@
+package io.fencepost.targets.jdbc;
+
+import com.google.common.hash.Hashing;
+import io.fencepost.protocol.AskedKey;
+import io.fencepost.protocol.KeyTrace;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.KeyAges;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the traces of idempotency keys in the stamp's table, so that they need no table and no
+ * right of their own. A slot holds a key's fingerprint and its last hour.
+ *
+ * <p>The account may not delete there, so the slots are a hash table whose expired entries are
+ * overwritten. A key has one slot on each level, and takes the first that is free. Each level is
+ * twice as large as the last. Every transaction locks slots in rising order, so none deadlock.
+ */
+final class KeySlots {
+  /**
+   * What differs between servers.
+   *
+   * @param onDuplicate follows an insert, and precedes an assignment
+   * @param offered the value that was to be inserted into the column {@code %s}
+   * @param hour the server's, since 1970
+   */
+  record Words(String onDuplicate, String offered, String hour) {}
+
+  static final int FIRST_SLOT = 1 << 30;
+  static final int HOUR_BITS = 21;
+
+  /** It holds the hour since which all keys are kept. */
+  static final int SINCE = Integer.MAX_VALUE;
+
+  private static final int FIRST_LEVEL_SLOTS = 1 << 20;
+  private static final int LEVELS = 10;
+
+  private final Words words;
+  private final String table;
+  private final String column;
+  private final String isFreeOrSame;
+
+  KeySlots(Words words, StampTable.Shape shape) {
+    this.words = words;
+    table = shape.table().name();
+    column = shape.column();
+    isFreeOrSame =
+        "(%1$s & %2$s) < %3$s OR (%1$s >> %4$s) = (%5$s >> %4$s)"
+            .formatted(
+                table + "." + column,
+                (1 << HOUR_BITS) - 1,
+                words.hour(),
+                HOUR_BITS,
+                words.offered().formatted(column));
+  }
+
+  /** With a stamp. Nobody knows the keys behind tokens that are there before any key is kept. */
+  void begin(Connection connection, boolean hasTokens) throws SQLException {
+    String since = hasTokens ? words.hour() : Long.toString(KeyAges.ALWAYS);
+    keepSince(connection, since, /* replacing= */ !hasTokens);
+  }
+
+  /** In the transaction that applies the writes. Those without a key cost nothing. */
+  void note(Connection connection, List<Write> applied) throws SQLException {
+    List<KeyTrace> left = applied.stream().filter(Write::hasKey).map(Write::getKey).toList();
+    for (int level = 0; !left.isEmpty(); level++) {
+      if (level == LEVELS) {
+        keepSince(connection, words.hour(), /* replacing= */ true);
+        return;
+      }
+      left = offer(connection, left, level);
+    }
+  }
+
+  /** See {@link io.fencepost.targets.Target#mayHaveHad}. */
+  List<Boolean> mayHaveHad(Connection connection, List<AskedKey> asked) throws SQLException {
+    List<KeyTrace> keys = asked.stream().map(AskedKey::getKey).toList();
+    Sql.Reply<List<Long>> hour =
+        Sql.queryLater(connection, "SELECT " + words.hour(), List.of(), row -> row.getLong(1));
+    Map<Integer, Long> slots = read(connection, keys.stream().flatMap(KeySlots::slotsOf));
+    long now = hour.get().get(0);
+    return keys.stream()
+        .map(
+            key ->
+                KeyAges.mayPredate(key, slots.getOrDefault(SINCE, now), now)
+                    || slotsOf(key).anyMatch(slot -> holds(slots, slot, key)))
+        .toList();
+  }
+
+  /** Returns the keys whose slot on that level is taken. */
+  private List<KeyTrace> offer(Connection connection, List<KeyTrace> keys, int level)
+      throws SQLException {
+    SortedMap<Integer, Long> offers = new TreeMap<>();
+    for (KeyTrace key : keys) {
+      offers.put(slotOf(key, level), (fingerprintOf(key) << HOUR_BITS) + KeyAges.hoursToKeep(key));
+    }
+    for (List<Map.Entry<Integer, Long>> piece : Sql.pieces(List.copyOf(offers.entrySet()))) {
+      List<Number> parameters = new ArrayList<>();
+      piece.forEach(offer -> parameters.addAll(List.of(offer.getKey(), offer.getValue())));
+      String rows = Sql.repeat("(?, ? + " + words.hour() + ")", piece.size());
+      Sql.queue(connection, Step.of(upsert(rows, isFreeOrSame), parameters));
+    }
+    Map<Integer, Long> slots = read(connection, offers.keySet().stream());
+    List<KeyTrace> left = keys.stream().filter(it -> !holds(slots, slotOf(it, level), it)).toList();
+    if (left.isEmpty() && !slots.containsKey(SINCE)) {
+      keepSince(connection, words.hour(), /* replacing= */ false);
+    }
+    return left;
+  }
+
+  private void keepSince(Connection connection, String hour, boolean replacing)
+      throws SQLException {
+    Sql.update(
+        connection, upsert("(?, " + hour + ")", Boolean.toString(replacing)), List.of(SINCE));
+  }
+
+  private String upsert(String rows, String replacesIf) {
+    return "INSERT INTO %1$s (slot, %2$s) VALUES %3$s %4$s %2$s = CASE WHEN %5$s THEN %6$s ELSE %1$s.%2$s END"
+        .formatted(
+            table,
+            column,
+            rows,
+            words.onDuplicate(),
+            replacesIf,
+            words.offered().formatted(column));
+  }
+
+  /** Those slots and {@link #SINCE}, in one round trip with all that is queued. */
+  private Map<Integer, Long> read(Connection connection, Stream<Integer> wanted)
+      throws SQLException {
+    Map<Integer, Long> slots = new HashMap<>();
+    for (List<Integer> piece : Sql.pieces(Stream.concat(wanted, Stream.of(SINCE)).toList())) {
+      String sql =
+          "SELECT slot, %s FROM %s WHERE slot IN (%s)"
+              .formatted(column, table, Sql.repeat("?", piece.size()));
+      Sql.queue(
+          connection, Step.of(sql, piece).eachRow(row -> slots.put(row.getInt(1), row.getLong(2))));
+    }
+    Sql.flush(connection);
+    return slots;
+  }
+
+  private static boolean holds(Map<Integer, Long> slots, int slot, KeyTrace key) {
+    Long number = slots.get(slot);
+    return number != null && number >> HOUR_BITS == fingerprintOf(key);
+  }
+
+  private static long fingerprintOf(KeyTrace key) {
+    return key.getHash() >>> (HOUR_BITS + 1);
+  }
+
+  static Stream<Integer> slotsOf(KeyTrace key) {
+    return IntStream.range(0, LEVELS).mapToObj(level -> slotOf(key, level));
+  }
+
+  private static int slotOf(KeyTrace key, int level) {
+    int size = FIRST_LEVEL_SLOTS << level;
+    int hash = Hashing.murmur3_32_fixed(level).hashLong(key.getHash()).asInt();
+    return FIRST_SLOT + (size - FIRST_LEVEL_SLOTS) + Math.floorMod(hash, size);
+  }
+}

@@ -1,0 +1,91 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.targets.KeepingKeys.keyed;
+import static io.fencepost.targets.KeepingKeys.mayHaveHad;
+import static io.fencepost.targets.KeepingKeys.trace;
+import static io.fencepost.targets.Ownership.assertApplies;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.targets.FenceOwner;
+import io.fencepost.targets.KeepingKeys;
+import io.fencepost.targets.Owner;
+import io.fencepost.targets.Target;
+import io.fencepost.targets.Targets;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ParameterizedClass
+@EnumSource(Server.class)
+class KeySlotsTest extends OnEachServer implements KeepingKeys {
+  private static final long EXPIRED = 1;
+  private static final long LIVE = (1 << KeySlots.HOUR_BITS) - 1;
+
+  private final String table = "fencepost_parts" + server.either("_owner", "_sync");
+  private final String column = server.either("number", "syncs");
+  private final List<Integer> slots = KeySlots.slotsOf(trace(1)).toList();
+
+  KeySlotsTest(Server server) {
+    super(server);
+  }
+
+  @Override
+  public Target connectAs(FenceOwner as) {
+    return closeLater(Targets.connect(Server.database(server.process().url(), "{}"), as));
+  }
+
+  @Test
+  void aKeyPassesALiveSlotAndTakesAnExpiredOne() throws SQLException {
+    Target target = used();
+    fill(slots.get(0), LIVE);
+    fill(slots.get(1), EXPIRED);
+    List<String> rows = server.query("SELECT count(*) FROM " + table);
+
+    assertApplies(target, keyed(1));
+
+    assertThat(mayHaveHad(target, 1, 2)).containsExactly(true, false);
+    assertThat(server.query("SELECT count(*) FROM " + table)).isEqualTo(rows);
+    assertThat(server.query("SELECT slot FROM %s WHERE %s = %s".formatted(table, column, LIVE)))
+        .containsExactly(slots.get(0).toString());
+  }
+
+  @Test
+  void aKeyWithoutRoomIsDeliveredAndPutsAllKeysInDoubt() throws SQLException {
+    Target target = used();
+    for (int slot : slots) {
+      fill(slot, LIVE);
+    }
+
+    assertApplies(target, keyed(1));
+
+    assertThat(mayHaveHad(target, 1, 2)).containsExactly(true, true);
+  }
+
+  @Test
+  void anEarlierVersionsFenceIsInDoubtUntilItHasKeptKeysForTheirLifetime() throws SQLException {
+    Target target = used();
+    server.executeAsAdmin("DELETE FROM %s WHERE slot = %s".formatted(table, KeySlots.SINCE));
+    assertThat(mayHaveHad(target, 2)).containsExactly(true);
+    assertApplies(target, keyed(1));
+    assertThat(mayHaveHad(target, 2)).containsExactly(true);
+
+    server.executeAsAdmin(
+        "UPDATE %1$s SET %2$s = %2$s - 25 WHERE slot = %3$s"
+            .formatted(table, column, KeySlots.SINCE));
+
+    assertThat(mayHaveHad(target, 1, 2)).containsExactly(true, false);
+  }
+
+  private Target used() {
+    Target target = connectAs(new Owner(7, 1));
+    assertApplies(target, write("a", 1, 0));
+    return target;
+  }
+
+  private void fill(int slot, long number) throws SQLException {
+    server.executeAsAdmin("INSERT INTO %s VALUES (%s, %s)".formatted(table, slot, number));
+  }
+}
