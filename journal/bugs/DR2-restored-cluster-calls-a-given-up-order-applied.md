@@ -8,6 +8,6 @@
 
 **The fix.** A database that has an update's token now says what its fence knows of give-ups. An update from the backup is listed as given up if the fence shows that. If it was parked in the backup, and the fence cannot show that it ran, it is listed as unsure.
 
-**Cost.** Such a loss holds locks with `wait_for` back until it is accepted. An update that was rejected only after the backup still passes for applied if a later part has reached its row, or if the database has its own statements. Nothing that is left tells of it.
+**Cost.** Such a loss holds locks with `wait_for` back until it is accepted. An update that was rejected only after the backup is [RS2](RS2-restore-calls-a-later-give-up-applied.md).
 
 **Test.** The case DR2. Also `EarlierOffersTest`.

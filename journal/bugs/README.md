@@ -546,7 +546,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [TB14. The Java client mixed two upgraded clusters](TB14-java-client-mixes-two-upgraded-clusters.md)
 - [TB18. Python failed on a deep part](TB18-python-fails-on-a-deep-part.md)
 - [TB21. The Java client kept a way that lost large packets](TB21-java-client-keeps-a-way-that-loses-large-packets.md)
-- [TC6. After receipts are lost, a key runs its patch again (open)](TC6-restore-runs-a-newer-key-again.md)
+- [TC6. After receipts are lost, a key runs its patch again](TC6-restore-runs-a-newer-key-again.md)
 - [TC7. An older state replaced the newer backup](TC7-older-state-replaces-the-newer-backup.md)
 - [TC9. A lost row of the fence repeats a first update](TC9-lost-fence-row-repeats-a-first-update.md)
 - [TC11. A repeat after lost disks doubled an order](TC11-repeat-after-lost-disks-doubles-an-order.md)
@@ -591,6 +591,11 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [WB9. A fail-over during a resync left lost updates unlisted](WB9-fail-over-during-a-resync.md)
 - [UA5. A column's new type parked rows that nobody had changed](UA5-converted-column-parks-rows.md)
 - [YC2, YC3. Updates that had arrived were listed as lost for sure](YC2-arrived-updates-are-listed-as-lost.md)
+- [RS1. After an override, a write id ran its patch again](RS1-write-id-runs-again-after-an-override.md)
+- [RS2. A restored cluster called an order applied that was given up after the backup](RS2-restore-calls-a-later-give-up-applied.md)
+- [RS3. A restore brought back a part that was deleted in another table](RS3-restore-revives-a-row-deleted-after-a-move.md)
+- [RS4. A state from before an override replaced the newer backup](RS4-state-from-before-an-override-replaces-the-backup.md)
+- [JL6. A founder without the first snapshot counts as sound (no loss reproduced)](JL6-founder-without-the-first-snapshot.md)
 - [WC1. A try slipped out while a give-up was being logged](WC1-try-slips-out-while-a-give-up-is-logged.md)
 - [XB5. A last mark hid the restore of imported rows](XB5-last-mark-hides-the-restore-of-imported-rows.md)
 - [XB6. Tokens never leapt when a guessed database answered](XB6-tokens-never-leap-when-a-guessed-database-answers.md)

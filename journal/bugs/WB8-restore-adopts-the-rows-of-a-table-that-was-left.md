@@ -8,6 +8,6 @@
 
 **The fix.** A row that is ahead is not adopted if its digest is of another table or other columns, and disagrees with it. Its part stays unknown until `database set` has given the later mapping.
 
-**Cost.** `backup resume` exits 1 until then. A deletion leaves no digest, so an entity that was deleted in the other table still gets its old row.
+**Cost.** `backup resume` exits 1 until then. Deletions are [RS3](RS3-restore-revives-a-row-deleted-after-a-move.md).
 
 **Test.** The case WB8. Also `WholeFenceTest` and `RestoredAdoptionTest`.

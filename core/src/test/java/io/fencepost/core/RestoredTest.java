@@ -275,7 +275,7 @@ final class RestoredTest {
     if (delivered) {
       tables.put("records", PATIENT, backedUp + 1, "{\"n\":2}");
     }
-    world.wallMillis += 30_000;
+    world.loseTime(30_000);
     override();
 
     Response repeat = world.ask(patchBornAt(bornMillis));

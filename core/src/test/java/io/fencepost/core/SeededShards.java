@@ -83,15 +83,13 @@ final class SeededShards {
   /** A replica whose offers all fail. */
   @Nullable Shard barred;
 
-  /** What every wall clock shows. */
-  long wallMillis;
-
   int mergeCalls;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
   private final List<Group> groups = new ArrayList<>();
   private final List<Couriers> nodes = new ArrayList<>();
   private final List<Database> databases = new ArrayList<>();
+  private long wallMillisOfClaims;
   private long nowNanos;
   private long scheduled;
   private int intents;
@@ -139,6 +137,11 @@ final class SeededShards {
         within(mostMillis, () -> caller.clock.heard("node " + nodes.indexOf(peer), reading));
       }
     }
+  }
+
+  /** By the wall clock, the next reign begins that much later than now. */
+  void loseTime(int millis) {
+    wallMillisOfClaims = nodes.get(0).wallMicros() / 1_000 + millis;
   }
 
   /** The time passes without any replica getting to run. */
@@ -302,7 +305,7 @@ final class SeededShards {
       Ports ports =
           new Ports(
               () -> nowNanos,
-              () -> wallMillis,
+              () -> wallMillisOfClaims,
               this,
               tables,
               new Reach(replicas.size()),

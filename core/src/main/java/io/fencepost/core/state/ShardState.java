@@ -294,7 +294,8 @@ public final class ShardState {
       }
     }
     if (isOverridden) {
-      long leapMillis = millisSinceLastEntry(entry.getWallMs());
+      // An earlier reign may have ended the outage.
+      long leapMillis = Math.max(leaderlessMillis, millisSinceLastEntry(entry.getWallMs()));
       timeMillis += leapMillis;
       leaderlessMillis -= leapMillis;
       receipts.overriddenAt(timeMillis, leapMillis);

@@ -163,12 +163,12 @@ public final class BackupWriter implements AutoCloseable {
     DurableFiles.sync(folder.files());
     // An override may have given up updates that only the last backup still has.
     if (last.isPresent()
-        && !last.get().getCharter().getOverridesList().equals(charter.getOverridesList())) {
+        && Histories.lastOverride(charter) > Histories.lastOverride(last.get().getCharter())) {
       String name = "manifest.before-override-" + Histories.lastOverride(charter);
       write(last.get(), folder.root().resolve(name));
     } else if (last.isPresent()) {
       checkArgument(
-          Ancestry.lacksNothingOf(manifest, last.get(), folder),
+          last.get().getCharter().getOverridesList().equals(charter.getOverridesList()) && Ancestry.lacksNothingOf(manifest, last.get(), folder),
           "The cluster lacks some of what the backup in %s holds, so it runs on earlier copies of its disks. The backup was left as it is. Restore from it, or give this cluster a new folder.",
           folder.root());
     }

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *     the column, which then says nothing
  * @param dataToken that of the last update that brought its data. Those after it were given up
  * @param row as it was read back. Null if an update was given up while that was not known
+ * @param deletedFrom the {@link RowDigest#table} that a write left without the row, or else 0
  */
-record Applied(long token, long dataToken, @Nullable RowDigest row) {
+record Applied(long token, long dataToken, @Nullable RowDigest row, int deletedFrom) {
   static final String COLUMN = "applied";
 
   private static final String DELETED = "deleted";
@@ -34,7 +35,10 @@ record Applied(long token, long dataToken, @Nullable RowDigest row) {
             case UNKNOWN -> null;
             default -> RowDigest.decode(words.get(2));
           };
-      return new Applied(token, Long.parseLong(words.get(1)), row);
+      long dataToken = Long.parseLong(words.get(1));
+      return row == null || row.hasRow()
+          ? new Applied(token, dataToken, row, 0)
+          : new Applied(token, dataToken, RowDigest.NO_ROW, row.table());
     } catch (IllegalArgumentException garbled) {
       return null;
     }
@@ -49,7 +53,15 @@ record Applied(long token, long dataToken, @Nullable RowDigest row) {
         + " "
         + dataToken
         + " "
-        + (row == null ? UNKNOWN : row.hasRow() ? row.encoded() : DELETED);
+        + (row == null ? UNKNOWN : row.hasRow() ? row.encoded() : deletion());
+  }
+
+  private String deletion() {
+    return deletedFrom == 0 ? DELETED : new RowDigest(deletedFrom, List.of()).encoded();
+  }
+
+  boolean wasDeletedFromOtherThan(int table) {
+    return deletedFrom != 0 && deletedFrom != table;
   }
 
   /** As {@link FenceTable#update} takes it, for a row that holds that token. */

@@ -85,11 +85,12 @@ record AppliedTable(FenceTable table, boolean isFence) {
             .filter(place -> Baseline.notesOn(found, baseline.found(), place, noted).isEmpty())
             .forEach(place -> result.addUnwrittenColumns(nameOfColumn.apply(place)));
         result.setSince(baseline.since());
-        result.setWrittenElsewhere(
+        int mapped = baseline.found().table();
+        boolean isOfOtherMapping =
             noted.hasRow()
-                && baseline.since() != HeldRow.Since.UNCHANGED
-                && (noted.table() != baseline.found().table()
-                    || result.getUnwrittenColumnsCount() > 0));
+                ? noted.table() != mapped || result.getUnwrittenColumnsCount() > 0
+                : applied.wasDeletedFromOtherThan(mapped);
+        result.setWrittenElsewhere(isOfOtherMapping && baseline.since() != HeldRow.Since.UNCHANGED);
       }
       judged.add(result.build());
     }

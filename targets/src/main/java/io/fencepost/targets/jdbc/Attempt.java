@@ -157,6 +157,7 @@ final class Attempt {
     events.finish(connection);
     restores.requireRepaired();
     stamps.noteRows(connection, neverHadRows);
+    GiveUpTraces.explain(connection, stamps.keys(), writes, answers);
     stamps.keys().note(connection, passed);
     if (passed.isEmpty()) {
       strategy.fence().syncAtCommit(connection);

@@ -44,11 +44,16 @@ final class KeySlots {
   private static final int LEVELS = 10;
 
   private final Words words;
+  private final boolean exist;
   private final String table;
   private final String column;
   private final String isFreeOrSame;
 
-  KeySlots(Words words, StampTable.Shape shape) {
+  /**
+   * @param exist false for a tool, whose fence need have no stamp
+   */
+  KeySlots(Words words, StampTable.Shape shape, boolean exist) {
+    this.exist = exist;
     this.words = words;
     table = shape.table().name();
     column = shape.column();
@@ -68,10 +73,14 @@ final class KeySlots {
     keepSince(connection, since, /* replacing= */ !hasTokens);
   }
 
-  /** In the transaction that applies the writes. Those without a key cost nothing. */
+  /** In the transaction that applies the writes. It costs nothing if none leaves a trace. */
   void note(Connection connection, List<Write> applied) throws SQLException {
-    List<KeyTrace> left = applied.stream().filter(Write::hasKey).map(Write::getKey).toList();
-    for (int level = 0; !left.isEmpty(); level++) {
+    List<KeyTrace> left =
+        Stream.concat(
+                applied.stream().filter(Write::hasKey).map(Write::getKey),
+                applied.stream().filter(LockedTokens::isGivenUp).map(GiveUpTraces::of))
+            .toList();
+    for (int level = 0; exist && !left.isEmpty(); level++) {
       if (level == LEVELS) {
         keepSince(connection, words.hour(), /* replacing= */ true);
         return;
@@ -85,14 +94,19 @@ final class KeySlots {
     List<KeyTrace> keys = asked.stream().map(AskedKey::getKey).toList();
     Sql.Reply<List<Long>> hour =
         Sql.queryLater(connection, "SELECT " + words.hour(), List.of(), row -> row.getLong(1));
-    Map<Integer, Long> slots = read(connection, keys.stream().flatMap(KeySlots::slotsOf));
+    Map<Integer, Long> slots = search(connection, keys);
     long now = hour.get().get(0);
     return keys.stream()
         .map(
             key ->
-                KeyAges.mayPredate(key, slots.getOrDefault(SINCE, now), now)
-                    || slotsOf(key).anyMatch(slot -> holds(slots, slot, key)))
+                KeyAges.mayPredate(key, slots.getOrDefault(SINCE, now), now) || isAmong(slots, key))
         .toList();
+  }
+
+  /** For each trace, whether it was noted. */
+  List<Boolean> hold(Connection connection, List<KeyTrace> traces) throws SQLException {
+    Map<Integer, Long> slots = exist ? search(connection, traces) : Map.of();
+    return traces.stream().map(trace -> isAmong(slots, trace)).toList();
   }
 
   /** Returns the keys whose slot on that level is taken. */
@@ -133,6 +147,20 @@ final class KeySlots {
             words.offered().formatted(column));
   }
 
+  /** No slot is ever deleted, so a key cannot lie beyond one that is missing. */
+  private Map<Integer, Long> search(Connection connection, List<KeyTrace> keys)
+      throws SQLException {
+    Map<Integer, Long> slots = new HashMap<>();
+    List<KeyTrace> sought = new ArrayList<>(keys);
+    for (int next = 0; next < LEVELS && !sought.isEmpty(); next++) {
+      int level = next;
+      slots.putAll(read(connection, sought.stream().map(key -> slotOf(key, level))));
+      sought.removeIf(
+          key -> !slots.containsKey(slotOf(key, level)) || holds(slots, slotOf(key, level), key));
+    }
+    return slots;
+  }
+
   /** Those slots and {@link #SINCE}, in one round trip with all that is queued. */
   private Map<Integer, Long> read(Connection connection, Stream<Integer> wanted)
       throws SQLException {
@@ -146,6 +174,10 @@ final class KeySlots {
     }
     Sql.flush(connection);
     return slots;
+  }
+
+  private static boolean isAmong(Map<Integer, Long> slots, KeyTrace key) {
+    return slotsOf(key).anyMatch(slot -> holds(slots, slot, key));
   }
 
   private static boolean holds(Map<Integer, Long> slots, int slot, KeyTrace key) {

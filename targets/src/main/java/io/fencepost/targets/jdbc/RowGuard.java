@@ -168,10 +168,12 @@ final class RowGuard implements RowChanges {
         Applied before = applied.containsKey(entity) ? applied.get(entity) : before(entity, look);
         boolean lacksData = before.isGivenUp() || LockedTokens.isGivenUp(write);
         long dataToken = lacksData ? before.dataToken() : write.getToken();
-        applied.put(entity, new Applied(write.getToken(), dataToken, before.row()));
+        applied.put(
+            entity, new Applied(write.getToken(), dataToken, before.row(), before.deletedFrom()));
       } else {
         RowDigest row = look.toNote(write, lastSeen(entity));
-        applied.put(entity, new Applied(write.getToken(), write.getToken(), row));
+        int deletedFrom = row.hasRow() ? 0 : look.found().table();
+        applied.put(entity, new Applied(write.getToken(), write.getToken(), row, deletedFrom));
       }
     }
     return applied;
@@ -186,7 +188,9 @@ final class RowGuard implements RowChanges {
   private Applied before(String entity, RowVerdict look) {
     Applied noted = tokens.applied(entity);
     long token = tokens.of(entity);
-    return new Applied(token, noted == null ? token : noted.dataToken(), look.expected());
+    return noted == null
+        ? new Applied(token, token, look.expected(), 0)
+        : new Applied(token, noted.dataToken(), look.expected(), noted.deletedFrom());
   }
 
   private Set<Integer> sparedBy(Write write) {

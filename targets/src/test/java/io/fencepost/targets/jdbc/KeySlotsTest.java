@@ -7,6 +7,8 @@ import static io.fencepost.targets.Ownership.assertApplies;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Write;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.KeepingKeys;
 import io.fencepost.targets.Owner;
@@ -14,6 +16,7 @@ import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -77,6 +80,20 @@ class KeySlotsTest extends OnEachServer implements KeepingKeys {
             .formatted(table, column, KeySlots.SINCE));
 
     assertThat(mayHaveHad(target, 1, 2)).containsExactly(true, false);
+  }
+
+  @Test
+  void aGiveUpIsStillToldAfterALaterPart() {
+    Target target = used();
+    assertApplies(
+        target, write("a", 2, 1).toBuilder().clearValue().setKind(Write.Kind.TOKEN_ONLY).build());
+    assertApplies(target, write("a", 3, 2));
+    List<Write> repeats =
+        Stream.of(write("a", 2, 1), write("a", 3, 2))
+            .map(it -> it.toBuilder().setMayBeRepeat(true).build())
+            .toList();
+
+    assertThat(target.apply(repeats).join()).map(Answer::getDataToken).containsExactly(1L, 3L);
   }
 
   private Target used() {

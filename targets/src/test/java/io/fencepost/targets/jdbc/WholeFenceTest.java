@@ -217,6 +217,20 @@ class WholeFenceTest extends OnEachServer {
         .containsExactly(false, true, true, true);
   }
 
+  @Test
+  void aRowSaysSoIfItsTokenCameWithADeletionFromAnotherTable() {
+    server.execute("CREATE TABLE annex (id varchar(8) PRIMARY KEY, bed int)");
+    Target later = connect(Way.COLUMNS.options);
+    offer(later, withPart("a", 1, 0, "1"));
+    offer(later, Write.newBuilder().setEntity("a").setToken(2).setPrevious(1).build());
+    server.execute("INSERT INTO annex VALUES ('a', 1)", "INSERT INTO wards VALUES ('a', 1)");
+    Target earlier = connect(Way.COLUMNS.options.replace("table: wards", "table: annex"));
+
+    assertThat(List.of(earlier, later))
+        .map(it -> it.read(List.of("a"), true).join().get(0).getWrittenElsewhere())
+        .containsExactly(true, false);
+  }
+
   private Target connectAs(Owner as, String options) {
     return closeLater(Targets.connect(Server.database(server.process().url(), options), as));
   }
