@@ -20,11 +20,11 @@ Doubting only the entities whose lost updates had some key fails too, since the 
 
 - A new table. An account that follows the manual on MariaDB has rights on single tables, so it could not make one. The hashes are in the stamp's table instead. That account cannot delete there either, so they form a hash table whose expired slots are overwritten (`KeySlots`).
 - Bringing the keys back when a row is adopted. A busy entity can have millions, and a slot has no room for its entity. It has none for the version either, so the repeat is unknown, and not saved.
-- The code `TOO_OLD`. The Java client takes that for a refusal if the call has lost no copy, which would invite a new key. The answer is `OUTCOME_UNKNOWN`, which every earlier client understands.
+- The code `TOO_OLD`. The Java client takes that for a refusal if the call has lost no copy, which would invite a new key. The answer is `OUTCOME_UNKNOWN`, which every earlier client understands. Its flag `stays_unknown` spares the Java client and the relay further copies.
 
 **Cost.** A batch with a key has two more statements, in a round trip that it shares with others, and one more round trip for each level on which a slot is taken. Other batches have none. The time was not measured. The first patches of the HTTP libraries have keys too.
 The table gains a row for each key until expired slots are met. Its first level has a million slots, further ones fill only with what overflows, and all have 2^30.
-For one to two days, keyed patches of the entities that lost receipts need their database. A library reports the unknown outcome only at its deadline. A fence that had tokens before it kept keys doubts all keys of such entities until it has kept them for a day.
+For one to two days, keyed patches of the entities that lost receipts need their database. The HTTP libraries and earlier Java clients report the unknown outcome only at their deadlines. A fence that had tokens before it kept keys doubts all keys of such entities until it has kept them for a day.
 
 **What remains.** A fence that is first stamped in the middle of an upgrade claims to have every key, although none is sent before format 8. Write ids rest on [the wall clocks](RS1-write-id-runs-again-after-an-override.md).
 

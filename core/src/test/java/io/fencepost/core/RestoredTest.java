@@ -241,12 +241,12 @@ final class RestoredTest {
       world.relist(2, List.of(RECORDS.toBuilder().setImporting(true).build(), PHARMACY));
       world.pass(20);
     }
-    assertThat(codeOf(patch("lost", increment("records")))).isEqualTo(Code.TOO_OLD);
+    assertThat(codeOf(patch("lost", increment("records")))).isEqualTo(Code.OUTCOME_UNKNOWN);
 
     endImport();
     world.splitSomewhere();
     world.pass(50);
-    assertThat(codeOf(patch("lost", increment("records")))).isEqualTo(Code.TOO_OLD);
+    assertThat(codeOf(patch("lost", increment("records")))).isEqualTo(Code.OUTCOME_UNKNOWN);
     assertThat(world.ask(patch("first", increment("records"))).getSaved().getVersion())
         .isEqualTo(backedUp);
     assertThat(world.ask(patch("new", increment("records"))).hasSaved()).isTrue();

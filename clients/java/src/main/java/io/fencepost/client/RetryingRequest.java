@@ -237,6 +237,10 @@ final class RetryingRequest {
       refuse(failure);
       return;
     }
+    if (failure.getStaysUnknown()) {
+      fail(new UnknownOutcomeException(failure.getDetail()));
+      return;
+    }
     switch (code) {
       case NOT_LEADER, NO_QUORUM -> findLeader(link, failure);
       case OUTCOME_UNKNOWN, CODE_UNSPECIFIED, UNRECOGNIZED -> {

@@ -37,6 +37,10 @@ final class LostReceipts {
           "Receipts of this entity were lost in a restore, an override or a take-over, and an earlier copy may have been saved."
               + " This copy did nothing. Look for its parts in the entity, and for its events in their database.");
 
+  /** A client would take TOO_OLD for a refusal, if it has not itself lost a copy. */
+  private static final Failure KEY_MAY_HAVE_RUN =
+      MAY_HAVE_RUN.toBuilder().setCode(Code.OUTCOME_UNKNOWN).setStaysUnknown(true).build();
+
   private static final long LONGEST_WAIT_MILLIS = 2_000;
   private static final long MAX_HELD_BYTES = 32 << 20;
   private static final int MAX_KEYS_IN_A_CALL = 256;
@@ -150,7 +154,7 @@ final class LostReceipts {
   private void heard(Held patch, ApplyQueue from, boolean mayHaveHad) {
     unanswered.remove(from, patch);
     if (mayHaveHad) {
-      turnAway(patch, MAY_HAVE_RUN);
+      turnAway(patch, KEY_MAY_HAVE_RUN);
     } else if (!unanswered.containsValue(patch) && release(patch)) {
       patch.isNew.run();
     }

@@ -168,7 +168,8 @@ public final class BackupWriter implements AutoCloseable {
       write(last.get(), folder.root().resolve(name));
     } else if (last.isPresent()) {
       checkArgument(
-          last.get().getCharter().getOverridesList().equals(charter.getOverridesList()) && Ancestry.lacksNothingOf(manifest, last.get(), folder),
+          last.get().getCharter().getOverridesList().equals(charter.getOverridesList())
+              && Ancestry.lacksNothingOf(manifest, last.get(), folder),
           "The cluster lacks some of what the backup in %s holds, so it runs on earlier copies of its disks. The backup was left as it is. Restore from it, or give this cluster a new folder.",
           folder.root());
     }

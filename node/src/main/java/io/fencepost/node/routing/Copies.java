@@ -74,7 +74,7 @@ final class Copies {
       case NOT_LEADER, NO_QUORUM -> Optional.empty();
       case OUTCOME_UNKNOWN -> {
         lost();
-        yield Optional.empty();
+        yield failure.getStaysUnknown() ? Optional.of(response) : Optional.empty();
       }
       case TOO_OLD -> tooOld(response);
       default -> failure.getSettled() ? Optional.of(response) : refusedThisCopy(response);

@@ -52,6 +52,13 @@ class CopiesTest {
   }
 
   @Test
+  void anOutcomeThatStaysUnknownGetsNoFurtherCopy() {
+    Failure lasting =
+        ofThisCopy(Code.OUTCOME_UNKNOWN, "").toBuilder().setStaysUnknown(true).build();
+    assertThat(answer(patch, lasting)).contains(Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void aCommitOlderThanItsReceiptIsUnknown() {
     assertThat(answer(commit, ofThisCopy(Code.TOO_OLD, ""))).contains(Code.OUTCOME_UNKNOWN);
   }

@@ -66,6 +66,7 @@ public final class Access {
         "/fencepost.v1.Store/ApplyIfSeen",
         "/fencepost.v1.Store/Get",
         "/fencepost.v1.Store/Read",
+        "/fencepost.v1.Store/MayHaveHad",
         "/fencepost.v1.Store/Page",
         "/fencepost.v1.Store/Scan",
         "/fencepost.v1.Store/History",
