@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
     name = "check",
     description = {
       "Has every node test a database's connection, rights, mapping and durable commits.",
-      "It may be a listed one, with or without changes, or one that is yet to be added. No data is changed, but a new one may get its empty fence table."
+      "It may be a listed one, with or without changes, or one that is yet to be added. Nothing is changed."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
@@ -66,7 +66,8 @@ final class DatabaseCheckCommand implements Callable<Integer> {
     PlacementChange.Builder wish = PlacementChange.newBuilder();
     DatabaseList.foresee(
         charter, isNew ? wish.setAddDatabase(database) : wish.setReplaceDatabase(database));
-    if (!checks.pass(charter, database, isNew && !importing)) {
+    var request = DatabaseChecks.requestFor(charter, database, isNew && !importing);
+    if (!checks.pass(charter, request.setChangesNothing(true).build())) {
       throw new IllegalStateException("The check of " + name + " found a problem.");
     }
     if (charter.getDatabasesList().contains(database)) {

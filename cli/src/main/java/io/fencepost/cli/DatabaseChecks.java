@@ -36,17 +36,16 @@ final class DatabaseChecks {
 
   private Set<Finding> latest = Set.of();
 
-  /** Prints what was found, and says whether all is well. */
-  boolean pass(Charter charter, Database database, boolean mustBeEmpty)
-      throws InterruptedException {
+  static DatabaseCheckRequest.Builder requestFor(Charter charter, Database database, boolean mustBeEmpty) {
     DatabaseCheckRequest.Builder request =
         DatabaseCheckRequest.newBuilder().setDatabase(database).setMustBeEmpty(mustBeEmpty);
     charter.getDatabasesList().stream()
         .filter(listed -> listed.getId() == database.getId())
         .forEach(listed -> request.addAllNewlyMapped(DatabaseSpec.newlyMapped(listed, database)));
-    return pass(charter, request.build());
+    return request;
   }
 
+  /** Prints what was found, and says whether all is well. */
   boolean pass(Charter charter, DatabaseCheckRequest request) throws InterruptedException {
     List<Member> members =
         charter.getMembersList().stream().filter(it -> !isGone(it, charter)).toList();

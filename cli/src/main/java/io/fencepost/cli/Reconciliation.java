@@ -232,12 +232,12 @@ final class Reconciliation {
   /** A conflict was with a queued update, so offering that again is its courier's job. */
   private void keepPartOf(List<String> entities, Choice part) throws InterruptedException {
     List<String> refused = new ArrayList<>();
-    List<String> ahead = new ArrayList<>(entities.stream().filter(decided::containsKey).toList());
+    List<String> toDecide = new ArrayList<>(entities.stream().filter(decided::containsKey).toList());
     List<String> undecided = entities.stream().filter(it -> !decided.containsKey(it)).toList();
     Set<Reason> gentle = Sets.difference(reasons, Set.of(Reason.CONFLICT));
     for (ComparedEntity found : repair(Step.KEEP_PART, undecided, gentle)) {
       if (found.getStanding() == Standing.AHEAD && found.getDatabaseToken() >= found.getToken()) {
-        ahead.add(found.getEntity());
+        toDecide.add(found.getEntity());
       } else if (found.getStanding() == Standing.REJECTED || found.getReason() == Reason.CONFLICT) {
         refused.add(found.getEntity());
       } else if (isOpen(found)) {
@@ -247,11 +247,15 @@ final class Reconciliation {
       }
     }
     for (ComparedEntity found : repair(Step.PASS_OVER, refused, reasons)) {
-      if (isOpen(found)) {
+      // A node goes past a part with events only for a decision, which lets those events run.
+      if (found.getStoppedBy().getReason() == Reason.CONFLICT
+          && found.getStoppedBy().getToken() < found.getToken()) {
+        toDecide.add(found.getEntity());
+      } else if (isOpen(found)) {
         leave(found, "", found.getStanding() != Standing.REJECTED);
       }
     }
-    decideFor(ahead, part, /* restsOnRow= */ false);
+    decideFor(toDecide, part, /* restsOnRow= */ false);
   }
 
   private void decideFor(List<String> entities, Choice choice, boolean restsOnRow)

@@ -124,13 +124,17 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
       if (request.getTakeOver() && database.getId() != 0) {
         asOwner.takeOver();
       }
-      prepareForFirstEvents(database);
+      if (!request.getChangesNothing()) {
+        prepareForFirstEvents(database);
+      }
       findings.addAll(await(target.check()));
       if (findings.stream().noneMatch(DatabaseCheckService::asksForOrder)) {
         orderOfDeliveries(database).ifPresent(findings::add);
       }
       if (request.getMustBeEmpty() && isWell(findings)) {
-        boolean hasPage = !await(target.page("", 1, false)).isEmpty();
+        // Reading a page makes the tables.
+        boolean hasPage =
+            !request.getChangesNothing() && !await(target.page("", 1, false)).isEmpty();
         findings.add(contents(hasPage || await(target.holdsAnything())));
       }
       if (request.getDatabase().getImporting()
