@@ -14,14 +14,14 @@ A text is corrected only where it is a plain slip. Each was settled by reading t
 | V25 | Tokens never go back, but may with `--without-database` | System. They leap by a guess, which covers eight missed overrides, as in V20 |
 | V26 | Fresh updates overtake a backlog, or wait | System. Only those that may be tied to it wait, and both pages say so |
 | V27 | Exit 0 of `pause` is safe, but not if the database hangs | System. It then exits with 3 |
-| V28 | `check` changes nothing, but makes a table | **Open.** It changes no data, and the manual now says so. It still makes a new database's empty fence, and P54 says that it changes nothing |
+| V28 | `check` changes nothing, but makes a table | System. It makes no table, as the case V28 shows |
 | V29 | What can be given up | Slip. The help and the guarantees name all four reasons |
 | V30 | `check` sees into a procedure, or not | Slip. It follows names, and does not look for all that a procedure must avoid |
 | V31 | A resync delivers all that is queued, but `--deletions skip` does not | Slip. That option is the operator's order not to, and both texts name it |
 | V32 | Which losses change the exit code | **Open.** Only those that the database caused do. P87 can be read to include an operator's own decisions |
 | V33 | `verify` passes no unchecked row, but skips a lagging one | System. Such a row is judged by its digest, where it has one |
 | V34 | A resync erases an overwritten column, or leaves it | Slip. It takes `--replace-changed` |
-| V35 | One command settles all conflicts, but not those with events | **Open.** Such an update must still be given up |
+| V35 | One command settles all conflicts, but not those with events | System. The part is passed over, and its events run, as the case V35 shows. Only an event that itself conflicts must still be given up |
 | V36 | `--force` adds a silent spare, or not | System. No silent store passes for empty now, so the guide's command has `--empty` |
 | V37 | Never decide from a table, or do so under `wait_for` | Slip. The advice names that lock |
 | V38 | The advice after an unknown outcome doubles an event | The advice was mended for all three clients |

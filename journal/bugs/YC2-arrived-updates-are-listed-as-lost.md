@@ -6,7 +6,9 @@
 
 **Cause.** A repair called every update lost that it went past, also one below the database's own token. Nothing ever looked at a noted loss again.
 
-**Fix.** A loss from before an override or a restore that begins below the database's token is listed as `unsure`. A listed loss also becomes `unsure` when a resync finds the database in the midst of it.
+**Fix.** A run of passed-over updates that begins below the database's token is listed as `unsure`. A listed loss also becomes `unsure` when a resync finds the database in the midst of it.
+
+**What failed.** At first only the updates from before an override counted. Its token is forgotten when its import ends, so the case still failed.
 
 **What remains.** If the newer backup has all of a line's updates, its token is the one that the resync wrote, and so shows nothing. The manual says to doubt such lines.
 

@@ -215,14 +215,12 @@ record RepairPlan(Pair pair, NextUpdate next, Database database, CompareRequest 
     if (wentBack() && !hasLostOnlyItsToken()) {
       losses.add(loss(Loss.Cause.WENT_BACK, pair.held(), pair.expected.confirmed()).build());
     }
-    // Up to that token, an update may have been delivered in a past that the cluster has lost.
-    long doubted = Math.max(database.getOverriddenThrough(), database.getRestoredThrough());
     for (Passed run : passed.runs().toList()) {
       losses.add(
           loss(Loss.Cause.PASSED_OVER, run.after(), run.through())
               .setUpdates(run.updates())
               .setEvents(run.events())
-              .setUnsure(run.beginsBelowHeld() && run.after() < doubted)
+              .setUnsure(run.beginsBelowHeld())
               .build());
     }
     return losses;

@@ -146,7 +146,6 @@ class ResyncPlanTest {
     queue(part(11), List.of());
     var passed = NextUpdate.Passed.NONE.and(part(6), /* belowHeld= */ true).and(part(10));
     next = new NextUpdate(next.update(), true, passed, Optional.empty(), 0);
-    database.setOverriddenThrough(8);
 
     assertThat(new RepairPlan(pair(), next, database.build(), word.build()).deciding().losses())
         .extracting(Loss::getThrough, Loss::getUnsure)
