@@ -398,6 +398,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [HU7. A miscased schema sent charges to another table](HU7-miscased-schema-sends-charges-to-another-table.md)
 - [JB4. A trigger changed the ready-made table's value unnoticed](JB4-trigger-changes-the-value-of-the-ready-made-table.md)
 - [JO1. Commands give up on a slow cluster](JO1-commands-give-up-on-slow-disks.md)
+- [JO8, JO17. Two leads about repairs (open)](JO8-leads-about-repairs.md)
 - [ff --git a/targets/src/main/java/io/fencepost/targets/jdbc/Attempt.java b/targets/src/main/java/io/fencepost/targets/jdbc/Attempt.java](N442-digests.patch)
 - [OP2. A new column passed for a renamed one](OP2-update-erases-a-column-that-looks-renamed.md)
 - [OP3. A resync leaves a new table unfilled](OP3-resync-leaves-a-new-table-unfilled.md)
@@ -591,7 +592,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [WB8. A restore adopts the rows of a table that was left](WB8-restore-adopts-the-rows-of-a-table-that-was-left.md)
 - [WB9. A fail-over during a resync left lost updates unlisted](WB9-fail-over-during-a-resync.md)
 - [UA5. A column's new type parked rows that nobody had changed](UA5-converted-column-parks-rows.md)
-- [V28, V32, V35. `check`, `verify` and `reconcile` kept the weaker of two sentences](V28-weaker-sentences-of-check-and-repairs.md)
+- [V28, V35. `check` and `reconcile` kept the weaker of two sentences](V28-weaker-sentences-of-check-and-repairs.md)
 - [YC2, YC3. Updates that had arrived were listed as lost for sure](YC2-arrived-updates-are-listed-as-lost.md)
 - [RS1. After an override, a write id ran its patch again](RS1-write-id-runs-again-after-an-override.md)
 - [RS2. A restored cluster called an order applied that was given up after the backup](RS2-restore-calls-a-later-give-up-applied.md)

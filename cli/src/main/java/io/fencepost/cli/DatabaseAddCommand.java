@@ -78,7 +78,10 @@ final class DatabaseAddCommand implements Callable<Integer> {
     try (DatabaseList list = new DatabaseList(endpoints)) {
       Charter charter = list.charter();
       boolean isNew = !DatabaseList.foresee(charter, wish).equals(charter);
-      boolean hasProblem = isNew && !checks.pass(charter, DatabaseChecks.requestFor(charter, database, !importing).build());
+      boolean hasProblem =
+          isNew
+              && !checks.pass(
+                  charter, DatabaseChecks.requestFor(charter, database, !importing).build());
       if (hasProblem && !force) {
         throw new IllegalStateException(
             "Nothing was changed. Put the problems right, or give --force.");

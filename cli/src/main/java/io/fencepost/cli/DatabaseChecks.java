@@ -36,7 +36,8 @@ final class DatabaseChecks {
 
   private Set<Finding> latest = Set.of();
 
-  static DatabaseCheckRequest.Builder requestFor(Charter charter, Database database, boolean mustBeEmpty) {
+  static DatabaseCheckRequest.Builder requestFor(
+      Charter charter, Database database, boolean mustBeEmpty) {
     DatabaseCheckRequest.Builder request =
         DatabaseCheckRequest.newBuilder().setDatabase(database).setMustBeEmpty(mustBeEmpty);
     charter.getDatabasesList().stream()

@@ -232,7 +232,8 @@ final class Reconciliation {
   /** A conflict was with a queued update, so offering that again is its courier's job. */
   private void keepPartOf(List<String> entities, Choice part) throws InterruptedException {
     List<String> refused = new ArrayList<>();
-    List<String> toDecide = new ArrayList<>(entities.stream().filter(decided::containsKey).toList());
+    List<String> toDecide =
+        new ArrayList<>(entities.stream().filter(decided::containsKey).toList());
     List<String> undecided = entities.stream().filter(it -> !decided.containsKey(it)).toList();
     Set<Reason> gentle = Sets.difference(reasons, Set.of(Reason.CONFLICT));
     for (ComparedEntity found : repair(Step.KEEP_PART, undecided, gentle)) {
