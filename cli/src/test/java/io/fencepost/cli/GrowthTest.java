@@ -42,6 +42,7 @@ class GrowthTest {
     } finally {
       growing.set(false);
     }
+    int counted = rounds.join();
 
     for (ClusterProcess node : processes.nodes()) {
       assertThat(charter.getShardsList())
@@ -54,7 +55,8 @@ class GrowthTest {
           .hasSize(3 * shards / 6);
       for (String counter : COUNTERS) {
         assertThat(new HttpNode(node).get(counter).ok().at("/parts/records/n").asInt())
-            .isEqualTo(rounds.join());
+            .as("the counter %s at %s", counter, node.name())
+            .isEqualTo(counted);
       }
     }
     // The counters are in records, and are no part of the audit.

@@ -40,11 +40,14 @@ class ParkingTest {
   private static final String FENCES =
       "select count(*) from pg_tables where tablename = 'fencepost_fence'";
 
+  private static final int SHARDS = 2;
+
   /** More than one page in at least one of the two shards. */
   private static final int MANY = 410;
 
   @RegisterExtension
-  static final TestCluster CLUSTER = new TestCluster(spec -> spec.shards(2).databases("records"));
+  static final TestCluster CLUSTER =
+      new TestCluster(spec -> spec.shards(SHARDS).databases("records"));
 
   @TempDir static Path folder;
   private static DatabaseServer server;
@@ -162,9 +165,8 @@ class ParkingTest {
     assertThat(lab().parked()).isZero();
     assertThat(StatusText.of(CLUSTER.status())).contains("ALARM: lab went back in time");
     assertThat(database("list").out()).contains("WENT BACK", "database resync lab");
-    assertThat(CLUSTER.processes().nodes())
-        .extracting(node -> new HttpNode(node).send("GET", "/metrics", "").response().body())
-        .anyMatch(text -> text.matches("(?s).*fencepost_queue_restore_alarm\\{[^}]*} 1.*"));
+    assertThat(eventually().until(ParkingTest::alarmSeries, series -> series.size() == SHARDS))
+        .anyMatch(series -> series.endsWith("} 1.0"));
     assertThat(database("verify", "lab").exitCode()).isNotZero();
     assertThat(lab().restoreAlarms()).isNotEmpty();
 
@@ -220,6 +222,15 @@ class ParkingTest {
     client.patch(patient, Patch.create().increment("records", "/visits", 1));
   }
 
+  /** Only its leader has a shard's series. */
+  private static List<String> alarmSeries() {
+    return CLUSTER.processes().nodes().stream()
+        .flatMap(node -> new HttpNode(node).send("GET", "/metrics", "").response().body().lines())
+        .filter(line -> line.startsWith("fencepost_queue_restore_alarm{database=\"lab\""))
+        .distinct()
+        .toList();
+  }
+
   private static boolean isFenceMissed() {
     return CLUSTER.status().alarms().stream().anyMatch(it -> it.contains("create-tables lab"));
   }
@@ -240,6 +251,8 @@ class ParkingTest {
     processes.kill(processes.nodes());
     meanwhile.run();
     processes.up();
+    // Whoever is elected first may yet hand its shard to the node that should lead it.
+    processes.operator().awaitRest(TestCluster.PATIENCE);
     eventually().ignoreExceptions().until(() -> CLUSTER.status().complete());
   }
 
