@@ -78,6 +78,11 @@ interface Dialect {
   /** A regular expression for the strings and quoted names, in which a colon is no parameter. */
   String quotedText();
 
+  /** A department's statement, in a form in which the server takes its parameters whole. */
+  default String fitForParameters(String sql) {
+    return sql;
+  }
+
   /** Whether the server may run some of what {@link NamedStatement} takes for this comment. */
   default boolean mayRun(String comment) {
     return false;

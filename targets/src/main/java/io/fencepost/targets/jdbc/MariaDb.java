@@ -211,6 +211,11 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     return "'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"|`[^`]*`|#[^\\n]*";
   }
 
+  @Override
+  public String fitForParameters(String sql) {
+    return MariaDbValueLists.asUnions(this, sql);
+  }
+
   /** Without a space after them, two dashes are two signs. */
   @Override
   public boolean mayRun(String comment) {

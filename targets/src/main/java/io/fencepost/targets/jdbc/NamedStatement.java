@@ -94,7 +94,7 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
     String outline = outline(dialect, found.appendTail(sql).toString());
     int end = outline.replaceFirst("[\\s;]++$", "").length();
     return new NamedStatement(
-        sql.substring(0, end),
+        dialect.fitForParameters(sql.substring(0, end)),
         List.copyOf(parameters),
         Set.copyOf(cast),
         hidesCode ? HIDDEN_CODE : defectOf(outline.substring(0, end)));

@@ -1,17 +1,21 @@
 package io.fencepost.targets.jdbc;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import java.sql.Connection;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Types;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -30,82 +35,132 @@ import java.util.stream.IntStream;
  * in {@code json ->> ?} into an index.
  */
 final class PostgresNumbers {
-  private static final String TEXT = "text";
   private static final int MOST_VARIANTS = 256;
+  private static final int MOST_TRIES_WITH_NULLS = 64;
+  private static final Pattern CALL = Pattern.compile("(?i)\\s*CALL\\b");
+  private static final Pattern SUBQUERY = Pattern.compile("(?i)\\(\\s*(SELECT|VALUES|WITH)\\b");
+  private static final Pattern OPERAND =
+      Pattern.compile("(?:[-+*/%<>]|[<>!]=)(?<!=>)\\s*\\?|\\?(?=\\s*[-+*/%<>!=])");
+
+  private enum Kind {
+    STRING,
+    NULL,
+    NUMBER,
+    /** As 38.5 in {@code ? > 38}, where the server would take the other side's type. */
+    OPERAND_BEYOND_INT;
+
+    boolean takesForAGuess(int type) {
+      return type == Types.VARCHAR
+          || type == Types.DOUBLE
+          || (type == Types.INTEGER && this == OPERAND_BEYOND_INT);
+    }
+  }
 
   private final String sql;
+  private final boolean hasSubquery;
   private final int[] offsets;
+  private final Set<Integer> offsetsOfOperands;
 
-  /** The parameters that are neither cast, nor all that a column or a procedure is given. */
+  /** The parameters that are neither cast, nor all that a column is given. */
   private final int[] open;
 
-  private final Cache<Map<Integer, String>, String> variants =
+  private final Cache<Map<Integer, Kind>, String> variants =
       CacheBuilder.newBuilder().maximumSize(MOST_VARIANTS).build();
 
   PostgresNumbers(Dialect dialect, String sql) {
     this.sql = sql;
     String outline = NamedStatement.outline(dialect, sql).replace("??", "@@");
+    hasSubquery = SUBQUERY.matcher(outline).find();
     offsets = IntStream.range(0, sql.length()).filter(at -> outline.charAt(at) == '?').toArray();
+    offsetsOfOperands = OPERAND.matcher(outline).results().map(it -> it.end() - 1).collect(toSet());
     List<Boolean> whole = new Destinations(sql, outline).storedWhole();
+    // A procedure may have one form for numbers, and one for text.
+    boolean isCall = CALL.matcher(outline).lookingAt();
     open =
         IntStream.range(0, offsets.length)
-            .filter(i -> !whole.get(i) && !isCast(outline, offsets[i]))
+            .filter(i -> (isCall || !whole.get(i)) && !isCast(outline, offsets[i]))
             .toArray();
   }
 
   /** The statement as it is sent. It asks the server once for each mix of types. */
   String sqlFor(Connection connection, List<JsonNode> arguments) throws SQLException {
-    Map<Integer, String> types = new TreeMap<>();
+    Map<Integer, Kind> kinds = new TreeMap<>();
     for (int i : open) {
-      if (i < arguments.size() && Fields.text(arguments.get(i)) != null) {
-        types.put(i, arguments.get(i).isNumber() ? "numeric" : TEXT);
+      if (i < arguments.size()) {
+        kinds.put(i, kindOf(arguments.get(i), offsets[i]));
       }
     }
-    String variant =
-        types.values().stream().allMatch(TEXT::equals) ? sql : variants.getIfPresent(types);
+    String variant = numbersAmong(kinds).isEmpty() ? sql : variants.getIfPresent(kinds);
     if (variant == null) {
-      variant = typed(connection, types);
-      variants.put(types, variant);
+      variant = with(castsFor(connection, guessed(connection, sql, kinds)));
+      variants.put(kinds, variant);
     }
     return variant;
   }
 
-  private String typed(Connection connection, Map<Integer, String> types) throws SQLException {
-    List<Integer> texts = guessed(connection, sql).stream().filter(types::containsKey).toList();
-    List<Integer> strings = texts.stream().filter(i -> TEXT.equals(types.get(i))).toList();
-    Set<Integer> numbers = new TreeSet<>(texts);
-    strings.forEach(numbers::remove);
-    // Two that meet behind a subquery are accepted only together.
-    Set<Set<Integer>> groups = new LinkedHashSet<>(List.of(numbers));
-    for (int size = 1; size <= Math.min(2, numbers.size()); size++) {
-      groups.addAll(Sets.combinations(numbers, size));
+  private Kind kindOf(JsonNode argument, int offset) {
+    if (!argument.isNumber()) {
+      return Fields.text(argument) == null ? Kind.NULL : Kind.STRING;
     }
-    TreeMap<Integer, String> casts = new TreeMap<>();
-    for (Set<Integer> group : groups) {
-      TreeMap<Integer, String> more = new TreeMap<>(casts);
-      more.putAll(Maps.filterKeys(types, group::contains));
-      if (more.size() > casts.size() && keeps(connection, with(more), strings)) {
-        casts = more;
-      }
-    }
-    return with(casts);
+    return offsetsOfOperands.contains(offset) && Ints.tryParse(argument.asText()) == null
+        ? Kind.OPERAND_BEYOND_INT
+        : Kind.NUMBER;
   }
 
-  private String with(TreeMap<Integer, String> casts) {
+  /**
+   * Those that meet behind a subquery are accepted only together, and some of them may be NULL. A
+   * NULL is cast only where a number needs that, since it would make a number of a literal too.
+   */
+  private Set<Integer> castsFor(Connection connection, Map<Integer, Kind> guessed)
+      throws SQLException {
+    Map<Integer, Kind> strings = Maps.filterValues(guessed, Kind.STRING::equals);
+    Set<Integer> nulls =
+        hasSubquery ? Maps.filterValues(guessed, Kind.NULL::equals).keySet() : Set.of();
+    Set<Integer> casts = Set.of();
+    int triesWithNulls = 0;
+    for (Set<Integer> company : smallSetsAndAll(nulls)) {
+      Set<Integer> left = Sets.difference(numbersAmong(guessed), casts).immutableCopy();
+      for (Set<Integer> group : Sets.union(Set.of(left), smallSetsAndAll(left))) {
+        Set<Integer> more = ImmutableSet.copyOf(Iterables.concat(casts, group, company));
+        boolean isWorthATry =
+            !casts.containsAll(group)
+                && (company.isEmpty() || triesWithNulls++ < MOST_TRIES_WITH_NULLS);
+        if (isWorthATry && keeps(connection, with(more), strings)) {
+          casts = more;
+        }
+      }
+    }
+    return casts;
+  }
+
+  private static Set<Set<Integer>> smallSetsAndAll(Set<Integer> all) {
+    Set<Set<Integer>> sets = new LinkedHashSet<>();
+    for (int size = 0; size <= Math.min(2, all.size()); size++) {
+      sets.addAll(Sets.combinations(all, size));
+    }
+    sets.add(all);
+    return sets;
+  }
+
+  private static Set<Integer> numbersAmong(Map<Integer, Kind> kinds) {
+    return Maps.filterValues(kinds, it -> it != Kind.STRING && it != Kind.NULL).keySet();
+  }
+
+  private String with(Set<Integer> casts) {
     StringBuilder text = new StringBuilder(sql);
-    casts
-        .descendingMap()
-        .forEach((i, type) -> text.replace(offsets[i], offsets[i] + 1, "(?::" + type + ")"));
+    for (int i : new TreeSet<>(casts).descendingSet()) {
+      text.replace(offsets[i], offsets[i] + 1, "(?::numeric)");
+    }
     return text.toString();
   }
 
   /** Whether the server accepts it, and still guesses the types of those parameters. */
-  private static boolean keeps(Connection connection, String variant, List<Integer> strings)
+  private static boolean keeps(Connection connection, String variant, Map<Integer, Kind> strings)
       throws SQLException {
     Savepoint before = connection.setSavepoint();
     boolean isAccepted;
     try {
-      isAccepted = guessed(connection, variant).containsAll(strings);
+      isAccepted = guessed(connection, variant, strings).equals(strings);
     } catch (SQLException refusal) {
       if (!Objects.toString(refusal.getSQLState()).matches("(22|42)...")) {
         throw refusal;
@@ -117,16 +172,17 @@ final class PostgresNumbers {
     return isAccepted;
   }
 
-  private static List<Integer> guessed(Connection connection, String variant) throws SQLException {
+  private static Map<Integer, Kind> guessed(
+      Connection connection, String variant, Map<Integer, Kind> among) throws SQLException {
     try (PreparedStatement described = connection.prepareStatement(variant)) {
       ParameterMetaData parameters = described.getParameterMetaData();
-      List<Integer> texts = new ArrayList<>();
-      for (int i = 0; i < parameters.getParameterCount(); i++) {
-        if (Set.of(Types.VARCHAR, Types.DOUBLE).contains(parameters.getParameterType(i + 1))) {
-          texts.add(i);
+      Map<Integer, Kind> guessed = new TreeMap<>();
+      for (Map.Entry<Integer, Kind> each : among.entrySet()) {
+        if (each.getValue().takesForAGuess(parameters.getParameterType(each.getKey() + 1))) {
+          guessed.put(each.getKey(), each.getValue());
         }
       }
-      return texts;
+      return guessed;
     }
   }
 

@@ -58,6 +58,11 @@ class SilentChangesTest {
         delimiter = '|',
         value = {
           "(SELECT a > b FROM (VALUES (:value.a, :value.b)) AS v(a, b)) | true",
+          "(SELECT a > COALESCE(x, b) FROM (SELECT :value.a, :value.x, :value.b) AS v(a, x, b)) | true",
+          "(SELECT a > COALESCE(x, y, b) OR lower(z) = z FROM (SELECT :value.a, :value.x, :value.y, :value.z, :value.b) AS v(a, x, y, z, b)) | true",
+          "(SELECT concat(a > COALESCE(x, b), COALESCE(y, $$007$$)) FROM (SELECT :value.a, :value.x, :value.y, :value.b) AS v(a, x, y, b)) | t007",
+          ":value.a > 10 | true",
+          "100 * :value.b | 250.0",
           "round(:value.b) | 3",
           "abs(:value.c) | 9007199254740993"
         })
@@ -69,6 +74,37 @@ class SilentChangesTest {
           write("a", 1, 0, json("{'a':10.2,'b':2.5,'c':-9007199254740993}")));
 
       assertThat(server.query("SELECT it FROM t")).containsExactly(expected);
+    }
+
+    @Test
+    void aFractionThatIsOnlyPassedOnIsNotRounded() {
+      server.execute("CREATE TABLE t (dose int)");
+      Target target =
+          connect("{statements: {write: 'INSERT INTO t VALUES (COALESCE(:value.dose, 0))'}}");
+
+      assertThat(verdicts(target, write("a", 1, 0, json("{'dose':0.4}"))))
+          .containsExactly(REJECTED);
+    }
+
+    @Test
+    void aProcedureWithSeveralFormsGetsANumberInThatForNumbers() {
+      server.execute("CREATE TABLE t (it text)");
+      for (String form : List.of("p(it numeric)", "p(it text)", "q(it text)")) {
+        server.execute(
+            "CREATE PROCEDURE %s LANGUAGE sql AS $$ INSERT INTO t VALUES (pg_typeof(it) || ' ' || it) $$"
+                .formatted(form));
+      }
+
+      offer(
+          connect("{statements: {write: 'CALL p(:value.it)'}}"),
+          write("a", 1, 0, json("{'it':10.2}")),
+          write("b", 1, 0, json("{'it':'007'}")));
+      offer(
+          connect("{statements: {write: 'CALL q(:value.it)'}}"),
+          write("c", 1, 0, json("{'it':1e3}")));
+
+      assertThat(server.query("SELECT it FROM t"))
+          .containsExactlyInAnyOrder("numeric 10.2", "text 007", "text 1e3");
     }
 
     @Test
@@ -150,6 +186,37 @@ class SilentChangesTest {
           .extracting(it -> it.getUnfit().isEmpty() ? it.getValue().toStringUtf8() : "unfit")
           .containsExactly("unfit", "3", "unfit", "", "");
       assertThat(target.ownKeys("", 9).join()).containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+        strings = {
+          "WITH v (n, it) AS (VALUES (1, :value.a), (2, :value.b)) SELECT * FROM v",
+          "SELECT * FROM (VALUES (1, (SELECT :value.a)), /* ) */ (2, :value.b) ORDER BY 1) AS v",
+          "SELECT 1, '' FROM DUAL WHERE FALSE UNION ALL VALUES (1, :value.a), (2, :value.b)",
+          "VALUES (1, :value.a), (2, ''), (2, NULL) ON DUPLICATE KEY UPDATE it = COALESCE(VALUES(it), (:value.b))"
+        })
+    void aParameterInAListOfValuesArrivesWhole(String rows) {
+      server.execute("CREATE TABLE t (n int PRIMARY KEY, it text)");
+
+      offer(
+          connect("{statements: {write: \"INSERT INTO t %s\"}}".formatted(rows)),
+          write("a", 1, 0, json("{'a':'120','b':80.5}")));
+
+      assertThat(server.query("SELECT it FROM t ORDER BY n")).containsExactly("120", "80.5");
+    }
+
+    @Test
+    void aReadFindsItsEntityInAListOfValues() {
+      server.execute("CREATE TABLE t (id varchar(9), n int)", "INSERT INTO t VALUES ('ada', 7)");
+      Target target =
+          connect(
+              READING.formatted(
+                  "WITH v (id) AS (VALUES (:entity)) SELECT n FROM t NATURAL JOIN v"));
+      offer(target);
+
+      assertThat(target.read(List.of("ada"), true).join().get(0).getValue().toStringUtf8())
+          .isEqualTo("7");
     }
 
     @Test

@@ -1,0 +1,60 @@
+package io.fencepost.targets.jdbc;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Where VALUES stands for a table, the server sizes its columns before it has seen the arguments,
+ * and then cuts those without a word. It sizes a union of the same rows at each run.
+ */
+final class MariaDbValueLists {
+  /** An insert's own VALUES follows a name or a list, and the function takes one column. */
+  private static final Pattern TABLE =
+      Pattern.compile(
+          "(?i)(?:\\(|\\b(?:UNION|EXCEPT|INTERSECT|ALL|DISTINCT)\\b)\\s*+(VALUES)\\s*+(?=\\()");
+
+  private static final Pattern FUNCTION =
+      Pattern.compile("(?isU).*\\bDUPLICATE\\s+KEY\\b[^;]*\\([\\s\\w$.']*\\)");
+  private static final Pattern NEXT_ROW = Pattern.compile("\\s*+,\\s*+(?=\\()");
+
+  private MariaDbValueLists() {}
+
+  /** The parameters keep their order. A list without any stays as it is. */
+  static String asUnions(Dialect dialect, String sql) {
+    String outline = NamedStatement.outline(dialect, sql);
+    for (MatchResult list : TABLE.matcher(outline).results().toList()) {
+      int end = endOfRow(outline, list.end());
+      if (FUNCTION.matcher(outline).region(0, end).matches()) {
+        continue;
+      }
+      List<String> rows = new ArrayList<>(List.of(select(sql, list.end(), end)));
+      for (Matcher next = NEXT_ROW.matcher(outline); next.region(end, sql.length()).lookingAt(); ) {
+        end = endOfRow(outline, next.end());
+        rows.add(select(sql, next.end(), end));
+      }
+      if (outline.substring(list.end(), end).contains("?")) {
+        String union = "(" + String.join(" UNION ALL ", rows) + ")";
+        return asUnions(dialect, sql.substring(0, list.start(1)) + union + sql.substring(end));
+      }
+    }
+    return sql;
+  }
+
+  private static String select(String sql, int start, int end) {
+    return sql.substring(start, end).replaceFirst("(?s)^\\((.*)\\)$", "SELECT $1");
+  }
+
+  /** A row that is never closed ends at once, and is left to the server. */
+  private static int endOfRow(String outline, int start) {
+    for (int at = start, depth = 0; at < outline.length(); at++) {
+      depth += outline.charAt(at) == '(' ? 1 : outline.charAt(at) == ')' ? -1 : 0;
+      if (depth == 0) {
+        return at + 1;
+      }
+    }
+    return start;
+  }
+}
