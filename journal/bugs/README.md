@@ -628,3 +628,9 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 `./fencepost bench workloads/peak-short.json` ran three times on each of two commits, in turn, on one machine with 32 cores. All six verdicts were clean.
 The nodes spent 284 to 286 µs of processor time on an operation at `ceda6a0`, and 275 to 287 µs at `804b5d4`, which is no measurable change. The callers' waits were not compared.
 The fixes of the W, S, H and T bugs are in both commits. [The table of costs](../../docs/costs.md#measured) has later figures.
+- [YB4. MariaDB emptied the parameters in a list of values](YB4-list-of-values-empties-its-parameters.md)
+- [YB5. A number was text beside an absent field](YB5-number-is-text-beside-an-absent-field.md)
+- [YB8. A fraction beside a whole number was rejected](YB8-fraction-beside-a-whole-number-is-rejected.md)
+- [YB10. A position was taken for a name](YB10-position-is-taken-for-a-name.md)
+- [YB11. MariaDB alters a boolean and a fraction of a second (open)](YB11-mariadb-alters-a-boolean-and-a-fraction.md)
+- [YC4. Giving an update up cancelled a restore](YC4-giving-up-cancels-a-restore.md)

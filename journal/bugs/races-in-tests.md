@@ -40,3 +40,8 @@ An independent check read the later changes to `StoreReadingTest` and `StoreComm
 **A crowded start.** That same test took 71 s in a run of the whole suite that passed, because the tests of `cli` began beside three other modules, and the machine was crowded for the first minutes. `cli` now runs after the others, by itself. No test has changed.
 
 **In the promise check.** Its Java caller once marked a call as "hung" 82 microseconds after it began, which broke P32 in the plan `rivals` (seed 107). As it exited, it waited only for an instant with no open call, and a thread that had already passed the test of `running` then began one. It now waits for its threads to end too, within the same 40 s. The plan has since been clean, in one run with seed 141.
+
+**Two that failed a run of CI.** Neither was reproduced, so both causes come from reading.
+
+- `GrowthTest` read 142 from a counter of 143. Its first read was made before it had joined the thread that counts, which might still be in its last round. It now joins that first.
+- `ParkingTest` found the alarm in status, and then in no node's metrics. The alarm is in the log, but only a leader has the series, and after a restart the first leader hands the shard on. It now waits for that hand-over, and judges one reading that has both shards.

@@ -2,6 +2,7 @@ package io.fencepost.core;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Databases;
@@ -94,7 +95,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
       };
   private final Supplier<Shard> newShard;
   private final Set<Integer> loggedFormats = new HashSet<>();
-  private final List<String> delivered = new ArrayList<>();
+  private final List<Write> writesTaken = new ArrayList<>();
   private final List<Integer> entryBytes = new ArrayList<>();
   private final Set<String> rejected = new HashSet<>();
   private final Map<String, Duration> delays = new HashMap<>();
@@ -412,7 +413,11 @@ final class LoneShard implements Log, Databases, Workers, Caller {
 
   /** The entities of all the writes that a database took. */
   List<String> delivered() {
-    return delivered;
+    return Lists.transform(writesTaken, Write::getEntity);
+  }
+
+  List<Write> writesTaken() {
+    return writesTaken;
   }
 
   boolean isAtRest(String database) {
@@ -539,7 +544,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
             .toList();
     boolean up = isUp(database) && (answers.isEmpty() || !answers.stream().allMatch(none::equals));
     if (up) {
-      writes.stream().limit(writesReached).forEach(write -> delivered.add(write.getEntity()));
+      writes.stream().limit(writesReached).forEach(writesTaken::add);
     }
     List<Answer> given = new ArrayList<>(answers);
     given

@@ -170,6 +170,7 @@ final class Controls {
     long nowMillis = context.ports().wallClock().getAsLong();
     queue
         .rejection(wish.getEntity(), wish.getToken())
+        .filter(any -> queue.resumptions().canSpare(wish.getEntity(), wish.getToken()))
         .map(
             chain ->
                 wish.toBuilder()
@@ -191,6 +192,12 @@ final class Controls {
   private static Optional<Failure> outcomeOf(GiveUp wish, ApplyQueue queue) {
     if (queue.givenUp().contains(wish.getEntity(), wish.getToken())) {
       return Optional.empty();
+    }
+    if (!queue.resumptions().canSpare(wish.getEntity(), wish.getToken())) {
+      return refusal(
+          Code.INVALID,
+          "Nothing was given up: that update is to restore a row that went back in time, and no part follows it directly. Commit a correction first, or if events wait behind it, give the part with `fencepost database reconcile %s ENTITY --value`."
+              .formatted(queue.database().getName()));
     }
     String why =
         queue

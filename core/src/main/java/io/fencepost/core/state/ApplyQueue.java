@@ -19,6 +19,7 @@ import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -298,18 +299,20 @@ public final class ApplyQueue {
 
   /** Slow: whether that update, which is its entity's oldest, is known to follow a value. */
   public boolean meetsRow(String entity, long token) {
+    return next(entity, token - 1)
+        .filter(it -> it.token() == token)
+        .filter(
+            it -> givenUp.find(entity, it.previous()).map(GiveUp::getKeepsRow).orElse(!it.first()))
+        .isPresent();
+  }
+
+  /** Slow: the entity's oldest queued update above that token. */
+  Optional<QueueEntry> next(String entity, long token) {
     List<QueueEntry> entries = new ArrayList<>(line.between(0, line.end()));
-    backlog.readChain(
-        entity,
-        token - 1,
-        shelved -> {
-          entries.add(shelved);
-          return false;
-        });
+    backlog.readChain(entity, token, shelved -> !entries.add(shelved));
     return entries.stream()
-        .filter(it -> it.token() == token && it.entity().equals(entity))
-        .anyMatch(
-            it -> givenUp.find(entity, it.previous()).map(GiveUp::getKeepsRow).orElse(!it.first()));
+        .filter(it -> it.token() > token && it.entity().equals(entity))
+        .min(Comparator.comparingLong(QueueEntry::token));
   }
 
   void add(
@@ -533,7 +536,9 @@ public final class ApplyQueue {
 
   /** A retry may have come between the leader's look and this record. */
   private void giveUp(GiveUp giveUp) {
-    if (rejection(giveUp.getEntity(), giveUp.getToken()).isPresent()) {
+    if (rejection(giveUp.getEntity(), giveUp.getToken()).isPresent()
+        && resumptions.canSpare(giveUp.getEntity(), giveUp.getToken())) {
+      resumptions.spare(giveUp.getEntity(), giveUp.getToken());
       fates.giveUp(giveUp);
       unpark(giveUp.getEntity());
     }

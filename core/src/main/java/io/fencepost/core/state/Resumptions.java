@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.Resumption;
 import io.fencepost.protocol.Resumption.Manner;
@@ -45,6 +46,19 @@ public final class Resumptions {
   /** Whether a repair has gone past that entry, and goes on from that token of the database's. */
   public boolean goesOnFrom(QueueEntry entry, long token) {
     return above(entry.entity(), token).filter(note -> note.getFollows() == token).isPresent();
+  }
+
+  /** Not if that update is to restore a row that went back, and the next one could not. Slow. */
+  public boolean canSpare(String entity, long token) {
+    return restoreLeftTo(entity, token).isEmpty()
+        || queue.next(entity, token).filter(next -> !next.keepsValue()).isPresent();
+  }
+
+  /** That update is given up, so the next one restores the row in its place. */
+  void spare(String entity, long token) {
+    restoreLeftTo(entity, token)
+        .map(note -> note.toBuilder().setPart(queue.next(entity, token).orElseThrow().token()))
+        .ifPresent(note -> add(note.build()));
   }
 
   Write amend(QueueEntry entry, Write write) {
@@ -100,18 +114,25 @@ public final class Resumptions {
   }
 
   /**
-   * The state goes with the first update, so that its token moves on in the same transaction. A
-   * deposed leader's offer of the void part is then stale.
+   * The state goes with the first update that is not given up, so that its token moves on in the
+   * same transaction. A deposed leader's offer of the void part is then stale.
    */
   private void decide(Write.Builder write, Resumption note) {
     if (write.getToken() == note.getPart()) {
       write.setDecision(write.getEventsCount() == 0).setAlsoRestores(write.getEventsCount() > 0);
-    } else if (write.getToken() == note.getToken()) {
+    } else if (write.getToken() == note.getToken()
+        || queue.givenUp().contains(note.getEntity(), write.getPrevious())) {
       QueueEntry decision = requireNonNull(queue.entry(note.getEntity(), note.getPart()));
       write.setKind(Write.Kind.UPDATE).setValue(decision.value()).setDecision(true);
     } else {
       voidPart(write);
     }
+  }
+
+  private Optional<Resumption> restoreLeftTo(String entity, long token) {
+    return above(entity, token - 1)
+        .filter(note -> note.getPart() == token && note.getManner() == Manner.RESTORES)
+        .filter(note -> note.getReason() == ParkedChain.Reason.DATABASE_BEHIND);
   }
 
   private static void voidPart(Write.Builder write) {

@@ -31,8 +31,7 @@ import java.util.stream.IntStream;
  * the one that its place needs. Where the place leaves that open, as in {@code ? > ?}, the server
  * chooses text, and 10.2 is then less than 5.1. Among the forms of a function such as {@code round}
  * it chooses a float. So a number that would be either is cast to numeric, if the server accepts
- * the statement with that, and no string becomes a number by it. An integer would also turn the key
- * in {@code json ->> ?} into an index.
+ * the statement with that, and no string becomes a number by it.
  */
 final class PostgresNumbers {
   private static final int MOST_VARIANTS = 256;
@@ -61,7 +60,7 @@ final class PostgresNumbers {
   private final int[] offsets;
   private final Set<Integer> offsetsOfOperands;
 
-  /** The parameters that are neither cast, nor all that a column is given. */
+  /** The parameters that are not cast, not all that a column is given, and not a key of JSON. */
   private final int[] open;
 
   private final Cache<Map<Integer, Kind>, String> variants =
@@ -79,6 +78,7 @@ final class PostgresNumbers {
     open =
         IntStream.range(0, offsets.length)
             .filter(i -> (isCall || !whole.get(i)) && !isCast(outline, offsets[i]))
+            .filter(i -> !outline.substring(0, offsets[i]).matches("(?s).*->>?\\s*"))
             .toArray();
   }
 
@@ -92,7 +92,10 @@ final class PostgresNumbers {
     }
     String variant = numbersAmong(kinds).isEmpty() ? sql : variants.getIfPresent(kinds);
     if (variant == null) {
-      variant = with(castsFor(connection, guessed(connection, sql, kinds)));
+      Map<Integer, Kind> guessed = guessed(connection, sql, kinds);
+      Set<Integer> casts = castsFor(connection, guessed);
+      requireOneMeaning(connection, guessed, casts);
+      variant = with(casts, "numeric");
       variants.put(kinds, variant);
     }
     return variant;
@@ -125,12 +128,24 @@ final class PostgresNumbers {
         boolean isWorthATry =
             !casts.containsAll(group)
                 && (company.isEmpty() || triesWithNulls++ < MOST_TRIES_WITH_NULLS);
-        if (isWorthATry && keeps(connection, with(more), strings)) {
+        if (isWorthATry && keeps(connection, with(more, "numeric"), strings)) {
           casts = more;
         }
       }
     }
     return casts;
+  }
+
+  /** In {@code jsonb - ?}, an integer would be a position, and a text a name. */
+  private void requireOneMeaning(
+      Connection connection, Map<Integer, Kind> guessed, Set<Integer> casts) throws SQLException {
+    for (int i : Sets.difference(numbersAmong(guessed), casts)) {
+      if (keeps(
+          connection, with(Set.of(i), "int"), Maps.filterValues(guessed, Kind.STRING::equals))) {
+        throw new RejectedValue(
+            "A number stands where the statement takes an integer or a text, with different meanings. Cast that parameter with ::int or ::text.");
+      }
+    }
   }
 
   private static Set<Set<Integer>> smallSetsAndAll(Set<Integer> all) {
@@ -146,10 +161,10 @@ final class PostgresNumbers {
     return Maps.filterValues(kinds, it -> it != Kind.STRING && it != Kind.NULL).keySet();
   }
 
-  private String with(Set<Integer> casts) {
+  private String with(Set<Integer> casts, String type) {
     StringBuilder text = new StringBuilder(sql);
     for (int i : new TreeSet<>(casts).descendingSet()) {
-      text.replace(offsets[i], offsets[i] + 1, "(?::numeric)");
+      text.replace(offsets[i], offsets[i] + 1, "(?::" + type + ")");
     }
     return text.toString();
   }

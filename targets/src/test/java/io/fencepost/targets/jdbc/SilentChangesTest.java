@@ -63,6 +63,7 @@ class SilentChangesTest {
           "(SELECT concat(a > COALESCE(x, b), COALESCE(y, $$007$$)) FROM (SELECT :value.a, :value.x, :value.y, :value.b) AS v(a, x, y, b)) | t007",
           ":value.a > 10 | true",
           "100 * :value.b | 250.0",
+          "jsonb_build_object(2.5, 7) ->> :value.b | 7",
           "round(:value.b) | 3",
           "abs(:value.c) | 9007199254740993"
         })
@@ -74,6 +75,20 @@ class SilentChangesTest {
           write("a", 1, 0, json("{'a':10.2,'b':2.5,'c':-9007199254740993}")));
 
       assertThat(server.query("SELECT it FROM t")).containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+        strings = {"$$[1, 2, 3]$$::jsonb - :value.n", "substring($$E11.9$$ FROM :value.n)"})
+    void aNumberThatMayBeAPositionOrANameIsRejected(String expression) {
+      server.execute("CREATE TABLE t (it text)");
+      Target target =
+          connect("{statements: {write: 'INSERT INTO t VALUES (%s)'}}".formatted(expression));
+
+      assertThat(
+              verdicts(
+                  target, write("a", 1, 0, json("{'n':2}")), write("b", 1, 0, json("{'n':'2'}"))))
+          .containsExactly(REJECTED, APPLIED);
     }
 
     @Test
