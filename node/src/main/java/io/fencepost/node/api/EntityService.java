@@ -61,7 +61,7 @@ final class EntityService implements HttpService {
     // The relay bounds its own wait, and only it knows the outcome if that runs out.
     context.clearRequestTimeout();
     Optional<DeliveryWait> wait = call.onceSaved().map(it -> new DeliveryWait(request, it));
-    return send(context, router, request, ticket)
+    return OlderLeaders.send(request, router.charter(), it -> send(context, router, it, ticket))
         .thenApply(response -> withoutEarlyLogTime(response, router))
         .thenCompose(
             response -> {
