@@ -9,10 +9,15 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An object in a config file, read strictly: no unknown keys, and no value converted to fit. */
 final class ConfigObject {
+  private static final Logger LOG = LoggerFactory.getLogger(ConfigObject.class);
+
   private final JsonNode json;
 
   ConfigObject(JsonNode json, String what, List<String> keys) {
@@ -54,7 +59,7 @@ final class ConfigObject {
   }
 
   /** The defaults, but for the components that the object under this key names in snake case. */
-  <R extends Record> R overriding(String key, R defaults) {
+  <R extends Record> R overriding(String key, R defaults, Map<String, Long> floors) {
     if (!json.has(key)) {
       return defaults;
     }
@@ -67,7 +72,14 @@ final class ConfigObject {
     try {
       List<Object> values = new ArrayList<>();
       for (RecordComponent component : components) {
-        values.add(overrides.valueOr(keyOf(component), component.getAccessor().invoke(defaults)));
+        String name = keyOf(component);
+        Object value = overrides.valueOr(name, component.getAccessor().invoke(defaults));
+        Long floor = floors.get(name);
+        if (floor != null && ((Number) value).longValue() < floor) {
+          LOG.warn("{} is taken to be {}, since {} is not safe.", name, floor, value);
+          value = floor;
+        }
+        values.add(value);
       }
       Class<?>[] types = components.stream().map(RecordComponent::getType).toArray(Class[]::new);
       return type.getConstructor(types).newInstance(values.toArray());

@@ -15,6 +15,7 @@ import io.fencepost.targets.ConnectionPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,13 @@ public record NodeConfig(
           "allowed_hosts",
           "reserved_cores",
           "settings");
+
+  /**
+   * A client repeats a call for up to an hour, and a repeat whose key has lost its receipt would
+   * run again. A lower value is raised rather than refused, since earlier versions took it.
+   */
+  private static final Map<String, Long> FLOORS =
+      Map.of("idempotency_key_millis", Duration.ofHours(2).toMillis());
 
   /** A relative folder is taken to be beside the file. */
   public static NodeConfig read(Path file) {
@@ -137,7 +145,7 @@ public record NodeConfig(
         config.optionalText("cluster_id").map(id -> Charters.checkName("The cluster_id", id)),
         policy,
         config.optionalText("reserved_cores").map(CoreSet::parse).orElse(CoreSet.NONE),
-        config.overriding("settings", Settings.DEFAULTS));
+        config.overriding("settings", Settings.DEFAULTS, FLOORS));
   }
 
   /** A peer's name may be this node's too, since all files may have the same list. */

@@ -53,6 +53,14 @@ class NodeConfigTest {
   }
 
   @Test
+  void noSettingLetsAKeysReceiptEndWhileAClientMayRepeatItsCall() throws IOException {
+    String file = "{" + REQUIRED + ", \"settings\": {\"idempotency_key_millis\": ";
+
+    assertThat(read(file + "1000}}").settings().idempotencyKeyMillis()).isEqualTo(7_200_000);
+    assertThat(read(file + "9000000}}").settings().idempotencyKeyMillis()).isEqualTo(9_000_000);
+  }
+
+  @Test
   void overridesOnlyTheSettingsThatItNames() throws IOException {
     Settings settings =
         read("{" + REQUIRED + ", \"settings\": {\"max_locks\": 7, \"snapshot_bytes\": 9}}")
