@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import java.util.function.Consumer;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckRequest;
@@ -23,7 +24,7 @@ enum Contents {
     try (NodeLinks links = new NodeLinks()) {
       links.expect(charter);
       for (Member member : charter.getMembersList()) {
-        Contents found = of(database, links, member.getAddress());
+        Contents found = of(database, links, member.getAddress(), hindrance -> {});
         if (found != UNKNOWN) {
           return found;
         }
@@ -33,7 +34,7 @@ enum Contents {
   }
 
   /** The node need not belong to a cluster yet. */
-  static Contents of(Database database, NodeLinks links, String node) throws InterruptedException {
+  static Contents of(Database database, NodeLinks links, String node, Consumer<String> hindrances) throws InterruptedException {
     DatabaseCheckRequest request =
         DatabaseCheckRequest.newBuilder().setDatabase(database).setOnlyContents(true).build();
     List<Finding> findings;
@@ -45,7 +46,13 @@ enum Contents {
     if (has(findings, Findings.CONTENTS, Finding.Level.PROBLEM)) {
       return has(findings, Findings.OWNER, Finding.Level.PROBLEM) ? ANOTHERS : SOME;
     }
-    return has(findings, Findings.CONTENTS, Finding.Level.GOOD) ? NOTHING : UNKNOWN;
+    if (has(findings, Findings.CONTENTS, Finding.Level.GOOD)) {
+      return NOTHING;
+    }
+    findings.stream()
+        .filter(it -> it.getLevel() == Finding.Level.PROBLEM)
+        .forEach(it -> hindrances.accept(it.getDetail()));
+    return UNKNOWN;
   }
 
   private static boolean has(List<Finding> findings, String subject, Finding.Level level) {

@@ -14,6 +14,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Makes another database's or cluster's fence this database's own, and checks it."
           + " Stop the other one first: it can never write there again.",
+      "Two departments that share one database need no take-over. Give each its own fence_table.",
       "A fence that holds tokens is taken over only for a database that is importing and"
           + " has no backlog. Each entity's tokens then go on above the one in the fence.",
       "Afterwards run `fencepost import`. See \"A fence is another's\" in docs/recovery.md."

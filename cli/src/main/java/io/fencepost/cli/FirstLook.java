@@ -40,7 +40,9 @@ record FirstLook(NodeLinks links, String node, List<String> vouchedEmpty, int fo
         || (database.getImporting() && !DatabaseSpec.givesOnlyTokens(database))) {
       return database;
     }
-    Contents found = Contents.of(database.toBuilder().clearId().build(), links, node);
+    Contents found =
+        Contents.of(database.toBuilder().clearId().build(), links, node,
+            why -> System.err.println(database.getName() + ": " + TextTable.printable(why)));
     if (database.getImporting()) {
       if (found == Contents.NOTHING) {
         throw new IllegalArgumentException(DatabaseSpec.whyNotImportable(database));

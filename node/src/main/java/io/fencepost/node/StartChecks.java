@@ -6,11 +6,13 @@ import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.Member;
+import io.fencepost.protocol.tls.Tls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The mistakes that stop a node before it has changed anything. */
 final class StartChecks {
@@ -22,7 +24,12 @@ final class StartChecks {
 
   static void strangersAreKeptOut(NodeConfig config) {
     if (config.policy().tls().isPresent()) {
-      config.policy().tls().get().requireFitForANode();
+      Tls tls = config.policy().tls().get();
+      tls.requireFitForANode();
+      Stream.of(config.member().getAddress(), config.member().getReplicationAddress())
+          .map(address -> HostAndPort.fromString(address).getHost())
+          .distinct()
+          .forEach(tls::requireFitFor);
       return;
     }
     InetAddress listen = listenAddress(config, config.member().getAddress()).getAddress();

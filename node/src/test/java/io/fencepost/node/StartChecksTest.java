@@ -83,6 +83,8 @@ class StartChecksTest {
             "NotAfter",
             authority.issueForged(folder.resolve("forged")),
             "PKIX",
+            authority.issueForElsewhere(folder.resolve("elsewhere")),
+            "is not for 127.0.0.1",
             own,
             "not the key of the certificate");
     Files.write(own.resolve("key.pem"), Files.readAllBytes(folder.resolve("operator/key.pem")));

@@ -13,6 +13,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -96,6 +97,18 @@ public final class Tls {
       trust.checkClientTrusted(chain, "UNKNOWN");
     } catch (CertificateException unfit) {
       throw refusal(folder, unfit);
+    }
+  }
+
+  /** Throws if those who call a node by that host would refuse this certificate. */
+  public void requireFitFor(String host) {
+    try {
+      TrialHandshake.between(clientEngine(host, 0), serverEngine());
+    } catch (SSLException refused) {
+      throw new IllegalArgumentException(
+          "The certificate in %s is not for %s (%s). Give this node its own. See docs/security.md."
+              .formatted(folder, host, refused.getMessage()),
+          refused);
     }
   }
 

@@ -7,6 +7,8 @@ import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.AllowedHosts;
 import io.fencepost.targets.JdbcAddress;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -74,17 +76,31 @@ record Credentials(String url, JdbcOptions options, UnaryOperator<String> enviro
   private static String read(String file) throws SQLException {
     try {
       if (isSmallFile(Path.of(file))) {
+        String text = Files.readString(Path.of(file));
+        if (text.contains("\0")) {
+          throw notUtf8(file);
+        }
         // Some editors begin a file with a byte order mark.
-        return CharMatcher.is('\uFEFF').trimLeadingFrom(Files.readString(Path.of(file)));
+        return CharMatcher.is('\uFEFF').trimLeadingFrom(text);
       }
+    } catch (AccessDeniedException denied) {
+      throw new SQLException(
+          "The node's user may not read the file %s. Change its owner or its permissions."
+              .formatted(file));
+    } catch (CharacterCodingException otherEncoding) {
+      throw notUtf8(file);
     } catch (IOException failed) {
-      // It gets the same words, since a decoder's might quote the password.
+      // Its own words are left out, since they might quote the password.
     }
     throw unreadable(file);
   }
 
   private static boolean isSmallFile(Path file) {
     return Files.isRegularFile(file) && file.toFile().length() <= MAX_FILE_BYTES;
+  }
+
+  private static SQLException notUtf8(String file) {
+    return new SQLException("The file %s is not text in UTF-8. Save it as that.".formatted(file));
   }
 
   private static SQLException unreadable(String file) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.Target;
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -53,6 +55,15 @@ final class CredentialsTest {
         assertThat(OnEachServer.problemsOf(certificate)).contains("ordinary file");
         assertThat(OnEachServer.problemsOf(password)).contains("ordinary file");
       }
+    }
+  }
+
+  @Test
+  void aFileInAnotherEncodingIsCalledSo() throws IOException {
+    for (Charset encoding : List.of(StandardCharsets.UTF_16, StandardCharsets.UTF_16LE)) {
+      JdbcOptions options = inFile(Files.writeString(folder.resolve("lab"), "secret", encoding));
+      assertThatThrownBy(() -> password("localhost", options, Map.of()))
+          .hasMessageContaining("UTF-8");
     }
   }
 
