@@ -1,15 +1,15 @@
 # Where the documents contradicted each other
 
 An independent reader found 31 places where two documents, or a document and a help text, disagreed. The rule for settling them is that the system keeps the stronger sentence.
-A text is corrected only where it is a plain slip. Each was settled by reading the code and the documents, and no new test was written for any.
+A text is corrected only where it is a plain slip. Each was settled by reading the code and the documents. Only V22 got a test of its own.
 
 | | the two sentences | how it was settled |
 | --- | --- | --- |
 | V19 | A restore applies nothing twice, or may | System. Such an update is parked as undecided, and the caveat is gone |
-| V20 | No promise rests on a clock, but tokens may be taken from it | System, in part. A guess that proves too low leaps again when its database answers. Until then it still rests on the clock |
+| V20 | No promise rests on a clock, but tokens may be taken from it | System, as far as it can. A guess that proves too low leaps again when its database answers. Until then [no node can know](what-old-disks-can-hide.md) that database's tokens, with a clock or without, and the guarantees now say so |
 | V21 | A valid history needs no operator, but a clock or a lock can park it | System. Commits are ordered by a shared monotonic clock, and nothing overtakes a locked update |
-| V22 | No promise depends on a setting, but `idempotency_key_millis` must be long | **Open.** The table of settings now says how long. Refusing a shorter time would keep a node that has one from starting |
-| V23 | Exactly-once has one exception, or several | Slip. The README names both kinds: an operator's decision, and a database's own loss. `token_taken` still needs no command |
+| V22 | No promise depends on a setting, but `idempotency_key_millis` must be long | System. A node [raises a shorter time](bugs/V22-short-key-time-lets-a-retry-run-again.md) to two hours |
+| V23 | Exactly-once has one exception, or several | Slip. The README names both kinds: an operator's decision, and a database's own loss. The guarantees now name `token_taken` too. Its fence has the token already, so delivering it would break promise 2 |
 | V24 | No statement runs twice, but may after a lost fence | System, in part. An update that may have arrived waits for a decision. `resync --only-fence-lost` may still repeat a `delete` |
 | V25 | Tokens never go back, but may with `--without-database` | System. They leap by a guess, which covers eight missed overrides, as in V20 |
 | V26 | Fresh updates overtake a backlog, or wait | System. Only those that may be tied to it wait, and both pages say so |
@@ -31,7 +31,7 @@ A text is corrected only where it is a plain slip. Each was settled by reading t
 | V42 | A slow request's status is not listed | Slip. It is 408 with `INVALID`, going by the code |
 | V43 | The standing `unchecked` is missing | Slip. The API's description, the console and its page have it |
 | V44 | `pending` is a count, but not during a split | Slip. It may then be too high, and leaves nothing out |
-| V45 | All promises hold in an upgrade, but an old node keeps its faults | **Open.** A new version cannot change what an old one does |
+| V45 | All promises hold in an upgrade, but an old node keeps its faults | Text. An old leader writes to the databases by itself, so no new node can stop its faults, short of stopping the cluster for the upgrade. The guarantees now say that a fix holds once every node has it |
 | V46 | What an upgrade needs | Slip. The steps name `tls`, `insecure` and `host_names`, the changelog points to them, and the table has format 6 |
 | V47 | The TypeScript client has no dependencies | Slip. It needs `undici` for TLS |
 | V48 | No open bug loses data | Slip. The README's list was rewritten |

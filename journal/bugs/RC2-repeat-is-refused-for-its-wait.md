@@ -8,6 +8,6 @@
 
 **Fix.** The names travel with the write, and the leader judges them only if it has no receipt. A repeat reports a removed database as `timed_out`, and the others as they are. A deposed leader could make the same mistake with the names of parts and events, so it now refuses a patch for a name only after a majority has confirmed it.
 
-**Cost.** Such a refusal takes one round. During an upgrade, an older leader saves a write whose `wait_for` has a wrong name, and that wait says `timed_out`.
+**Cost.** Such a refusal takes one round. The fix caused [XD2](XD2-write-with-a-wait-is-saved-in-mid-upgrade.md).
 
 **Test.** `WaitingTest.theNamesThatAWriteWillWaitForAreJudgedOnlyIfItHasNoReceipt`, and the case RC2.

@@ -620,6 +620,8 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [XB3. An upgrade beside an older store halted a sound shard](XB3-idle-mark-halts-a-shard-beside-an-earlier-store.md)
 - [XB4. A whole restore parked events that were never offered](XB4-plain-restore-parks-updates-that-were-never-sent.md)
 - [XC2. Reconcile does not find an imported row that is behind](XC2-reconcile-behind-passes-an-imported-row-that-is-behind.md)
+- [HU9. Steps of deploying failed or misled](HU9-steps-of-deploying-fail-or-mislead.md)
+- [V22. A short time for keys let a client's own retry run again](V22-short-key-time-lets-a-retry-run-again.md)
 - [XD1. Old disks leave delivered updates parked](XD1-old-disks-leave-delivered-updates-parked.md)
 - [XD2. A write with a wait is saved in the middle of an upgrade](XD2-write-with-a-wait-is-saved-in-mid-upgrade.md)
 
