@@ -12,6 +12,7 @@
 | `init` gave no reason for a database that it could not look at | It prints the node's finding, and the page runs `database check` | By hand |
 | A node started with another machine's certificate | It first shakes hands with itself, in memory, under each of its hosts | `StartChecksTest` |
 | A password file in UTF-16, or one that was closed to the node, passed for missing | Each has its own message | `CredentialsTest`, for the encoding |
+| `check` missed a MariaDB column that was mapped in another case | It compares names as the server does | `RequiredColumnsTest` |
 | Two departments in one database were sent to `take-over` | Its help names `fence_table` | None |
 | `FENCEPOST_JAVA_OPTS` replaced the unit's temporary folder, and the unit was linked from `/opt` | The folder has another variable, and the unit is copied | `systemd-analyze verify` |
 | The image had no health check | It has one | Only its command, by hand. No image was built |

@@ -153,18 +153,22 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
       }
     } catch (IllegalStateException refused) {
       findings.add(Findings.problem(Findings.OWNER, String.valueOf(refused.getMessage())));
-    } catch (IllegalArgumentException wrong) {
-      findings.add(Findings.problem("description", String.valueOf(wrong.getMessage())));
-    } catch (CompletionException failed) {
-      Throwable cause = Throwables.getRootCause(failed);
-      findings.add(
-          Findings.problem(
-              "connection",
-              cause instanceof TimeoutException
-                  ? "The database did not answer within " + PATIENCE_SECONDS + " s."
-                  : "The database cannot be used: " + cause.getMessage()));
+    } catch (IllegalArgumentException | CompletionException failed) {
+      findings.add(problemOf(failed));
     }
     return findings;
+  }
+
+  private static Finding problemOf(RuntimeException failed) {
+    if (failed instanceof IllegalArgumentException) {
+      return Findings.problem("description", String.valueOf(failed.getMessage()));
+    }
+    Throwable cause = Throwables.getRootCause(failed);
+    return Findings.problem(
+        "connection",
+        cause instanceof TimeoutException
+            ? "The database did not answer within " + PATIENCE_SECONDS + " s."
+            : "The database cannot be used: " + cause.getMessage());
   }
 
   private static boolean asksForOrder(Finding finding) {
@@ -210,8 +214,8 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
         }
       }
       return findings;
-    } catch (IllegalArgumentException | CompletionException untold) {
-      return List.of();
+    } catch (IllegalArgumentException | CompletionException failed) {
+      return List.of(problemOf(failed));
     }
   }
 

@@ -47,6 +47,10 @@ interface Inspector {
 
   KeyCatalogue keys();
 
+  default boolean isSameColumn(String one, String other) {
+    return one.equalsIgnoreCase(other);
+  }
+
   /** Those that an insert must name. */
   List<String> requiredColumns(Connection connection, String table) throws SQLException;
 }

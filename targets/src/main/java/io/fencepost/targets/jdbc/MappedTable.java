@@ -315,7 +315,8 @@ final class MappedTable implements WriteStrategy {
   }
 
   private boolean isUnmapped(String column) {
-    return !column.equals(layout.key()) && !layout.columns().contains(column);
+    return Stream.concat(Stream.of(layout.key()), layout.columns().stream())
+        .noneMatch(mapped -> dialect.inspector().isSameColumn(mapped, column));
   }
 
   @Override

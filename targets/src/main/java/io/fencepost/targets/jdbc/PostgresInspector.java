@@ -137,6 +137,11 @@ final class PostgresInspector implements Inspector {
   }
 
   @Override
+  public boolean isSameColumn(String one, String other) {
+    return one.equals(other);
+  }
+
+  @Override
   public List<String> requiredColumns(Connection connection, String table) throws SQLException {
     String sql =
         """
