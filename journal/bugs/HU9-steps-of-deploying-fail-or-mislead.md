@@ -18,4 +18,4 @@
 | The image had no health check | It has one | Only its command, by hand. No image was built |
 
 A node that cannot start is still tried for ever, now every 5 s. A limit would leave a node down whose address or disk comes late.
-A space at the end of a password file is still part of the password, since it may be one.
+Blank lines after a password are dropped. A space on its own line is kept, since it may be part of it.

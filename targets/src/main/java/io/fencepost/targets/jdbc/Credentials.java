@@ -53,7 +53,13 @@ record Credentials(String url, JdbcOptions options, UnaryOperator<String> enviro
     }
     String hosts = options.getPasswordFile() + ".hosts";
     requireTied(Files.notExists(Path.of(hosts)) ? "" : read(hosts), "the file " + hosts);
-    return CharMatcher.anyOf("\r\n").trimTrailingFrom(read(options.getPasswordFile()));
+    return withoutBlankLinesAtTheEnd(read(options.getPasswordFile()));
+  }
+
+  /** Spaces on the password's own line may be part of it. */
+  private static String withoutBlankLinesAtTheEnd(String text) {
+    int end = CharMatcher.anyOf("\r\n").indexIn(text, text.stripTrailing().length());
+    return end < 0 ? text : text.substring(0, end);
   }
 
   private void requireTied(String list, String where) throws SQLException {

@@ -67,6 +67,13 @@ final class CredentialsTest {
     }
   }
 
+  @Test
+  void blankLinesAfterAPasswordAreNoPartOfIt() throws Exception {
+    JdbcOptions options = inFile(Files.writeString(folder.resolve("lab"), "secret \r\n  \n"));
+
+    assertThat(password("localhost", options, Map.of())).isEqualTo("secret ");
+  }
+
   private static JdbcOptions inFile(Path file) {
     return JdbcOptions.newBuilder().setPasswordFile(file.toString()).build();
   }
