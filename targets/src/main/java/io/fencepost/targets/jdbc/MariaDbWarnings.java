@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
+import com.google.common.collect.Range;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -24,6 +25,9 @@ final class MariaDbWarnings {
    */
   private static final Set<Integer> HARMLESS_CODES =
       Set.of(1022, 1062, 1586, 1451, 1452, 1369, 3819, 4025, 1364, 1329, 1642, 1287, 1681, 1592);
+
+  /** A department's SIGNAL may give any other number. */
+  private static final Range<Integer> SERVERS_CODES = Range.closedOpen(1_000, 5_000);
 
   /** The warnings that a value was cut or replaced. A handler has to name them. */
   private static final List<Integer> ALTERING_CODES =
@@ -74,7 +78,9 @@ final class MariaDbWarnings {
     if (code == MariaDb.LOCK_WAIT_TIMEOUT) {
       throw new SQLException("A row stayed locked.", "HY000", code);
     }
-    if (warning.getString(1).equals("Warning") && !HARMLESS_CODES.contains(code)) {
+    if (warning.getString(1).equals("Warning")
+        && SERVERS_CODES.contains(code)
+        && !HARMLESS_CODES.contains(code)) {
       throw new RejectedValue(warning.getString(3));
     }
     if (warning.getRow() == MOST_KEPT) {

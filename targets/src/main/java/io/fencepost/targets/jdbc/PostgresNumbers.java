@@ -38,27 +38,30 @@ final class PostgresNumbers {
   private static final int MOST_TRIES_WITH_NULLS = 64;
   private static final Pattern CALL = Pattern.compile("(?i)\\s*CALL\\b");
   private static final Pattern SUBQUERY = Pattern.compile("(?i)\\(\\s*(SELECT|VALUES|WITH)\\b");
-  private static final Pattern OPERAND =
-      Pattern.compile("(?:[-+*/%<>]|[<>!]=)(?<!=>)\\s*\\?|\\?(?=\\s*[-+*/%<>!=])");
+  private static final Pattern COMPARED =
+      Pattern.compile("(?:[<>]|[<>!]=)(?<!=>)\\s*\\?|\\?(?=\\s*[<>!=])");
 
   private enum Kind {
     STRING,
     NULL,
     NUMBER,
-    /** As 38.5 in {@code ? > 38}, where the server would take the other side's type. */
-    OPERAND_BEYOND_INT;
+    /**
+     * As 38.5 in {@code ? > 38}, where the server would take the other side's type. One that is
+     * computed with stays an error, since a column might round the result unseen.
+     */
+    COMPARED_BEYOND_INT;
 
     boolean takesForAGuess(int type) {
       return type == Types.VARCHAR
           || type == Types.DOUBLE
-          || (type == Types.INTEGER && this == OPERAND_BEYOND_INT);
+          || (type == Types.INTEGER && this == COMPARED_BEYOND_INT);
     }
   }
 
   private final String sql;
   private final boolean hasSubquery;
   private final int[] offsets;
-  private final Set<Integer> offsetsOfOperands;
+  private final Set<Integer> offsetsOfCompared;
 
   /** The parameters that are not cast, not all that a column is given, and not a key of JSON. */
   private final int[] open;
@@ -71,7 +74,8 @@ final class PostgresNumbers {
     String outline = NamedStatement.outline(dialect, sql).replace("??", "@@");
     hasSubquery = SUBQUERY.matcher(outline).find();
     offsets = IntStream.range(0, sql.length()).filter(at -> outline.charAt(at) == '?').toArray();
-    offsetsOfOperands = OPERAND.matcher(outline).results().map(it -> it.end() - 1).collect(toSet());
+    offsetsOfCompared =
+        COMPARED.matcher(outline).results().map(it -> it.end() - 1).collect(toSet());
     List<Boolean> whole = new Destinations(sql, outline).storedWhole();
     // A procedure may have one form for numbers, and one for text.
     boolean isCall = CALL.matcher(outline).lookingAt();
@@ -95,7 +99,7 @@ final class PostgresNumbers {
       Map<Integer, Kind> guessed = guessed(connection, sql, kinds);
       Set<Integer> casts = castsFor(connection, guessed);
       requireOneMeaning(connection, guessed, casts);
-      variant = with(casts, "numeric");
+      variant = with(casts, Set.of());
       variants.put(kinds, variant);
     }
     return variant;
@@ -105,8 +109,8 @@ final class PostgresNumbers {
     if (!argument.isNumber()) {
       return Fields.text(argument) == null ? Kind.NULL : Kind.STRING;
     }
-    return offsetsOfOperands.contains(offset) && Ints.tryParse(argument.asText()) == null
-        ? Kind.OPERAND_BEYOND_INT
+    return offsetsOfCompared.contains(offset) && Ints.tryParse(argument.asText()) == null
+        ? Kind.COMPARED_BEYOND_INT
         : Kind.NUMBER;
   }
 
@@ -128,7 +132,7 @@ final class PostgresNumbers {
         boolean isWorthATry =
             !casts.containsAll(group)
                 && (company.isEmpty() || triesWithNulls++ < MOST_TRIES_WITH_NULLS);
-        if (isWorthATry && keeps(connection, with(more, "numeric"), strings)) {
+        if (isWorthATry && keeps(connection, with(more, Set.of()), strings)) {
           casts = more;
         }
       }
@@ -141,7 +145,7 @@ final class PostgresNumbers {
       Connection connection, Map<Integer, Kind> guessed, Set<Integer> casts) throws SQLException {
     for (int i : Sets.difference(numbersAmong(guessed), casts)) {
       if (keeps(
-          connection, with(Set.of(i), "int"), Maps.filterValues(guessed, Kind.STRING::equals))) {
+          connection, with(casts, Set.of(i)), Maps.filterValues(guessed, Kind.STRING::equals))) {
         throw new RejectedValue(
             "A number stands where the statement takes an integer or a text, with different meanings. Cast that parameter with ::int or ::text.");
       }
@@ -161,10 +165,10 @@ final class PostgresNumbers {
     return Maps.filterValues(kinds, it -> it != Kind.STRING && it != Kind.NULL).keySet();
   }
 
-  private String with(Set<Integer> casts, String type) {
+  private String with(Set<Integer> numerics, Set<Integer> integers) {
     StringBuilder text = new StringBuilder(sql);
-    for (int i : new TreeSet<>(casts).descendingSet()) {
-      text.replace(offsets[i], offsets[i] + 1, "(?::" + type + ")");
+    for (int i : new TreeSet<>(Sets.union(numerics, integers)).descendingSet()) {
+      text.replace(offsets[i], offsets[i] + 1, integers.contains(i) ? "(?::int)" : "(?::numeric)");
     }
     return text.toString();
   }

@@ -62,7 +62,7 @@ class SilentChangesTest {
           "(SELECT a > COALESCE(x, y, b) OR lower(z) = z FROM (SELECT :value.a, :value.x, :value.y, :value.z, :value.b) AS v(a, x, y, z, b)) | true",
           "(SELECT concat(a > COALESCE(x, b), COALESCE(y, $$007$$)) FROM (SELECT :value.a, :value.x, :value.y, :value.b) AS v(a, x, y, b)) | t007",
           ":value.a > 10 | true",
-          "100 * :value.b | 250.0",
+          "':value.a || :value.b' | 10.22.5",
           "jsonb_build_object(2.5, 7) ->> :value.b | 7",
           "round(:value.b) | 3",
           "abs(:value.c) | 9007199254740993"
@@ -91,11 +91,12 @@ class SilentChangesTest {
           .containsExactly(REJECTED, APPLIED);
     }
 
-    @Test
-    void aFractionThatIsOnlyPassedOnIsNotRounded() {
+    @ParameterizedTest
+    @ValueSource(strings = {"COALESCE(:value.dose, 0)", "10 - :value.dose", ":value.dose * 2"})
+    void aFractionIsNotRoundedOnItsWayToAnInteger(String expression) {
       server.execute("CREATE TABLE t (dose int)");
       Target target =
-          connect("{statements: {write: 'INSERT INTO t VALUES (COALESCE(:value.dose, 0))'}}");
+          connect("{statements: {write: 'INSERT INTO t VALUES (%s)'}}".formatted(expression));
 
       assertThat(verdicts(target, write("a", 1, 0, json("{'dose':0.4}"))))
           .containsExactly(REJECTED);
@@ -232,6 +233,15 @@ class SilentChangesTest {
 
       assertThat(target.read(List.of("ada"), true).join().get(0).getValue().toStringUtf8())
           .isEqualTo("7");
+    }
+
+    @Test
+    void aDepartmentsOwnWarningRejectsNothing() {
+      Target target =
+          connect(
+              "{statements: {write: \"IF :token > 0 THEN SIGNAL SQLSTATE '01000' SET MYSQL_ERRNO = 30001; END IF\"}}");
+
+      assertThat(verdicts(target, write("a", 1, 0))).containsExactly(APPLIED);
     }
 
     @Test
