@@ -18,7 +18,7 @@ A text is corrected only where it is a plain slip. Each was settled by reading t
 | V29 | What can be given up | Slip. The help and the guarantees name all four reasons |
 | V30 | `check` sees into a procedure, or not | Slip. It follows names, and does not look for all that a procedure must avoid |
 | V31 | A resync delivers all that is queued, but `--deletions skip` does not | Slip. That option is the operator's order not to, and both texts name it |
-| V32 | Which losses change the exit code | **Open.** Only those that the database caused do. P87 can be read to include an operator's own decisions |
+| V32 | Which losses change the exit code | **Open.** Only those that the database caused do. Exiting with 5 after a decision too was written, and left out: every script that runs `verify` after `reconcile` would fail, as the cases L2 and N961 do |
 | V33 | `verify` passes no unchecked row, but skips a lagging one | System. Such a row is judged by its digest, where it has one |
 | V34 | A resync erases an overwritten column, or leaves it | Slip. It takes `--replace-changed` |
 | V35 | One command settles all conflicts, but not those with events | System. The part is passed over, and its events run, as the case V35 shows. Only an event that itself conflicts must still be given up |

@@ -63,7 +63,7 @@ final class Deliveries {
   /** The update is in the log's last entry, which brought the log to that size. */
   void add(String entity, long token, StepPart part, int logSize, long logMillis) {
     Chain chain = chains.computeIfAbsent(entity, first -> new Chain());
-    Write write =
+    Write.Builder write =
         Write.newBuilder()
             .setEntity(entity)
             .setToken(token)
@@ -71,9 +71,11 @@ final class Deliveries {
             .setFirst(!chain.hasValue)
             .setValue(part.getValue())
             .setKind(part.getKeepsValue() ? Write.Kind.TOKEN_ONLY : Write.Kind.UPDATE)
-            .addAllEvents(part.getEventsList())
-            .build();
-    Due due = new Due(write, chain, chain.tokens.size(), logSize, logMillis);
+            .addAllEvents(part.getEventsList());
+    if (part.hasKey()) {
+      write.setKey(part.getKey());
+    }
+    Due due = new Due(write.build(), chain, chain.tokens.size(), logSize, logMillis);
     chain.tokens.add(token);
     chain.hasValue = part.getKeepsValue() ? chain.hasValue : !part.getValue().isEmpty();
     byName.put(new Name(entity, token), due);
