@@ -17,7 +17,7 @@ Only the last decides. The others were dropped by argument, so they have no figu
 | **Keep the search, and let each thing that it cannot follow be a doubt** | Chosen. A doubt orders the database as a key does |
 
 Too slow shows as lag, and one `database set` mends it. A wrong order cannot be mended. So `check` and status give the reason, and the option `independent_entities` answers doubts.
-It does not answer a key that was found.
+It does not answer a key that was found. A key is only a doubt if one of its columns may hold the entity's key ([ZB4](bugs/ZB4-independent-entities-cannot-be-declared.md)).
 
 Rows that entities share are doubts too, with or without a key: an update that does not demand the entity's key, and a read of others' rows in a table that deliveries write.
 
@@ -35,6 +35,7 @@ If a table or an outline is not what the search saw, the transaction rolls back 
 | --- | --- |
 | Why not order the database at the first surprise? | A new audit trigger or partition would order it. The repeated search accounts for those |
 | What if the entities are declared independent? | The search is repeated, since a key that it finds still counts. The doubt is answered like any other |
+| What if the transaction alters a table itself? | The repeated search then finds the outline unchanged, and that becomes a doubt ([ZB5](bugs/ZB5-triggers-new-table-rolls-back-for-ever.md)). After more than ten searches without a commit, the call fails and says why |
 | Why outlines? | A new key, or a trigger that only reads, adds no written table |
 | What if the update fails before the check? | A batch's first refusal repeats the search, on MariaDB too. A duplicate names its table, which counts as written |
 | Why is the doubt not stored? | Each node checks its own transactions, also those in order. So a node that lacks the doubt learns it before it commits such a write |

@@ -6,6 +6,6 @@
 
 **Cause.** The search knew tables by their names, so a partition did not meet its parent.
 
-**Fix.** Each table, and each end of a foreign key, goes by the root of its tree. The keys of the whole tree count. So tables that inherit from one parent count as one, which may order their database.
+**Fix.** Each table, and each end of a foreign key, goes by the root of its tree. The keys of the whole tree count. So tables that inherit from one parent count as one, which may order their database. [ZB4](ZB4-independent-entities-cannot-be-declared.md) narrowed that.
 
 **Test.** Four more inputs of `OrderNeededTest.everyWayToAKeyOrToASharedRowNeedsOrder`, and the case YB2.

@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import io.fencepost.targets.jdbc.KeyCatalogue.Name;
@@ -29,18 +30,21 @@ final class Backstop {
   static final class Unforeseen extends SQLException {
     private static final long serialVersionUID = 1;
 
-    private final transient Set<Name> tables;
+    private final transient Map<Name, String> expected;
 
-    Unforeseen(Set<Name> tables) {
+    Unforeseen(Map<Name, String> expected) {
       super("A transaction wrote tables that were not known as they are.");
-      this.tables = tables;
+      this.expected = expected;
     }
   }
 
   private final KeyCatalogue catalogue;
   private final Set<String> ownTables;
 
-  /** The tables that were written although no search leads to them. */
+  /**
+   * The tables that were written although no search leads to them, or sees them as they were
+   * written.
+   */
   private final Set<Name> strays = new HashSet<>();
 
   private Map<Name, String> lastOutlines = Map.of();
@@ -63,31 +67,43 @@ final class Backstop {
         written -> {
           if (written.entrySet().stream()
               .anyMatch(it -> isStray(it.getKey(), ties) || isAltered(it, ties))) {
-            throw new Unforeseen(written.keySet());
+            throw new Unforeseen(
+                written.keySet().stream()
+                    .filter(table -> !outlineOf(table, ties).equals(written.get(table)))
+                    .collect(toMap(table -> table, table -> outlineOf(table, ties))));
           }
         });
   }
 
-  /** The tables that the failure shows to have been written, if those ties did not foresee that. */
-  Set<Name> unforeseenBy(Ties ties, SQLException failure) {
+  /**
+   * The tables that the failure shows to have been written, if those ties did not foresee that.
+   * Each has the outline that they expected.
+   */
+  Map<Name, String> unforeseenBy(Ties ties, SQLException failure) {
     if (failure instanceof Unforeseen unforeseen) {
-      return unforeseen.tables;
+      return unforeseen.expected;
     }
     return catalogue.tableOfDuplicate(failure).stream()
         .filter(table -> ties.doubts().isEmpty() && isStray(table, ties))
-        .collect(toSet());
+        .collect(toMap(table -> table, table -> ANY_OUTLINE));
   }
 
   /**
-   * Adds a doubt for each table that has been written and was not found. Those are remembered until
-   * a table that was found is altered, which may have closed the way to them.
+   * Adds a doubt for each table that has been written and was not found, or was found just as
+   * expected, so that the transaction must have altered it itself. Those are remembered until a
+   * table that was found is altered, which may have closed the way to them.
+   *
+   * @param unforeseen as {@link #unforeseenBy} gave it before this search
    */
-  synchronized Ties complete(Ties found, Set<Name> written) {
+  synchronized Ties complete(Ties found, Map<Name, String> unforeseen) {
     if (!found.outlines().equals(lastOutlines)) {
       lastOutlines = found.outlines();
       strays.clear();
     }
-    written.stream().filter(table -> isStray(table, found)).forEach(strays::add);
+    unforeseen.keySet().stream()
+        .filter(
+            table -> isStray(table, found) || outlineOf(table, found).equals(unforeseen.get(table)))
+        .forEach(strays::add);
     Map<Name, String> outlines = new HashMap<>(found.outlines());
     strays.forEach(table -> outlines.put(table, ANY_OUTLINE));
     Stream<String> doubts =
@@ -107,8 +123,12 @@ final class Backstop {
     return !ties.outlines().containsKey(table) && !ownTables.contains(table.name());
   }
 
+  private static String outlineOf(Name table, Ties ties) {
+    return ties.outlines().getOrDefault(table, ANY_OUTLINE);
+  }
+
   private static boolean isAltered(Map.Entry<Name, String> written, Ties ties) {
-    String known = ties.outlines().getOrDefault(written.getKey(), ANY_OUTLINE);
+    String known = outlineOf(written.getKey(), ties);
     return !known.equals(ANY_OUTLINE) && !known.equals(written.getValue());
   }
 }

@@ -42,6 +42,9 @@ final class Delivery {
   /** Well within MariaDB's and MySQL's default packet. */
   private static final int FULL_BYTES = 2 << 20;
 
+  /** So often may the ties be searched anew with no commit in between. Then the call fails. */
+  private static final int MOST_SEARCHES = 10;
+
   /** After this long, what is settled is reported, or a slow batch might fail for ever. */
   private static final long PATIENCE_NANOS =
       TimeUnit.SECONDS.toNanos(DatabaseCalls.DEADLINE_SECONDS) / 2;
@@ -135,6 +138,7 @@ final class Delivery {
   private boolean hasMetLock;
   private boolean hasCommitted;
   private int conflicts;
+  private int searchesSinceCommit;
   private int failuresInARow;
 
   Delivery(Shared shared, RepeatGuard repeats, List<Write> batch, BooleanSupplier mayLead) {
@@ -343,6 +347,7 @@ final class Delivery {
       shared.lockWaits().committed();
       sieve.noteCommitted(attempt.begun().size());
       hasCommitted = true;
+      searchesSinceCommit = 0;
       failuresInARow = 0;
       conflicts = 0;
     } catch (NotStamped notAboutTheWrites) {
@@ -510,16 +515,20 @@ final class Delivery {
     return batch.get(0).getCouldBeOrdered() && !hasRenewedTies;
   }
 
-  private Set<KeyCatalogue.Name> unforeseenBy(SQLException failure) {
+  private Map<KeyCatalogue.Name, String> unforeseenBy(SQLException failure) {
     return shared.ties().backstop().unforeseenBy(requireNonNull(ties), failure);
   }
 
-  private void renewTies(Connection connection, Set<KeyCatalogue.Name> written)
+  private void renewTies(Connection connection, Map<KeyCatalogue.Name, String> unforeseen)
       throws SQLException {
     connection.rollback();
-    ties = shared.ties().renew(connection, written);
+    ties = shared.ties().renew(connection, unforeseen);
     hasRenewedTies = true;
     precedence.forgetTies();
+    if (++searchesSinceCommit > MOST_SEARCHES) {
+      throw new SQLException(
+          "The tables that an update writes, or their keys and triggers, keep changing.");
+    }
   }
 
   /** The others are then run in earnest. So is any whose refusal may not be its own fault. */
@@ -536,7 +545,7 @@ final class Delivery {
     boolean lostRace = attempt.lostRace(connection);
     connection.rollback();
     if (!refusals.isEmpty() && mayHaveOldTies()) {
-      renewTies(connection, Set.of());
+      renewTies(connection, Map.of());
     }
     if (lostRace || !mayChangePlaces()) {
       return;

@@ -9,6 +9,14 @@ import java.util.regex.Pattern;
  * count, since any other may give another entity's key, or the same for several.
  */
 final class EntityKey {
+  /** What is taken for the key. */
+  enum Standard {
+    /** Only what is shown to be the key. */
+    PROVEN,
+    /** Whatever is computed from it, too. */
+    POSSIBLE
+  }
+
   /** What each spelling is reduced to. */
   private static final String KEY = "§";
 
@@ -28,16 +36,21 @@ final class EntityKey {
       "(?i)\\bINTO (?:STRICT )?(?:[\\w.]++ ?, ?)*%1$s|%1$s ?:=|(?:;|\\b(?:SET|BEGIN|THEN|ELSE|LOOP)) ?%1$s ?=";
 
   private final List<Pattern> words;
+  private final Standard standard;
 
   /**
    * @param text as {@link SqlWords} gives it
    * @param words what stands for the key in it, unless it gives that another value
    */
-  EntityKey(String text, Set<String> words) {
+  EntityKey(String text, Set<String> words, Standard standard) {
+    this.standard = standard;
     this.words =
         words.stream()
             .map(word -> "(?<![\\w$.])" + Pattern.quote(word) + "(?![\\w$])")
-            .filter(word -> !Pattern.compile(ASSIGNED.formatted(word)).matcher(text).find())
+            .filter(
+                word ->
+                    standard == Standard.POSSIBLE
+                        || !Pattern.compile(ASSIGNED.formatted(word)).matcher(text).find())
             .map(word -> Pattern.compile(word, Pattern.CASE_INSENSITIVE))
             .toList();
   }
@@ -59,6 +72,6 @@ final class EntityKey {
     while (spellings.matcher(left).find()) {
       left = spellings.matcher(left).replaceAll(KEY);
     }
-    return left.equals(KEY);
+    return standard == Standard.POSSIBLE ? left.contains(KEY) : left.equals(KEY);
   }
 }

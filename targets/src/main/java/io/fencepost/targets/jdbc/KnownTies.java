@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -77,17 +78,17 @@ final class KnownTies {
   Ties get(Connection connection) throws SQLException {
     Known last = known;
     return last == null || System.nanoTime() - last.sinceNanos > VALID_NANOS
-        ? renew(connection, Set.of())
+        ? renew(connection, Map.of())
         : last.ties;
   }
 
   /**
    * As {@link #get}, by a new search.
    *
-   * @param written tables that a transaction was seen to write
+   * @param unforeseen as {@link Backstop#unforeseenBy} gives it
    */
-  Ties renew(Connection connection, Set<Name> written) throws SQLException {
-    Ties ties = search(connection, written);
+  Ties renew(Connection connection, Map<Name, String> unforeseen) throws SQLException {
+    Ties ties = search(connection, unforeseen);
     connection.rollback();
     known = new Known(ties, System.nanoTime());
     whyOrdered = ties.why();
@@ -105,13 +106,13 @@ final class KnownTies {
 
   /** A catalogue that is kept from this account stops no delivery. */
   Ties search(Connection connection) throws SQLException {
-    return search(connection, Set.of());
+    return search(connection, Map.of());
   }
 
-  private Ties search(Connection connection, Set<Name> written) throws SQLException {
+  private Ties search(Connection connection, Map<Name, String> unforeseen) throws SQLException {
     try {
       Ties found =
-          backstop.complete(new TieSearch(catalogue, connection).run(own, statements), written);
+          backstop.complete(new TieSearch(catalogue, connection).run(own, statements), unforeseen);
       return options.getIndependentEntities() ? found.withoutDoubts() : found;
     } catch (SQLException failure) {
       if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {

@@ -28,7 +28,8 @@ final class PostgresKeys implements KeyCatalogue {
       """
       SELECT r.oid::int8, rn.nspname, r.relname, CASE c.relkind WHEN 'v' THEN pg_get_viewdef(c.oid) END,
         ARRAY(SELECT lower(attname) FROM pg_attribute
-          WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
+          WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+        CASE WHEN c.relispartition THEN r.oid ELSE c.oid END::int8
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
         JOIN pg_class r ON r.oid = %s JOIN pg_namespace rn ON rn.oid = r.relnamespace
       WHERE c.relname IN (?::name, lower(?)::name) AND c.relkind IN ('r', 'p', 'v')
@@ -156,7 +157,13 @@ final class PostgresKeys implements KeyCatalogue {
       FROM pg_locks JOIN pg_class c ON c.oid = relation WHERE %s AND relname = ANY (?::text[])"""
           .formatted(Postgres.KEEPS_WRITERS_OUT, Postgres.IN_THIS_DATABASE);
 
-  private record Found(long oid, Name name, Optional<String> view, List<String> columns) {}
+  /**
+   * @param oid that of its root
+   * @param uniqueFrom the top of the tree whose unique keys a write can meet. No such key is
+   *     inherited, except by a partition
+   */
+  private record Found(
+      long oid, Name name, Optional<String> view, List<String> columns, long uniqueFrom) {}
 
   @Override
   public List<Table> tables(Connection connection, Name name, String home) throws SQLException {
@@ -172,7 +179,8 @@ final class PostgresKeys implements KeyCatalogue {
                     row.getLong(1),
                     nameAt(row, 2),
                     Optional.ofNullable(row.getString(4)),
-                    listAt(row, 5)))) {
+                    listAt(row, 5),
+                    row.getLong(6)))) {
       // They are read first, so that a change in between shows as one.
       Map<Name, String> outlines = new HashMap<>();
       Sql.queue(
@@ -200,7 +208,7 @@ final class PostgresKeys implements KeyCatalogue {
         Sql.query(
             connection,
             UNIQUE,
-            List.of(table.oid, table.oid),
+            List.of(table.uniqueFrom, table.uniqueFrom),
             row ->
                 new Key(
                     table.name,

@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
+import io.fencepost.targets.jdbc.EntityKey.Standard;
 import io.fencepost.targets.jdbc.KeyCatalogue.Name;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -155,6 +156,7 @@ final class SqlSketch {
   private final String text;
   private final List<Source> chosen = new ArrayList<>();
   private final EntityKey key;
+  private final Standard standard;
   private final List<Written> writes = new ArrayList<>();
   private final List<String> doubts = new ArrayList<>();
 
@@ -162,8 +164,13 @@ final class SqlSketch {
    * @param entityWords what stands for the entity's key in it, such as a parameter's name
    */
   SqlSketch(String sql, Set<String> entityWords) {
+    this(sql, entityWords, Standard.PROVEN);
+  }
+
+  SqlSketch(String sql, Set<String> entityWords, Standard standard) {
+    this.standard = standard;
     text = SqlWords.of(sql);
-    key = new EntityKey(text, entityWords);
+    key = new EntityKey(text, entityWords, standard);
     if (OBSCURE.matcher(text).find()) {
       doubts.add("has SQL that cannot be followed");
     }
@@ -277,7 +284,7 @@ final class SqlSketch {
   }
 
   /** The columns in which the statement or subquery that begins here demands the entity's key. */
-  private static Set<String> demandedBy(String sql, String alias, Predicate<String> isKey) {
+  private Set<String> demandedBy(String sql, String alias, Predicate<String> isKey) {
     String query = sql.substring(0, endOfClause(sql, UNION));
     String rest = WHERE.matcher(query.substring(endOfClause(query, WHERE))).replaceFirst("");
     return equalToEntity(
@@ -285,9 +292,10 @@ final class SqlSketch {
   }
 
   /** Those that must all hold for the condition to hold. */
-  private static List<String> termsOf(String condition) {
+  private List<String> termsOf(String condition) {
     List<String> terms = new ArrayList<>();
-    for (String each : has(condition, CHOICE) ? List.<String>of() : divided(condition, AND)) {
+    boolean isUnproven = standard == Standard.PROVEN && has(condition, CHOICE);
+    for (String each : isUnproven ? List.<String>of() : divided(condition, AND)) {
       String term = each.strip();
       boolean isBracket =
           term.startsWith("(") && endOfBracket(term.substring(1)) == term.length() - 2;

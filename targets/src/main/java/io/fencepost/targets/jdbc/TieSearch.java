@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.fencepost.targets.jdbc.EntityKey.Standard;
 import io.fencepost.targets.jdbc.KeyCatalogue.Key;
 import io.fencepost.targets.jdbc.KeyCatalogue.Name;
 import io.fencepost.targets.jdbc.KeyCatalogue.Routine;
@@ -35,7 +36,9 @@ final class TieSearch {
 
   private final KeyCatalogue catalogue;
   private final Connection connection;
-  private final Map<List<Object>, List<Table>> tables = new HashMap<>();
+  private final Map<List<Object>, List<Table>> tables;
+  private final Standard standard;
+  private final Set<Key> keys = new LinkedHashSet<>();
   private final Map<Name, Use> uses = new LinkedHashMap<>();
   private final Multiset<Name> writers = HashMultiset.create();
   private final Set<Source> sources = new LinkedHashSet<>();
@@ -49,6 +52,16 @@ final class TieSearch {
   private boolean isUnderHandler;
 
   TieSearch(KeyCatalogue catalogue, Connection connection) {
+    this(catalogue, connection, new HashMap<>(), Standard.PROVEN);
+  }
+
+  private TieSearch(
+      KeyCatalogue catalogue,
+      Connection connection,
+      Map<List<Object>, List<Table>> tables,
+      Standard standard) {
+    this.tables = tables;
+    this.standard = standard;
     this.catalogue = catalogue;
     this.connection = connection;
   }
@@ -73,16 +86,27 @@ final class TieSearch {
         doubts.add("an update may meet what others write into " + source.table().name());
       }
     }
-    List<Key> keys =
-        uses.values().stream().flatMap(use -> use.table.keys().stream()).distinct().toList();
     List<Key> between = new ArrayList<>();
     for (Key key : keys) {
       if (ties(key)) {
         between.add(key);
       }
     }
+    List<Key> certain = new ArrayList<>(between);
+    if (standard == Standard.PROVEN && !between.isEmpty()) {
+      // A key is found only if it ties whatever the expressions of the entity's key may give.
+      TieSearch lenient = new TieSearch(catalogue, connection, tables, Standard.POSSIBLE);
+      certain.retainAll(lenient.run(own, statements).between());
+    }
+    between.stream()
+        .filter(key -> !certain.contains(key))
+        .forEach(
+            key ->
+                doubts.add(
+                    "it cannot be told whether %s gets the entity's own key"
+                        .formatted(Ties.described(key))));
     return new Ties(
-        between,
+        certain,
         keys.stream().filter(this::leadsOutside).toList(),
         List.copyOf(doubts),
         keys.stream()
@@ -162,7 +186,7 @@ final class TieSearch {
     if (!followed.add(List.of(program, sql, entityWords, isUnderHandler))) {
       return;
     }
-    SqlSketch sketch = new SqlSketch(sql, entityWords);
+    SqlSketch sketch = new SqlSketch(sql, entityWords, standard);
     boolean wasUnderHandler = isUnderHandler;
     isUnderHandler |= sketch.catchesErrors();
     sketch.doubts().forEach(it -> doubts.add(program.name() + " " + it));
@@ -230,6 +254,7 @@ final class TieSearch {
 
   private void follow(Table table, Written given) throws SQLException {
     Written written = given.into(table.name(), table.columns());
+    keys.addAll(table.keys());
     if (isUnderHandler) {
       handled.add(table.name());
     }

@@ -99,7 +99,7 @@ record Ties(
     return String.join(", ", keys.stream().map(Ties::described).toList());
   }
 
-  private static String described(Key key) {
+  static String described(Key key) {
     return "the %s key %s of %s%s"
         .formatted(
             key.parent() == null ? "unique" : "foreign",

@@ -26,10 +26,17 @@ class OrderNeededTest extends OnEachServer {
   private static final String MOVE = "UPDATE stays SET bed = there WHERE id = who";
   private static final String PARTED =
       "CREATE TABLE parted (id text, mother text) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF parted DEFAULT";
+  private static final String SIBLINGS =
+      "CREATE TABLE base (id varchar(9), bed int); ALTER TABLE t INHERIT base; ALTER TABLE stays INHERIT base";
 
   private record Schema(String options, List<String> sql) {
     Schema(String options, String... sql) {
       this(options, List.of(sql));
+    }
+
+    Schema declared() {
+      String others = options.equals("{}") ? "}" : ", " + options.substring(1);
+      return new Schema("{independent_entities: true" + others, sql);
     }
   }
 
@@ -120,6 +127,9 @@ class OrderNeededTest extends OnEachServer {
   private Stream<Schema> onPostgres() {
     return Stream.of(
         new Schema(own(COUNTING + "ONLY log")),
+        new Schema(
+            CALL, SIBLINGS, procedure("p", "UPDATE t SET bed = there WHERE id = who; " + MOVE)),
+        new Schema(own("UPDATE base SET bed = 1 WHERE id = :entity"), SIBLINGS),
         new Schema(own("UPDATE log SET bed = 1 FROM t WHERE t.id = :entity AND n = t.bed")),
         new Schema(own("DELETE FROM log USING t WHERE t.id = :entity AND n = t.bed")),
         new Schema(own("INSERT INTO parted SELECT :entity, max(id) FROM rest"), PARTED),
@@ -176,6 +186,7 @@ class OrderNeededTest extends OnEachServer {
         Stream.of(
             new Schema("{}"),
             new Schema(MAPPED),
+            new Schema(MAPPED, server.either(List.of(SIBLINGS), List.<String>of())),
             new Schema(own("INSERT INTO t VALUES (:entity, 1), (:entity, 2)" + orUpdate())),
             new Schema(
                 own("UPDATE t AS u SET bed = 1 WHERE (bed = 2 OR bed = 3) AND (u.id = :entity)")),
@@ -205,6 +216,30 @@ class OrderNeededTest extends OnEachServer {
         false,
         Stream.of(new Schema(declared + CALL.substring(1), procedure("p", "CALL unknown(who)"))));
     assertOrdered(true, Stream.of(new Schema(declared + CALL.substring(1), procedure("p", MOVE))));
+  }
+
+  @Test
+  void aKeyThatMayHoldTheEntitysOwnIsOnlyADoubt() {
+    String piece =
+        server.either("split_part(:entity, \\'/\\', 2)", "SUBSTRING_INDEX(:entity, \\'/\\', -1)");
+    String upsert = "INSERT INTO t (id, bed) VALUES (%s, 1)" + orUpdate();
+    List<Schema> schemas =
+        List.of(
+            new Schema(own(upsert.formatted(piece))),
+            new Schema(own("DELETE FROM t WHERE id = " + piece)),
+            new Schema(own("UPDATE t SET bed = 1 WHERE id = \\'p\\' || :entity")),
+            new Schema(own("CALL p(" + piece + ", 1)"), procedure("p", upsert.formatted("who"))),
+            new Schema(
+                CALL, procedure("p", "SELECT lower(who) INTO who; " + upsert.formatted("who"))),
+            new Schema(
+                "{}",
+                trigger("fencepost_parts", upsert.formatted("coalesce(NEW.entity, OLD.entity)"))));
+
+    assertOrdered(true, schemas.stream());
+    assertOrdered(false, schemas.stream().map(Schema::declared));
+    assertOrdered(
+        true,
+        Stream.of(new Schema(own("UPDATE stays SET bed = 1 WHERE id = " + piece)).declared()));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
@@ -109,6 +110,45 @@ class UnforeseenWritesTest extends OnEachServer {
     server.execute("CREATE UNIQUE INDEX ON t (bed)");
 
     assertThat(move(target, 2, 1, 2).get(0).getNeedsOrder()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE IF NOT EXISTS audit (id text REFERENCES t)",
+        "EXECUTE format('CREATE TABLE %I (id text REFERENCES t)', 'audit' || NEW.bed)",
+        "INSERT INTO log VALUES (NEW.bed); CREATE UNIQUE INDEX IF NOT EXISTS once ON rest (id)"
+      })
+  void aTransactionThatAltersItsOwnTablesPasses(String change) {
+    addTrigger("t", change);
+    Target target = connect(DECLARED);
+
+    assertThat(move(target, 1, 1, 2)).extracting(Answer::getVerdict).containsOnly(APPLIED);
+    assertThat(move(target, 2, 3, 4)).extracting(Answer::getVerdict).containsOnly(APPLIED);
+    assertThat(server.query("SELECT bed FROM t ORDER BY id")).containsExactly("3", "4");
+  }
+
+  @Test
+  void aHiddenAlterationIsADoubt() {
+    server.execute(
+        "CREATE OR REPLACE FUNCTION move(who text, there int) RETURNS int LANGUAGE plpgsql AS 'BEGIN CREATE TABLE IF NOT EXISTS audit (id text REFERENCES t); RETURN 1; END'");
+    addTrigger("t", HIDDEN);
+    Target target = connect("{" + MAPPED);
+
+    assertThat(move(target, 1, 101, 102).get(0).getNeedsOrder()).isTrue();
+    assertThat(verdicts(target, inOrder(write("a", 1, 0, "101")))).containsExactly(APPLIED);
+  }
+
+  @Test
+  void aTransactionThatSurprisesEachSearchFailsAndSaysWhy() {
+    server.execute(
+        "CREATE SEQUENCE turn",
+        "DO $$ BEGIN FOR n IN 1..99 LOOP EXECUTE format('CREATE TABLE log%s (n int)', n); END LOOP; END $$");
+    addTrigger("t", "EXECUTE format('INSERT INTO log%s VALUES (1)', nextval('turn'))");
+    Target target = connect(DECLARED);
+
+    assertThatThrownBy(() -> move(target, 1, 1, 2)).hasMessageContaining("keep changing");
+    assertThat(server.query("SELECT id FROM t")).isEmpty();
   }
 
   private static List<Answer> move(Target target, int token, int firstBed, int secondBed) {
