@@ -644,3 +644,4 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [YA1. Patches end unknown after a partial outage (open)](YA1-patches-end-unknown-after-a-partial-outage.md)
 - [ZB4. Independent entities could not be declared so](ZB4-independent-entities-cannot-be-declared.md)
 - [ZB5. A trigger's new table was rolled back for ever](ZB5-triggers-new-table-rolls-back-for-ever.md)
+- [ZB6. A procedure's rollback broke the sifting](ZB6-procedures-rollback-breaks-the-sifting.md)

@@ -442,6 +442,12 @@ final class Delivery {
       takeOutRefused(connection, piece, attempt, sifted.refusals());
       return;
     }
+    if (failure instanceof Sieve.Torn && trouble != FailureKind.LOST_CONNECTION) {
+      pieces.addFirst(piece);
+      connection.rollback();
+      sieve.noteTorn();
+      return;
+    }
     if (putsTiesInDoubt(failure)) {
       pieces.addFirst(piece);
       renewTies(connection, unforeseenBy(failure));

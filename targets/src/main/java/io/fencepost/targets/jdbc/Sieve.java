@@ -39,9 +39,19 @@ final class Sieve {
     }
   }
 
+  /** The savepoint is gone, as after a procedure's own {@code ROLLBACK}. */
+  static final class Torn extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    Torn(SQLException cause) {
+      super(cause.getMessage(), cause.getSQLState(), cause.getErrorCode(), cause);
+    }
+  }
+
   /** What one delivery's sieve tells the next. A database's threads share it, and may race. */
   static final class Memory {
     private volatile boolean hasPaid;
+    private volatile boolean isTorn;
   }
 
   private final Memory memory;
@@ -72,13 +82,18 @@ final class Sieve {
     memory.hasPaid = areMany(refusals, writes - refusals);
   }
 
+  /** From now on, this database's batches are only halved. */
+  void noteTorn() {
+    memory.isTorn = true;
+  }
+
   private static boolean areMany(int refusals, int others) {
     return refusals >= LEAST_REFUSALS && refusals * WRITES_FOR_A_REFUSAL >= others;
   }
 
   /** Those of the places that are to be sifted first, if any. None is sifted twice in a turn. */
   List<Integer> take(List<Integer> places) {
-    if (!memory.hasPaid && !areMany(refused, committed)) {
+    if (memory.isTorn || !memory.hasPaid && !areMany(refused, committed)) {
       return List.of();
     }
     Set<String> met = new HashSet<>();

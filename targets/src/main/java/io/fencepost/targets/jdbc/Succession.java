@@ -119,7 +119,11 @@ final class Succession {
         }
         refusals.put(write.getEntity(), failure);
       }
-      connection.rollback(untouched);
+      try {
+        connection.rollback(untouched);
+      } catch (SQLException failure) {
+        throw new Sieve.Torn(failure);
+      }
     }
     return refusals;
   }

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -106,6 +107,29 @@ class ManyRejectionsTest extends OnEachServer {
     }
   }
 
+  @Test
+  void aHandlerThatRollsBackFailsNoOtherUpdate() {
+    String insert = "INSERT INTO charges VALUES (who, 1, amount);";
+    server.execute(
+        "CREATE PROCEDURE charge_or_undo(who varchar(9), amount int) "
+            + server
+                .either(
+                    "LANGUAGE plpgsql AS 'BEGIN %s EXCEPTION WHEN OTHERS THEN RAISE; END'",
+                    "BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN ROLLBACK; RESIGNAL; END; %s END")
+                .formatted(insert));
+    List<Write> writes = IntStream.range(0, ENTITIES).mapToObj(n -> charge(n, 1, n % 2)).toList();
+
+    Map<Write, Verdict> verdicts =
+        deliver(connect("{events: {charge: 'CALL charge_or_undo(:entity, :value)'}}"), writes);
+
+    assertThat(writes.stream().map(verdicts::get))
+        .containsExactlyElementsOf(
+            IntStream.range(0, ENTITIES).mapToObj(n -> VERDICTS.get(n % 2)).toList());
+    assertThat(server.query("SELECT id FROM charges"))
+        .hasSize(ENTITIES / 2)
+        .doesNotHaveDuplicates();
+  }
+
   /** Offers, as a courier would, what has no verdict and follows none that was refused. */
   private static Map<Write, Verdict> deliver(Target target, List<Write> writes) {
     Map<Write, Verdict> verdicts = new HashMap<>();
@@ -113,6 +137,7 @@ class ManyRejectionsTest extends OnEachServer {
     List<Write> open = new ArrayList<>(writes);
     while (!open.isEmpty()) {
       List<Answer> answers = target.apply(List.copyOf(open)).join();
+      assertThat(answers).noneMatch(it -> it.getMessage().contains("SAVEPOINT"));
       for (int i = 0; i < open.size(); i++) {
         Write write = open.get(i);
         Verdict verdict = answers.get(i).getVerdict();
