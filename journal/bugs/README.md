@@ -645,3 +645,6 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [ZB4. Independent entities could not be declared so](ZB4-independent-entities-cannot-be-declared.md)
 - [ZB5. A trigger's new table was rolled back for ever](ZB5-triggers-new-table-rolls-back-for-ever.md)
 - [ZB6. A procedure's rollback broke the sifting](ZB6-procedures-rollback-breaks-the-sifting.md)
+- [YC1. After an override, a given-up order was called applied](YC1-override-calls-a-given-up-order-applied.md)
+- [ZA1, ZA2. A plain import put keys in doubt](ZA1-plain-import-doubts-keys.md)
+- [ZA3. A key runs again after a resync and a take-over (open)](ZA3-key-runs-again-after-a-resync-and-a-take-over.md)

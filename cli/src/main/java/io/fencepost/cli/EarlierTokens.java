@@ -10,7 +10,6 @@ import io.fencepost.protocol.Limits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 
 /**
@@ -29,13 +28,17 @@ record EarlierTokens(NodeLinks links, List<String> nodes, int format) {
     if (!database.getImporting() || format < Formats.EVENTS) {
       return database;
     }
-    long highest = highestIn(database).orElseGet(EarlierTokens::mostByNow);
+    DatabaseCheckResponse found = highestIn(database);
+    long highest = found.getHighestToken();
     return highest == 0
         ? database
-        : database.toBuilder().setTokensAbove(highest + Shard.FORGOTTEN_TOKENS).build();
+        : database.toBuilder()
+            .setTokensAbove(highest + Shard.FORGOTTEN_TOKENS)
+            .setTakenBack(found.getTakenBack() && format >= Formats.KEY_TRACES)
+            .build();
   }
 
-  private OptionalLong highestIn(Database database) throws InterruptedException {
+  private DatabaseCheckResponse highestIn(Database database) throws InterruptedException {
     DatabaseCheckRequest request =
         DatabaseCheckRequest.newBuilder()
             .setDatabase(database.toBuilder().clearId())
@@ -44,10 +47,10 @@ record EarlierTokens(NodeLinks links, List<String> nodes, int format) {
     for (String node : nodes) {
       DatabaseCheckResponse answer = ask(node, request);
       if (answer.hasHighestToken()) {
-        return OptionalLong.of(answer.getHighestToken());
+        return answer;
       }
     }
-    return OptionalLong.empty();
+    return DatabaseCheckResponse.newBuilder().setHighestToken(mostByNow()).build();
   }
 
   private DatabaseCheckResponse ask(String node, DatabaseCheckRequest request)

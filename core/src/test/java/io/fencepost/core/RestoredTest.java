@@ -284,6 +284,30 @@ final class RestoredTest {
     assertThat(world.ask(patchBornAt(repeat.getLogTimeMs())).hasSaved()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"own", "another's", "own since a take-over", "own, but overridden"})
+  void anImportDoubtsKeysUnlessThisLogKnowsAllThatTheFenceHad(String fence) {
+    Database.Builder importing =
+        RECORDS.toBuilder().setImporting(true).setTokensAbove(Shard.FORGOTTEN_TOKENS);
+    if (fence.endsWith("take-over")) {
+      world.relist(1, List.of(importing.build(), PHARMACY));
+    } else if (fence.endsWith("overridden")) {
+      override();
+    }
+    world.pass(20);
+    world.relist(2, List.of(PHARMACY));
+    world.pass(20);
+    world.relist(
+        3, List.of(importing.setId(3).setTakenBack(fence.startsWith("own")).build(), PHARMACY));
+    world.pass(20);
+    assertThat(world.ask(read()).getRecord().getPartsList()).hasSize(1);
+    tables.down.add("records");
+
+    Response answer = world.ask(patch("new", increment("records")));
+    assertThat(answer.hasSaved()).isEqualTo(fence.equals("own"));
+    assertThat(answer.getFailure().getCode() == Code.BUSY).isEqualTo(!fence.equals("own"));
+  }
+
   private static Request.Builder patchBornAt(long millis) {
     Request.Builder patch = patch("", increment("records"));
     patch.getPatchBuilder().setWriteId(WriteId.newBuilder().setClient(1).setBornMs(millis));

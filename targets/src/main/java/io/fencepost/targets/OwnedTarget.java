@@ -174,6 +174,13 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public CompletableFuture<Boolean> wasOwn() {
+    return fence
+        .fenceState()
+        .thenApply(state -> state.hasStamp() && isOfRemovedDatabase(state.getStamp()));
+  }
+
+  @Override
   public CompletableFuture<List<String>> columnsInUse(List<String> columns) {
     return asOwner(() -> fence.columnsInUse(columns));
   }
@@ -407,13 +414,17 @@ public final class OwnedTarget implements Target {
     return state.getStamp().equals(own);
   }
 
+  private boolean isOfRemovedDatabase(FenceStamp stamp) {
+    return stamp.getFounding() == own.getFounding() && owner.hasRemoved(stamp.getDatabase());
+  }
+
   private Standing standingOf(FenceState state) {
     if (isOwn(state)) {
       return state.getEmptied() ? Standing.LOST : Standing.OWN;
     }
     if (state.hasStamp()) {
       FenceStamp other = state.getStamp();
-      if (other.getFounding() != own.getFounding() || !owner.hasRemoved(other.getDatabase())) {
+      if (!isOfRemovedDatabase(other)) {
         return Standing.FOREIGN;
       }
       // A backup from before the second add has the earlier part of this very fence's history.

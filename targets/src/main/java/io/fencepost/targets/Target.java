@@ -91,6 +91,11 @@ public interface Target extends RowSource, AutoCloseable {
     return highestToken(below);
   }
 
+  /** Whether the fence bears the stamp of a database that the owner's cluster has removed. */
+  default CompletableFuture<Boolean> wasOwn() {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /**
    * The next entities that a department's own {@code keys} statement lists. Its order is not the
    * fence's, so for such a database {@link #page} lists only the entities that have a token.

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.Code;
@@ -88,7 +87,7 @@ final class Imports {
   boolean holdsBack(Call commit) {
     long token = commit.request().getCommit().getToken();
     return token < reign.state().firstTokenOfReign()
-        && adopters.stream().anyMatch(it -> Restored.mayBeOfLostPast(it.database(), token));
+        && adopters.stream().anyMatch(it -> reign.state().mayBeOfLostPast(it.database(), token));
   }
 
   /**

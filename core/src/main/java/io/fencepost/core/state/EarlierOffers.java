@@ -45,13 +45,13 @@ public final class EarlierOffers {
   }
 
   /**
-   * For an answer that confirms the update: what to record, if the cluster that this one was
-   * restored from may have delivered its token alone.
+   * For an answer that confirms the update: what to record, if a past that a restore or an override
+   * has lost may have delivered its token alone.
    */
   public Optional<GiveUp.Builder> giveUpBehind(
       QueueEntry update, Answer answer, Database database) {
     if (answer.getVerdict() != Answer.Verdict.STALE
-        || update.token() > database.getRestoredThrough()) {
+        || update.token() > Math.max(database.getRestoredThrough(), known.getLostPastThrough())) {
       return Optional.empty();
     }
     boolean fenceTells = answer.hasDataToken() && answer.getDataToken() <= update.token();
@@ -66,7 +66,10 @@ public final class EarlierOffers {
         GiveUp.newBuilder()
             .setEntity(update.entity())
             .setToken(update.token())
-            .setBy("the cluster that was backed up")
+            .setBy(
+                update.token() <= database.getRestoredThrough()
+                    ? "the cluster that was backed up"
+                    : "the cluster before its override")
             .setReason("The database has its token, and no sign that its data came too.")
             .setNotesLoss(true)
             .setUnsure(!fenceTells || answer.getDataToken() != update.previous()));
@@ -89,10 +92,11 @@ public final class EarlierOffers {
         .build();
   }
 
-  void beganReign(long firstToken, boolean isJustRestored) {
+  void beganReign(long firstToken, boolean followsLostPast) {
     offeredByOthersThrough = firstToken - 1;
     queuedThrough = offeredByOthersThrough;
-    if (isJustRestored) {
+    if (followsLostPast) {
+      known.setLostPastThrough(queuedThrough);
       for (ParkedChain chain : backlog.parkedChains(Integer.MAX_VALUE)) {
         known.putParkedInBackup(chain.getEntity(), chain.getToken());
       }

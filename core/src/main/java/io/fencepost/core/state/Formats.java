@@ -167,6 +167,9 @@ public final class Formats {
     if (database.getJdbc().getIndependentEntities()) {
       return DECLARATIONS;
     }
+    if (database.getTakenBack()) {
+      return KEY_TRACES;
+    }
     if (database.getJdbc().getEventsCount() > 0 || database.getTokensAbove() > 0) {
       return EVENTS;
     }

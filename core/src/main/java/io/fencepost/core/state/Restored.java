@@ -45,10 +45,10 @@ public final class Restored {
     return isFromBefore(database, updateToken) && !leapLiesBetween(updateToken, rowToken);
   }
 
-  /** Whether a past whose receipts are lost may have delivered that token to the database. */
-  public static boolean mayBeOfLostPast(Database database, long token) {
-    return 0 < token
-        && token <= Math.max(database.getOverriddenThrough(), database.getTokensAbove());
+  /** The highest token of a past whose receipts are lost, as far as the description tells. */
+  static long lostPastThrough(Database database) {
+    return Math.max(
+        database.getOverriddenThrough(), database.getTakenBack() ? 0 : database.getTokensAbove());
   }
 
   /** A leap may begin somewhat below a token that was lost. */

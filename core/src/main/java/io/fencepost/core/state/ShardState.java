@@ -57,6 +57,7 @@ public final class ShardState {
   private long commitMicros;
   private long leaderlessMillis;
   private long lastLeap;
+  private long lostPastThrough;
   private long firstTokenOfReign;
   private boolean removedADatabase;
   private boolean refusedAnIntent;
@@ -82,6 +83,7 @@ public final class ShardState {
     commitMicros = image.getCommitUs();
     leaderlessMillis = image.getLeaderlessMs();
     lastLeap = image.getLastLeap();
+    lostPastThrough = image.getLostPastThrough();
     refusedAnIntent = image.getRefusedAnIntent();
     removedADatabase =
         image.hasRemovedADatabase() ? image.getRemovedADatabase() : queues.version() > 0;
@@ -173,20 +175,27 @@ public final class ShardState {
     return format;
   }
 
+  /**
+   * Whether a past whose receipts are lost may have delivered that token to the database. One that
+   * was taken back may have got it before its removal.
+   */
+  public boolean mayBeOfLostPast(Database database, long token) {
+    long beforeRemoval = database.getTakenBack() ? lostPastThrough : 0;
+    return 0 < token && token <= Math.max(Restored.lostPastThrough(database), beforeRemoval);
+  }
+
   public Replayed replay(LogEntry entry, Splits splits) {
     format = Math.max(format, Formats.checked(entry.getFormat()));
     if (entry.hasBeginReign()) {
       leaderlessMillis += reign == 0 ? 0 : gapBefore(entry);
-      if (reign > 0) {
-        noteOverride(entry);
-      }
+      boolean isOverridden = reign > 0 && noteOverride(entry);
       wallMillis = entry.getWallMs();
       noteLeap(entry.getBeginReign().getSkipTokens());
       entry.getLineageNotesList().forEach(note -> lineage.replay(note, reign));
       if (entry.getBeginReign().hasSplit()) {
         divide(entry.getBeginReign(), splits);
       }
-      begin(entry.getBeginReign());
+      begin(entry.getBeginReign(), isOverridden);
       return Replayed.BEGAN_REIGN;
     }
     if (entry.getReign() != reign || entry.getSequence() != nextSequence) {
@@ -238,6 +247,7 @@ public final class ShardState {
             .setCommitUs(commitMicros)
             .setLeaderlessMs(leaderlessMillis)
             .setLastLeap(lastLeap)
+            .setLostPastThrough(lostPastThrough)
             .setRemovedADatabase(removedADatabase)
             .setRefusedAnIntent(refusedAnIntent)
             .setDatabasesVersion(queues.version())
@@ -280,8 +290,10 @@ public final class ShardState {
    * An override sets the log's time back with the log. It catches up here, so that the write ids of
    * the lost past lie before it. An operator may also end the comparing of rows that cannot be
    * read, and any entity may then have lost receipts.
+   *
+   * @return whether the entry is the first after an override
    */
-  private void noteOverride(LogEntry entry) {
+  private boolean noteOverride(LogEntry entry) {
     BeginReign begin = entry.getBeginReign();
     boolean isOverridden = false;
     for (Database next : begin.getDatabasesList()) {
@@ -300,6 +312,7 @@ public final class ShardState {
       leaderlessMillis -= leapMillis;
       receipts.overriddenAt(timeMillis, leapMillis);
     }
+    return isOverridden;
   }
 
   /** The wall clock tells it from an earlier leap, from the same ceiling, that was lost in turn. */
@@ -330,13 +343,16 @@ public final class ShardState {
     queues.all().forEach(queue -> queue.keepOnly(kept));
   }
 
-  private void begin(BeginReign begin) {
+  private void begin(BeginReign begin, boolean isOverridden) {
     boolean wasWaiting = Restored.isAnyAt(Database.RestoreStage.WAITING, queues);
     if (reign == 0) {
       range = begin.getRange();
     }
     if (reign == 0 || begin.getDatabasesVersion() > queues.version()) {
       List<ApplyQueue> before = queues.all();
+      for (ApplyQueue queue : before) {
+        lostPastThrough = Math.max(lostPastThrough, Restored.lostPastThrough(queue.database()));
+      }
       queues.relist(begin.getDatabasesVersion(), begin.getDatabasesList(), tokenCeiling);
       replacedParts.relisted(tokenCeiling);
       if (!queues.all().containsAll(before)) {
@@ -363,7 +379,10 @@ public final class ShardState {
     if (followsOutage) {
       lineage.beganAfterOutage(firstTokenOfReign);
     }
-    queues.all().forEach(it -> it.earlierOffers().beganReign(firstTokenOfReign, wasWaiting));
+    queues
+        .all()
+        .forEach(
+            it -> it.earlierOffers().beganReign(firstTokenOfReign, wasWaiting || isOverridden));
     reserve(begin.getReserveTokens());
   }
 
@@ -437,8 +456,7 @@ public final class ShardState {
   /** A row with a token from before a leap was written by a past whose receipts are lost. */
   private void noteAdoption(String entity, StepPart part, long token) {
     queues.withId(part.getDatabase()).witnesses().adopted(token);
-    if (Restored.mayBeOfLostPast(
-        queues.withId(part.getDatabase()).database(), part.getPrevious())) {
+    if (mayBeOfLostPast(queues.withId(part.getDatabase()).database(), part.getPrevious())) {
       receipts.noteLoss(entity, part.getDatabase(), part.getPrevious());
     }
   }

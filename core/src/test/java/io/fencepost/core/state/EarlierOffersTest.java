@@ -36,7 +36,7 @@ class EarlierOffersTest {
     assertThat(tokensThat(Write::getMayBeRepeat)).isEmpty();
 
     queue = new ApplyQueue(tables, queue.image().get());
-    queue.earlierOffers().beganReign(100, /* isJustRestored= */ false);
+    queue.earlierOffers().beganReign(100, /* followsLostPast= */ false);
     add("c", 100, 0);
 
     assertThat(tokensThat(Write::getMayBeRepeat)).containsExactly(10L, 20L);
@@ -64,7 +64,7 @@ class EarlierOffersTest {
     add("a", 10, 0);
     queue.replay(controlOfNow().setFenceWentBack(true).build());
     add("b", 20, 0);
-    queue.earlierOffers().beganReign(100, /* isJustRestored= */ false);
+    queue.earlierOffers().beganReign(100, /* followsLostPast= */ false);
     queue.replay(Progress.newBuilder().setDoubtedThrough(99).build());
 
     queue.replay(controlOfNow().setDataWentBack(true).build());
@@ -91,7 +91,7 @@ class EarlierOffersTest {
       ParkedChain chain = ParkedChain.newBuilder().setEntity("a").setToken(20).build();
       queue.replay(Progress.newBuilder().addParked(chain).build());
     }
-    queue.earlierOffers().beganReign(100, /* isJustRestored= */ true);
+    queue.earlierOffers().beganReign(100, /* followsLostPast= */ true);
     queue.replay(QueueControl.newBuilder().setRetryParked(true).build());
     Answer.Builder answer = Answer.newBuilder().setVerdict(verdict);
     if (dataToken != null) {
@@ -107,6 +107,23 @@ class EarlierOffersTest {
 
     assertThat(queue.fates().of("a", Fates.Span.exactly(20))).isEqualTo(fate);
     assertThat(queue.repairNotes().lossesOf("a")).hasSize(fate == Fate.CONFIRMED ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 10, true", "true, 20, false", "true, 30, false", "false, 10, false"})
+  void aGiveUpThatAnOverrideForgotIsFoundEvenAfterTheImport(
+      boolean overridden, long dataToken, boolean found) {
+    add("a", 20, 10);
+    queue.earlierOffers().beganReign(100, /* followsLostPast= */ overridden);
+    queue = new ApplyQueue(tables, queue.image().get());
+    queue.earlierOffers().beganReign(200, /* followsLostPast= */ false);
+    Answer stale =
+        Answer.newBuilder().setVerdict(Answer.Verdict.STALE).setDataToken(dataToken).build();
+    Database neverRestored = DATABASE.toBuilder().clearRestoredThrough().build();
+
+    assertThat(
+            queue.earlierOffers().giveUpBehind(entries().get(0), stale, neverRestored).isPresent())
+        .isEqualTo(found);
   }
 
   private QueueControl.Builder controlOfNow() {

@@ -91,10 +91,14 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
   }
 
   private DatabaseCheckResponse highestToken(Database database) {
-    try (Target target = policy.connect(DatabaseSpec.checked(database), () -> Usage.NEW)) {
+    try (Target target = policy.connect(DatabaseSpec.checked(database), () -> Usage.NEW);
+        Target asOwner = policy.connect(database, host.ownerOf(database))) {
       long below = Limits.ROW_TOKEN_LIMIT + Shard.FORGOTTEN_TOKENS;
       long highest = await(target.highestEarlierToken(below));
-      return DatabaseCheckResponse.newBuilder().setHighestToken(highest).build();
+      return DatabaseCheckResponse.newBuilder()
+          .setHighestToken(highest)
+          .setTakenBack(await(asOwner.wasOwn().exceptionally(unread -> false)))
+          .build();
     } catch (IllegalArgumentException | CompletionException untold) {
       return DatabaseCheckResponse.getDefaultInstance();
     }

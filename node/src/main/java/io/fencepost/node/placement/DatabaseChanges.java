@@ -128,6 +128,7 @@ public final class DatabaseChanges {
             .setId(listed.getId())
             .setChangedIn(listed.getChangedIn())
             .setTokensAbove(listed.getTokensAbove())
+            .setTakenBack(listed.getTakenBack())
             .build());
   }
 

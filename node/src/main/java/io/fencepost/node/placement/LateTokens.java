@@ -56,7 +56,9 @@ final class LateTokens {
   private CompletableFuture<Boolean> leapAbove(long highest, Database database) {
     long above = highest + Shard.FORGOTTEN_TOKENS;
     return above > database.getTokensAbove()
-        ? replace.apply(database.toBuilder().setTokensAbove(above).build()).thenApply(done -> true)
+        ? replace
+            .apply(database.toBuilder().setTokensAbove(above).clearTakenBack().build())
+            .thenApply(done -> true)
         : completedFuture(false);
   }
 }

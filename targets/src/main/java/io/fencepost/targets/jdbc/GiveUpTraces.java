@@ -42,14 +42,21 @@ final class GiveUpTraces {
             .filter(i -> writes.get(i).getMayBeRepeat())
             .boxed()
             .toList();
-    List<Boolean> givenUp =
+    KeySlots.Held givenUp =
         traces.hold(connection, repeats.stream().map(i -> of(writes.get(i))).toList());
     for (int i = 0; i < repeats.size(); i++) {
       int place = repeats.get(i);
-      if (givenUp.get(i)) {
+      if (givenUp.noted().get(i)) {
         long before = writes.get(place).getPrevious();
         answers.set(place, answers.get(place).toBuilder().setDataToken(before).build());
+      } else if (givenUp.isComplete() && followsAGiveUp(writes.get(place), answers.get(place))) {
+        answers.set(place, answers.get(place).toBuilder().clearDataToken().build());
       }
     }
+  }
+
+  /** The fence's data token stays behind until the next part, and says nothing of such events. */
+  private static boolean followsAGiveUp(Write write, Answer answer) {
+    return write.getKind() == Write.Kind.TOKEN_ONLY && answer.getDataToken() < write.getPrevious();
   }
 }

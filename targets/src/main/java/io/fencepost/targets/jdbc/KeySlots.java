@@ -103,10 +103,17 @@ final class KeySlots {
         .toList();
   }
 
-  /** For each trace, whether it was noted. */
-  List<Boolean> hold(Connection connection, List<KeyTrace> traces) throws SQLException {
+  /**
+   * @param noted for each trace, whether it is there
+   * @param isComplete the fence has kept traces from its first token
+   */
+  record Held(List<Boolean> noted, boolean isComplete) {}
+
+  Held hold(Connection connection, List<KeyTrace> traces) throws SQLException {
     Map<Integer, Long> slots = exist ? search(connection, traces) : Map.of();
-    return traces.stream().map(trace -> isAmong(slots, trace)).toList();
+    return new Held(
+        traces.stream().map(trace -> isAmong(slots, trace)).toList(),
+        Long.valueOf(KeyAges.ALWAYS).equals(slots.get(SINCE)));
   }
 
   /** Returns the keys whose slot on that level is taken. */

@@ -107,6 +107,12 @@ public final class DividedStore implements Target {
   }
 
   @Override
+  public CompletableFuture<Boolean> wasOwn() {
+    List<CompletableFuture<Boolean>> calls = stores.stream().map(Target::wasOwn).toList();
+    return allOf(calls).thenApply(done -> calls.stream().allMatch(CompletableFuture::join));
+  }
+
+  @Override
   public void takeOver() {
     stores.forEach(Target::takeOver);
   }

@@ -96,6 +96,21 @@ class KeySlotsTest extends OnEachServer implements KeepingKeys {
     assertThat(target.apply(repeats).join()).map(Answer::getDataToken).containsExactly(1L, 3L);
   }
 
+  @Test
+  void aGiveUpIsNotHeldAgainstALaterUpdateWithoutAPart() {
+    Target target = used();
+    Write.Builder bare = write("a", 2, 1).toBuilder().clearValue().setKind(Write.Kind.TOKEN_ONLY);
+    assertApplies(target, bare.build());
+    // As with events, the token goes on and leaves no trace of a give-up.
+    assertApplies(target, bare.setToken(3).setPrevious(2).setRepair(true).build());
+
+    Answer answer =
+        target.apply(List.of(bare.clearRepair().setMayBeRepeat(true).build())).join().get(0);
+
+    assertThat(answer.getVerdict()).isEqualTo(Answer.Verdict.STALE);
+    assertThat(answer.hasDataToken()).isFalse();
+  }
+
   private Target used() {
     Target target = connectAs(new Owner(7, 1));
     assertApplies(target, write("a", 1, 0));
