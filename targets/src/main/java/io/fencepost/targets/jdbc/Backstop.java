@@ -101,6 +101,7 @@ final class Backstop {
       strays.clear();
     }
     unforeseen.keySet().stream()
+        .filter(table -> !ownTables.contains(table.name()))
         .filter(
             table -> isStray(table, found) || outlineOf(table, found).equals(unforeseen.get(table)))
         .forEach(strays::add);
