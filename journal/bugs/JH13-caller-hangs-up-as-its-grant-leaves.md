@@ -9,3 +9,5 @@
 **Why it is open.** No fix was built. Between nodes, a cancel would have to name the call and outlast its answer. On the last hop, a caller that hung up unanswered looks like one that has read its grant and will commit on another connection. Releasing both would fence the second.
 
 **Test.** The case JH13, which is expected to fail.
+
+**An attempt that is not in the product.** Releasing a grant that is lost inside the leader or between nodes left 2 of 60 tries failing, where 3 of 6 had. It is in the commit `4bfbdc7c`, whose tests were not all run.

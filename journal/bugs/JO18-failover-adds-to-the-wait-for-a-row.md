@@ -9,3 +9,5 @@
 **Why it is open.** No fix was built. Counting from the request's arrival would make a healthy database's part unknown after a slow election. A probe of the new leader's own would have to have hung for 2 s already, so every follower would have to ask every importing database all the time.
 
 **Test.** The case JO18, which is expected to fail.
+
+**An attempt that is not in the product.** Letting a relayed read carry its wait past a dead leader made the case pass once. Locks and patches still waited anew. It is in the commit `4bfbdc7c`, whose tests were not all run.

@@ -9,3 +9,5 @@
 **Fix.** Asking for the shard's time after two wrong dates was written, but not tested, and so was left out.
 
 **Test.** The case YA1, which is expected to fail.
+
+**An attempt that is not in the product.** Its new TypeScript test gave no result within a minute. It is in the commit `4bfbdc7c`, whose tests were not all run.
