@@ -155,6 +155,11 @@ final class Relay {
     }
     if (failure == null || !Peers.wasNeverSent(failure)) {
       copies.lost();
+      // A copy that was given up from here may have been kept by a leader that stood still.
+      if (ended != null && !ended.answer.isCancelled()) {
+        copies.brokeOffAfter(
+            nowMillis - ended.sentAtMillis, directory.charter().getDatabasesList());
+      }
     }
     hint = ShardLeader.getDefaultInstance();
     tryAgain();
@@ -163,9 +168,7 @@ final class Relay {
   /** A grant that its caller no longer waits for would hold the others up for its whole lease. */
   private void handOver(Response grant, Flight ended) {
     if (!result.complete(grant)) {
-      Request.Builder release = Request.newBuilder().setId(grant.getId()).setEntity(entity);
-      release.getReleaseBuilder().setToken(grant.getGranted().getToken());
-      sendThrough(ended.hop, ended.to, release.build(), ANSWER_TIMEOUT);
+      sendThrough(ended.hop, ended.to, UnheardGrants.releaseOf(entity, grant), ANSWER_TIMEOUT);
     }
   }
 

@@ -31,9 +31,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 
 /** A member's ways to the shards: its own directly, and all others through their leaders. */
 public final class Router implements AutoCloseable {
@@ -42,6 +42,7 @@ public final class Router implements AutoCloseable {
   private final Directory directory;
   private final WriteIds writeIds;
   private final Sampler sampler;
+  private final UnheardGrants unheardGrants = new UnheardGrants();
   private volatile Shards shards;
 
   private Router(Charter charter, Member self, Shards shards, Peers peers, Sampler sampler) {
@@ -188,7 +189,7 @@ public final class Router implements AutoCloseable {
             node.equals(self.getName())
                 ? submit(copy, callerName, room)
                     .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-                : forward(node, passedOn(copy, callerName), room, timeout);
+                : passOn(node, copy, callerName, room, timeout);
     return new Relay(new Copies(request, writeIds), request.getEntity(), directory, sender, loop)
         .start();
   }
@@ -199,22 +200,62 @@ public final class Router implements AutoCloseable {
    */
   public CompletableFuture<Response> submitOrPassOn(
       Request request, String callerName, AnswerRoom room) {
+    boolean isFromANode = !request.getPassedOnFor().isEmpty();
+    if (isFromANode && request.hasCancel()) {
+      unheardGrants.givenUp(request.getId());
+      return CompletableFuture.completedFuture(Response.getDefaultInstance());
+    }
+    CompletableFuture<Response> answer = deliver(request, callerName, room);
+    if (isFromANode && request.hasLock()) {
+      answer.thenAccept(response -> rememberIfGranted(request, response));
+    }
+    return answer;
+  }
+
+  private void rememberIfGranted(Request lock, Response answer) {
+    if (answer.hasGranted()) {
+      String leader = reaches(lock.getPassOnTo()) ? lock.getPassOnTo() : "";
+      Request release =
+          UnheardGrants.releaseOf(lock.getEntity(), answer).toBuilder().setPassOnTo(leader).build();
+      unheardGrants.granted(
+          lock.getId(), () -> deliver(release, self.getName(), AnswerRoom.ENDLESS));
+    }
+  }
+
+  private CompletableFuture<Response> deliver(Request request, String callerName, AnswerRoom room) {
     String node = request.getPassOnTo();
     if (node.equals(self.getName()) || !reaches(node)) {
       return submit(request, callerName, room);
     }
-    Request copy = passedOn(request.toBuilder().clearPassOnTo().build(), callerName);
-    return forward(node, copy, room, Relay.ANSWER_TIMEOUT.plusMillis(Limits.MAX_WAIT_MILLIS));
+    Request copy = request.toBuilder().clearPassOnTo().build();
+    return passOn(
+        node, copy, callerName, room, Relay.ANSWER_TIMEOUT.plusMillis(Limits.MAX_WAIT_MILLIS));
   }
 
-  private static Request passedOn(Request request, String callerName) {
+  /** Ending a lock's call drops it only while it waits. A cancel also frees a grant on its way. */
+  private CompletableFuture<Response> passOn(
+      String node, Request request, String callerName, AnswerRoom room, Duration timeout) {
     if (!request.hasLock()) {
-      return request;
+      return forward(node, request, room, timeout);
     }
     String earlier = request.getPassedOnFor();
-    return request.toBuilder()
-        .setPassedOnFor(earlier.isEmpty() ? callerName : earlier + " via " + callerName)
-        .build();
+    Request lock =
+        request.toBuilder()
+            .setId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+            .setPassedOnFor(earlier.isEmpty() ? callerName : earlier + " via " + callerName)
+            .build();
+    CompletableFuture<Response> sent = forward(node, lock, room, timeout);
+    CompletableFuture<Response> heard =
+        sent.thenApply(answer -> answer.toBuilder().setId(request.getId()).build());
+    heard.whenComplete(
+        (answer, failure) -> {
+          sent.cancel(false);
+          if (failure != null && !Peers.wasNeverSent(failure) && reaches(node)) {
+            Request cancel = lock.toBuilder().setCancel(Cancel.getDefaultInstance()).build();
+            forward(node, cancel, AnswerRoom.ENDLESS, Relay.ANSWER_TIMEOUT);
+          }
+        });
+    return heard;
   }
 
   private CompletableFuture<Response> forward(
@@ -240,8 +281,7 @@ public final class Router implements AutoCloseable {
   /** Hands the request to this node's own shards. Cancelling the future drops a waiting request. */
   public CompletableFuture<Response> submit(Request request, String callerName, AnswerRoom room) {
     CompletableFuture<Response> answer = new CompletableFuture<>();
-    SingleCall call =
-        new SingleCall(callerName, fitter(request.getEntity(), callerName, room), answer);
+    SingleCall call = singleCall(request.getEntity(), callerName, room, answer);
     Sampler.Sample sample = sampler.pick(request);
     if (sample != null) {
       answer.thenAccept(sample::answered);
@@ -258,9 +298,14 @@ public final class Router implements AutoCloseable {
     return answer;
   }
 
-  private UnaryOperator<Response> fitter(String entity, String callerName, AnswerRoom room) {
-    return answer ->
-        room.fit(entity, answer, release -> submit(release, callerName, AnswerRoom.ENDLESS));
+  private SingleCall singleCall(
+      String entity, String callerName, AnswerRoom room, CompletableFuture<Response> heard) {
+    Consumer<Request> leader = release -> submit(release, callerName, AnswerRoom.ENDLESS);
+    return new SingleCall(
+        callerName,
+        answer -> room.fit(entity, answer, leader),
+        heard,
+        grant -> leader.accept(UnheardGrants.releaseOf(entity, grant)));
   }
 
   /** Fails at once for a node that is known to be silent, so that nobody waits for it. */
