@@ -512,6 +512,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [JO2. A slow leader keeps its shard on the default engine](JO2-slow-leader-keeps-its-shard.md)
 - [JH13. A caller that hangs up as its grant leaves holds up the next](JH13-caller-hangs-up-as-its-grant-leaves.md)
 - [JS4. One caller takes the whole budget for requests](JS4-one-caller-takes-the-whole-budget.md)
+- [YA1. Patches ended as unknown after a partial outage](YA1-patches-end-unknown-after-a-partial-outage.md)
 - [JH16. An election makes a copy begin again](JH16-election-restarts-a-copy.md)
 - [JO18. A failover adds to the wait for a row](JO18-failover-adds-to-the-wait-for-a-row.md)
 - [JO20. A flood on one entity was said to delay the others](JO20-flood-on-one-entity-delays-the-others.md)

@@ -1,6 +1,5 @@
 package io.fencepost.cli;
 
-import java.util.function.Consumer;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckRequest;
@@ -9,6 +8,7 @@ import io.fencepost.protocol.Member;
 import io.fencepost.targets.Findings;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 
 /** What a node finds in a database, at a look that changes nothing there. */
 enum Contents {
@@ -34,7 +34,8 @@ enum Contents {
   }
 
   /** The node need not belong to a cluster yet. */
-  static Contents of(Database database, NodeLinks links, String node, Consumer<String> hindrances) throws InterruptedException {
+  static Contents of(Database database, NodeLinks links, String node, Consumer<String> hindrances)
+      throws InterruptedException {
     DatabaseCheckRequest request =
         DatabaseCheckRequest.newBuilder().setDatabase(database).setOnlyContents(true).build();
     List<Finding> findings;

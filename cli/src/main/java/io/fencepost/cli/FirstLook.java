@@ -41,7 +41,10 @@ record FirstLook(NodeLinks links, String node, List<String> vouchedEmpty, int fo
       return database;
     }
     Contents found =
-        Contents.of(database.toBuilder().clearId().build(), links, node,
+        Contents.of(
+            database.toBuilder().clearId().build(),
+            links,
+            node,
             why -> System.err.println(database.getName() + ": " + TextTable.printable(why)));
     if (database.getImporting()) {
       if (found == Contents.NOTHING) {
