@@ -245,8 +245,11 @@ class Judge:
                     wrong(f"older than what another had been shown: {what}", ["P8", *ahead], shown=shown.before(call["t0"]))
                 if call["v"] <= known and (call["v"] not in states or sent.get(call["v"], 0) > call["t1"]):
                     wrong(f"showed an update that was not saved: {what}", ["P17", *turn, *cleaned])
-            if (call["out"] in VIEWS or call["out"] == "saved") and call.get("v") in states and model.fingerprint(states[call["v"]]) != call["f"]:
-                wrong("showed other parts than its version has", ["P25", *cleaned], expected=states[call["v"]])
+            if (call["out"] in VIEWS or call["out"] == "saved") and call.get("v") in states:
+                # A part that the answer names as unknown must be left out. `each_call` judges whether it may be unknown.
+                due = {name: part for name, part in states[call["v"]].items() if name not in call.get("unknown", ())}
+                if model.fingerprint(due) != call["f"]:
+                    wrong("showed other parts than its version has", ["P25", *cleaned], expected=due)
             write = entity.writes.get(call.get("id"), {})
             if "changed" in call and (state := states.get(call["version"])) and state[model.LEDGER][0] == call["id"]:
                 if call["changed"] not in self.answers_due(write["patch"], call, state, deletions):
