@@ -1,7 +1,7 @@
 # Where the documents contradicted each other
 
 An independent reader found 31 places where two documents, or a document and a help text, disagreed. The rule for settling them is that the system keeps the stronger sentence.
-A text is corrected only where it is a plain slip. Each was settled by reading the code and the documents. Only V22 got a test of its own.
+A text is corrected only where it is a plain slip. Each was settled by reading the code and the documents. Only V22, V24, V28, V35 and V40 got a test or a case of their own.
 
 | | the two sentences | how it was settled |
 | --- | --- | --- |
@@ -10,7 +10,7 @@ A text is corrected only where it is a plain slip. Each was settled by reading t
 | V21 | A valid history needs no operator, but a clock or a lock can park it | System. Commits are ordered by a shared monotonic clock, and nothing overtakes a locked update |
 | V22 | No promise depends on a setting, but `idempotency_key_millis` must be long | System. A node [raises a shorter time](bugs/V22-short-key-time-lets-a-retry-run-again.md) to two hours |
 | V23 | Exactly-once has one exception, or several | Slip. The README names both kinds: an operator's decision, and a database's own loss. The guarantees now name `token_taken` too. Its fence has the token already, so delivering it would break promise 2 |
-| V24 | No statement runs twice, but may after a lost fence | System, in part. An update that may have arrived waits for a decision. `resync --only-fence-lost` may still repeat a `delete` |
+| V24 | No statement runs twice, but may after a lost fence | System. An update that may have arrived waits for a decision. The case V24 shows that for a `delete` after `resync --only-fence-lost`, whose help still warned of a repeat |
 | V25 | Tokens never go back, but may with `--without-database` | System. They leap by a guess, which covers eight missed overrides, as in V20 |
 | V26 | Fresh updates overtake a backlog, or wait | System. Only those that may be tied to it wait, and both pages say so |
 | V27 | Exit 0 of `pause` is safe, but not if the database hangs | System. It then exits with 3 |
@@ -18,7 +18,7 @@ A text is corrected only where it is a plain slip. Each was settled by reading t
 | V29 | What can be given up | Slip. The help and the guarantees name all four reasons |
 | V30 | `check` sees into a procedure, or not | Slip. It follows names, and does not look for all that a procedure must avoid |
 | V31 | A resync delivers all that is queued, but `--deletions skip` does not | Slip. That option is the operator's order not to, and both texts name it |
-| V32 | Which losses change the exit code | **Open.** Only those that the database caused do. Exiting with 5 after a decision too was written, and left out: every script that runs `verify` after `reconcile` would fail, as the cases L2 and N961 do |
+| V32 | Which losses change the exit code | Text, although it is no plain slip. Only the losses that the database caused do, and the guarantees now say so. Exiting with 5 after a decision too was written, and left out: every script that follows the earlier manual and runs `verify` after `reconcile` would fail, as the cases L2 and N961 do |
 | V33 | `verify` passes no unchecked row, but skips a lagging one | System. Such a row is judged by its digest, where it has one |
 | V34 | A resync erases an overwritten column, or leaves it | Slip. It takes `--replace-changed` |
 | V35 | One command settles all conflicts, but not those with events | System. The part is passed over, and its events run, as the case V35 shows. Only an event that itself conflicts must still be given up |

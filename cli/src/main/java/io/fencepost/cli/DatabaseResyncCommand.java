@@ -84,7 +84,7 @@ final class DatabaseResyncCommand implements Callable<Integer> {
       description =
           "Says that the database lost its fence table, and none of its data. A row with a queued"
               + " update then counts as Fencepost's own. `delete` runs for the deletions that are"
-              + " still queued, also for one that arrived unconfirmed, and for no others.")
+              + " still queued, and for no others. One that may have arrived is parked as undecided.")
   private boolean onlyFenceLost;
 
   @Override
