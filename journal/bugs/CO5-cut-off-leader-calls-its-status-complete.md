@@ -12,4 +12,4 @@
 
 **Test.** `StatusSummaryTest.aLeaderThatNoMajorityBacksVouchesForNothing`, and the case CO5. The other tests of that class now give their leaders followers, and claim what they did.
 
-**The case cannot reach its end.** It sees no wrong status in the six cuts that it gets to, and then says `unclear`. It waits 60 s for the first replica to lead again, and that wait doubles with each cut, from 3 s to over a minute. It does so at commit 2fc462dc too. The case should cut whichever node leads.
+**The case was changed.** At first it waited 60 s before each cut for the first replica to lead again. That wait doubles with each cut, also at commit 2fc462dc, so without the bug the case never reached its end. It now cuts whichever node leads, ten times.

@@ -8,6 +8,6 @@
 
 **Fix.** The exception is gone.
 
-**Cost.** Such a store must be imported, unless `--empty` vouches for it.
+**Cost.** Such a store must be imported, unless `--empty` vouches for it. The cases E14 and ST3 list stores that never run, and so could no longer set themselves up. They now give `--empty` for those, and their checks are the same.
 
 **Test.** `DatabaseListTest`, and the case DC16.
