@@ -6,8 +6,10 @@
 
 **Cause.** `Admission` keeps one account for the node.
 
-**Why it is open.** No fix was built. A share for each address would lump together all callers behind one proxy, or behind a node that passes requests on. It would also lower every stated limit for a site with one application. The caller's name would first have to travel with each request.
+**Fix.** The node also counts what each address holds. One that holds at most 1/32 of the budget may go 1/16 past the waiters' share. With a single address, every limit is as before. A fixed share for each address was rejected, since it would lower every stated limit for a site with one application.
 
-**Test.** The case JS4, which is expected to fail. The same report names a stranger on the replication port without TLS, which was not tried.
+**Cost.** The room that is kept for commits may fall from 4/16 of the budget to 3/16. Each call updates one more counter, which was not timed.
 
-**An attempt that is not in the product.** Keeping spare room for an address that holds little made the case pass once. Callers behind one proxy count as one. It is in the commit `4bfbdc7c`, whose tests were not all run.
+**What remains.** Callers behind one proxy count as one, and so do those whom one node passes on to a leader. The same report names a stranger on the replication port without TLS, which was not tried.
+
+**Test.** `AdmissionTest` and the case JS4.

@@ -1,8 +1,10 @@
 package io.fencepost.node.api;
 
+import com.google.common.collect.MapMaker;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -25,6 +27,33 @@ final class Admission {
 
   private static final int LEAST_DEBT_BYTES = 3 * CALL_OVERHEAD_BYTES;
 
+  /**
+   * What the callers at one address hold. While that is little, their waiters may go a little past
+   * the waiters' share, so that no other address can shut them out.
+   */
+  final class Account {
+    private final AtomicLong heldBytes = new AtomicLong();
+
+    boolean tryTake(long bytes, boolean mayWait) {
+      long spareBytes = budgetBytes / 16;
+      boolean isModest = heldBytes.addAndGet(bytes) <= spareBytes / 2;
+      long limitBytes = share(budgetBytes, mayWait) + (mayWait && isModest ? spareBytes : 0);
+      boolean isTaken = tryTakeWithin(limitBytes, bytes);
+      if (!isTaken) {
+        heldBytes.addAndGet(-bytes);
+      }
+      return isTaken;
+    }
+
+    void giveBack(long bytes) {
+      Admission.this.giveBack(bytes);
+      heldBytes.addAndGet(-bytes);
+    }
+  }
+
+  /** An account lasts while a call or a stream has it. */
+  private final Map<String, Account> accounts = new MapMaker().weakValues().makeMap();
+
   private final long budgetBytes;
   private final WaitingRoom waitingRoom;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -45,7 +74,15 @@ final class Admission {
   }
 
   boolean tryTake(long bytes, boolean mayWait) {
-    long most = share(budgetBytes, mayWait) - bytes;
+    return tryTakeWithin(share(budgetBytes, mayWait), bytes);
+  }
+
+  Account accountOf(String address) {
+    return accounts.computeIfAbsent(address, unknown -> new Account());
+  }
+
+  private boolean tryTakeWithin(long limitBytes, long bytes) {
+    long most = limitBytes - bytes;
     return usedBytes.getAndUpdate(used -> used <= most ? used + bytes : used) <= most;
   }
 

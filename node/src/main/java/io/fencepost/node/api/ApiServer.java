@@ -207,6 +207,10 @@ public final class ApiServer implements AutoCloseable {
         + address.getPort();
   }
 
+  static String addressIn(String callerName) {
+    return callerName.replaceAll("^.*@|:\\d+$", "");
+  }
+
   /** By a member's name: how many clients reach it through this node. */
   public Map<String, Integer> detours() {
     return detours.counts();

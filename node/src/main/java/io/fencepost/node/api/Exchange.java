@@ -96,7 +96,7 @@ final class Exchange implements Caller {
             .<Runnable>map(own -> own.duty(Stage.CLIENTS, this::writeOrDrop)::wake)
             .orElse(() -> loop.execute(writer));
     outbox = exchanges.newOutbox();
-    unanswered = exchanges.newUnanswered(() -> LoopLag.nanosOf(loop));
+    unanswered = exchanges.newUnanswered(name, () -> LoopLag.nanosOf(loop));
   }
 
   @Override

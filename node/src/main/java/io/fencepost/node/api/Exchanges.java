@@ -47,8 +47,8 @@ final class Exchanges {
     return new Outbox(heldBytes);
   }
 
-  Unanswered newUnanswered(LongSupplier lagNanos) {
-    return new Unanswered(admission, lagNanos, host.sampler());
+  Unanswered newUnanswered(String callerName, LongSupplier lagNanos) {
+    return new Unanswered(admission, ApiServer.addressIn(callerName), lagNanos, host.sampler());
   }
 
   /** Takes a stream on, if there is room, and tells it the leaders. */

@@ -45,6 +45,7 @@ final class Ticket implements AnswerRoom {
   private static final int MAX_WAITING_CONNECTIONS = ApiServer.MAX_CONNECTIONS / 4 * 3;
 
   private final Admission admission;
+  private final Admission.Account account;
   private final HttpConnection connection;
   private final ServiceRequestContext context;
   private final HttpRequest request;
@@ -65,6 +66,7 @@ final class Ticket implements AnswerRoom {
 
   Ticket(Admission admission, HttpConnection connection, ServiceRequestContext context) {
     this.admission = admission;
+    account = admission.accountOf(context.remoteAddress().getHostString());
     this.connection = connection;
     this.context = context;
     request = context.request();
@@ -130,7 +132,7 @@ final class Ticket implements AnswerRoom {
   }
 
   synchronized boolean tryAdd(long bytes, boolean mayWait) {
-    if (closed || !admission.tryTake(borrowedBytes + bytes, mayWait)) {
+    if (closed || !account.tryTake(borrowedBytes + bytes, mayWait)) {
       return false;
     }
     takenBytes += borrowedBytes + bytes;
@@ -149,7 +151,7 @@ final class Ticket implements AnswerRoom {
     if (hasRoomToInflate && !closed) {
       hasRoomToInflate = false;
       takenBytes -= Limits.MAX_MESSAGE_BYTES;
-      admission.giveBack(Limits.MAX_MESSAGE_BYTES);
+      account.giveBack(Limits.MAX_MESSAGE_BYTES);
     }
   }
 
@@ -202,7 +204,7 @@ final class Ticket implements AnswerRoom {
   private synchronized void giveAllBack() {
     if (!closed) {
       closed = true;
-      admission.giveBack(takenBytes);
+      account.giveBack(takenBytes);
       borrow(-borrowedBytes);
       connection.holdAnswer(-answerBytes);
       if (seat != null) {

@@ -27,29 +27,31 @@ final class Unanswered {
       boolean asked, long readNanos, long behindNanos, Sampler.@Nullable Sample sample) {}
 
   private final Admission admission;
+  private final Admission.Account account;
   private final LongSupplier lagNanos;
   private final Sampler sampler;
   private final Map<Long, Charge> charges = new HashMap<>();
   private final WaitingRoom waitingRoom = WaitingRoom.within(STREAM_BUDGET_BYTES);
   private long chargedBytes;
 
-  Unanswered(Admission admission, LongSupplier lagNanos, Sampler sampler) {
+  Unanswered(Admission admission, String address, LongSupplier lagNanos, Sampler sampler) {
     this.sampler = sampler;
     this.lagNanos = lagNanos;
     this.admission = admission;
+    account = admission.accountOf(address);
   }
 
   boolean tryAdd(Request request) {
     int bytes = KeptRequests.costOf(request);
     boolean mayWait = Admission.mayWait(request);
     if (chargedBytes + bytes > Admission.share(STREAM_BUDGET_BYTES, mayWait)
-        || !admission.tryTake(bytes, mayWait)) {
+        || !account.tryTake(bytes, mayWait)) {
       return false;
     }
     List<String> databases = RequestForms.waitedForBy(request);
     Seat seat = databases.isEmpty() ? null : Seat.of(databases, bytes);
     if (seat != null && !tryTake(seat)) {
-      admission.giveBack(bytes);
+      account.giveBack(bytes);
       return false;
     }
     chargedBytes += bytes;
@@ -73,7 +75,7 @@ final class Unanswered {
       charges.put(id, charge.earlier);
     }
     chargedBytes -= charge.bytes;
-    admission.giveBack(charge.bytes);
+    account.giveBack(charge.bytes);
     leave(charge.seat);
     if (charge.timing != null && charge.timing.sample != null) {
       charge.timing.sample.answered(answer);
@@ -96,7 +98,7 @@ final class Unanswered {
   }
 
   void clear() {
-    admission.giveBack(chargedBytes);
+    account.giveBack(chargedBytes);
     chargedBytes = 0;
     for (Charge last : charges.values()) {
       for (Charge charge = last; charge != null; charge = charge.earlier) {
