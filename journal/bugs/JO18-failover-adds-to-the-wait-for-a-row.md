@@ -6,8 +6,12 @@
 
 **Cause.** A dead leader cannot say how long it has waited, so the next one waits its own 2 s ([N740](N740-change-of-leader-doubles-the-wait-for-a-row.md)).
 
-**Why it is open.** No fix was built. Counting from the request's arrival would make a healthy database's part unknown after a slow election. A probe of the new leader's own would have to have hung for 2 s already, so every follower would have to ask every importing database all the time.
+**Fix.** If a read's copy breaks off, the node that relays it counts its time at that leader as a wait for every importing database. The election does not count, nor does a copy that was given up at a silent leader or kept for longer than a wait for a row lasts.
 
-**Test.** The case JO18, which is expected to fail.
+**What was rejected.** Counting from the request's arrival would make a healthy database's part unknown after a slow election. A probe of the new leader's own would have to have hung for 2 s already, so every follower would have to ask every importing database all the time.
 
-**An attempt that is not in the product.** Letting a relayed read carry its wait past a dead leader made the case pass once. Locks and patches still waited anew. It is in the commit `4bfbdc7c`, whose tests were not all run.
+**Cost.** If something else had kept the read, a healthy database may have only 250 ms before its part is called unknown.
+
+**What remains.** A lock or a patch may have waited for the lock, so it waits anew, as N740 says. So does a read of the Java client, and one whose leader freezes.
+
+**Test.** `RelayTest.onlyAReadWhoseLeaderDiedBringsItsWaitForRowsAlong` and the case JO18.

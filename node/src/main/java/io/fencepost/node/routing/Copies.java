@@ -1,11 +1,14 @@
 package io.fencepost.node.routing;
 
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.RowWait;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -13,6 +16,9 @@ import java.util.Optional;
  * to. Once one copy of a write may have been saved, only the leader's word for good settles it.
  */
 final class Copies {
+  /** With some slack. A leader that kept a read for longer was not waiting for a row. */
+  private static final long LONGEST_ROW_WAIT_MILLIS = 2_500;
+
   private final WriteIds writeIds;
   private final boolean identityIsOurs;
 
@@ -58,6 +64,30 @@ final class Copies {
   /** A copy may have reached a leader, and no answer came back. */
   void lost() {
     unknown = request.hasCommit() || request.hasPatch();
+  }
+
+  /**
+   * A leader that dies cannot say how long it has waited for rows. A read waits for no lock, so its
+   * time there counts as that wait. Nobody can tell what a lock or a patch has waited for.
+   */
+  void brokeOffAfter(long millis, List<Database> databases) {
+    if (!request.hasRead() || millis > LONGEST_ROW_WAIT_MILLIS) {
+      return;
+    }
+    Request.Builder next = request.toBuilder().clearRowWaits();
+    for (Database database : databases) {
+      if (database.getImporting()) {
+        int earlierMillis =
+            request.getRowWaitsList().stream()
+                .filter(wait -> wait.getDatabase() == database.getId())
+                .mapToInt(RowWait::getWaitedMs)
+                .sum();
+        next.addRowWaitsBuilder()
+            .setDatabase(database.getId())
+            .setWaitedMs(earlierMillis + (int) millis);
+      }
+    }
+    request = next.build();
   }
 
   /** The answer for the caller, or empty if another copy is worth sending. */

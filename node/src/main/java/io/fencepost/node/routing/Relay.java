@@ -155,6 +155,11 @@ final class Relay {
     }
     if (failure == null || !Peers.wasNeverSent(failure)) {
       copies.lost();
+      // A copy that was given up from here may have been kept by a leader that stood still.
+      if (ended != null && !ended.answer.isCancelled()) {
+        copies.brokeOffAfter(
+            nowMillis - ended.sentAtMillis, directory.charter().getDatabasesList());
+      }
     }
     hint = ShardLeader.getDefaultInstance();
     tryAgain();

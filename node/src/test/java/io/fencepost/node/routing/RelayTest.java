@@ -7,18 +7,25 @@ import static org.awaitility.Awaitility.await;
 
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Lock;
 import io.fencepost.protocol.Member;
+import io.fencepost.protocol.Read;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.RowWait;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.protocol.ShardLeader;
 import io.fencepost.targets.AllowedHosts;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,6 +40,8 @@ class RelayTest {
   private static final Charter CHARTER =
       Charter.newBuilder()
           .addMembers(SELF)
+          .addDatabases(Database.newBuilder().setId(1))
+          .addDatabases(Database.newBuilder().setId(2).setImporting(true))
           .addShards(
               ShardLayout.newBuilder()
                   .setRange(HashRange.newBuilder().setUntil(KeyHash.SPACE))
@@ -87,6 +96,34 @@ class RelayTest {
     loop.execute(() -> new Relay(copies, "e", directory, sender, loop).start().cancel(false));
 
     assertThat(released).as("the token that is released").succeedsWithin(PATIENCE).isEqualTo(7L);
+  }
+
+  @Test
+  void onlyAReadWhoseLeaderDiedBringsItsWaitForRowsAlong() {
+    directory.start();
+    await().atMost(PATIENCE).until(() -> directory.view().reachable().contains("a"));
+    Request read = Request.newBuilder().setRead(Read.getDefaultInstance()).build();
+    Request lock = Request.newBuilder().setLock(Lock.getDefaultInstance()).build();
+
+    assertThat(waitsAfter(read, new IOException()))
+        .extracting(RowWait::getDatabase)
+        .containsExactly(2);
+    assertThat(waitsAfter(read, new CancellationException())).isEmpty();
+    assertThat(waitsAfter(lock, new IOException())).isEmpty();
+  }
+
+  private List<RowWait> waitsAfter(Request request, Exception loss) {
+    List<Request> sent = new CopyOnWriteArrayList<>();
+    Relay.Sender sender =
+        (node, copy, timeout) -> {
+          sent.add(copy);
+          return sent.size() == 1 ? CompletableFuture.failedFuture(loss) : completedFuture(SERVED);
+        };
+    Copies copies = new Copies(request, new WriteIds(entity -> 0L, entity -> 0));
+    completedFuture(new Relay(copies, "e", directory, sender, loop))
+        .thenComposeAsync(Relay::start, loop)
+        .join();
+    return sent.get(1).getRowWaitsList();
   }
 
   private CompletableFuture<Response> relayWithLateNewsOf(String leader) {
