@@ -14,6 +14,7 @@ import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Lineage;
+import io.fencepost.core.state.Restored;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.core.state.ShardState.Replayed;
 import io.fencepost.protocol.AdoptRequest;
@@ -443,6 +444,9 @@ public final class Shard {
         .setRange(range)
         .addAllDatabases(databases)
         .setDatabasesVersion(databasesVersion);
+    if (allowedFormat() >= Formats.LEAPING_TIME) {
+      begin.setLeastTimeMs(Restored.leastTimeMillis(databases, state.queues()));
+    }
     if (leaderSeenNanos != null) {
       // After a stall, a leader may have been heard from long after its last entry.
       long sinceSeenMillis = (ports.nanoClock().getAsLong() - leaderSeenNanos) / 1_000_000;

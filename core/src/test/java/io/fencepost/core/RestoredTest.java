@@ -308,6 +308,49 @@ final class RestoredTest {
     assertThat(answer.getFailure().getCode() == Code.BUSY).isEqualTo(!fence.equals("own"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void noWriteIdOfAClusterThatWasTakenOverRuns(int earlierTakeOvers) {
+    RestoredTest old = new RestoredTest();
+    old.found();
+    if (earlierTakeOvers > 0) {
+      old.takeOver(earlierTakeOvers * Shard.FORGOTTEN_TOKENS);
+    }
+    long bornMillis = old.world.leaderOf(PATIENT).timeMillis();
+    long token = old.world.ask(patchBornAt(bornMillis)).getSaved().getVersion();
+    assertThat(token).isPositive();
+    takeOver(token + Shard.FORGOTTEN_TOKENS);
+
+    Response repeat = world.ask(patchBornAt(bornMillis));
+    assertThat(repeat.getFailure().getCode()).isEqualTo(Code.TOO_OLD);
+    assertThat(world.ask(patchBornAt(repeat.getLogTimeMs())).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aTakeOverAgesNeitherReceiptsNorQueuedUpdates() {
+    tables.down.add("pharmacy");
+    long token = world.ask(lock(PATIENT)).getGranted().getToken();
+    world.ask(commit(token, part("pharmacy", "{}")));
+    world.pass(6_000);
+    Request.Builder patch = patchBornAt(world.leaderOf(PATIENT).timeMillis());
+    long version = world.ask(patch).getSaved().getVersion();
+    takeOver(Shard.FORGOTTEN_TOKENS);
+    world.pass(5_000);
+
+    assertThat(world.ask(patch).getSaved().getVersion()).isEqualTo(version);
+    assertThat(world.ask(commit(token, part("pharmacy", "{}"))).hasSaved()).isTrue();
+    assertThat(world.ask(patch("first", increment("records"))).getSaved().getVersion())
+        .isEqualTo(backedUp);
+    QueueReport queue = world.leaderOf(PATIENT).report().orElseThrow().getQueues(1);
+    assertThat(queue.getOldestMs()).isBetween(11_000L, 60_000L);
+  }
+
+  private void takeOver(long tokensAbove) {
+    Database.Builder billing = Database.newBuilder().setId(3).setName("billing");
+    world.relist(1, List.of(RECORDS, PHARMACY, billing.setTokensAbove(tokensAbove).build()));
+    world.pass(20);
+  }
+
   private static Request.Builder patchBornAt(long millis) {
     Request.Builder patch = patch("", increment("records"));
     patch.getPatchBuilder().setWriteId(WriteId.newBuilder().setClient(1).setBornMs(millis));

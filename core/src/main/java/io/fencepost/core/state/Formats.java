@@ -129,6 +129,9 @@ public final class Formats {
   /** Updates that tell their databases of their keys. An older node would read those as marks. */
   public static final int KEY_TRACES = 8;
 
+  /** A leap of the log's time at a take-over. An older replica would not make it. */
+  public static final int LEAPING_TIME = 8;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 8;
 
@@ -247,6 +250,9 @@ public final class Formats {
   }
 
   private static int neededBy(BeginReign begin) {
+    if (begin.getLeastTimeMs() > 0) {
+      return LEAPING_TIME;
+    }
     if (begin.getDatabasesList().stream().anyMatch(it -> it.getJdbc().getEventsCount() > 0)) {
       return EVENTS;
     }

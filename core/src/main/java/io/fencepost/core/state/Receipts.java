@@ -120,11 +120,21 @@ public final class Receipts {
     return id.getBornMs() < overriddenAtMillis;
   }
 
-  /** The leap of the log's time uses up no key's lifetime, since it rests on wall clocks. */
-  void overriddenAt(long timeMillis, long leapMillis) {
+  void overriddenAt(long timeMillis) {
     overriddenAtMillis = timeMillis;
-    horizon =
-        horizon.toBuilder().setKeyPeriodFromMs(horizon.getKeyPeriodFromMs() + leapMillis).build();
+  }
+
+  /** A leap of the log's time uses up no receipt's lifetime. */
+  void leapInTime(long millis) {
+    shift(tokenAtMillis, millis);
+    shift(bornMillisBySecond, millis / 1_000 + 1);
+    horizon = horizon.toBuilder().setKeyPeriodFromMs(horizon.getKeyPeriodFromMs() + millis).build();
+  }
+
+  private static void shift(Map<Long, Long> byTime, long by) {
+    Map<Long, Long> before = Map.copyOf(byTime);
+    byTime.clear();
+    before.forEach((time, value) -> byTime.put(time + by, value));
   }
 
   /** Of the receipts of idempotency keys. */

@@ -6,6 +6,7 @@ import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Database.RestoreStage;
 import io.fencepost.protocol.Failure;
+import java.util.List;
 
 /**
  * What follows for a shard from having been restored. The databases may have had updates since the
@@ -49,6 +50,18 @@ public final class Restored {
   static long lostPastThrough(Database database) {
     return Math.max(
         database.getOverriddenThrough(), database.getTakenBack() ? 0 : database.getTokensAbove());
+  }
+
+  /**
+   * A log time that no cluster has reached whose fence is about to be listed, or 0 if there is
+   * none. It is the number that the tokens leap to. That cluster's time began no higher than its
+   * tokens, and a leap of tokens makes 34 years of milliseconds.
+   */
+  public static long leastTimeMillis(List<Database> databases, ApplyQueues queues) {
+    return databases.stream()
+        .filter(it -> !queues.isListed(it.getId()) && !it.getTakenBack())
+        .mapToLong(Database::getTokensAbove)
+        .reduce(0, Math::max);
   }
 
   /** A leap may begin somewhat below a token that was lost. */

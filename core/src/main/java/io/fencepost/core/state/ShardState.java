@@ -56,6 +56,7 @@ public final class ShardState {
   private long wallMillis;
   private long commitMicros;
   private long leaderlessMillis;
+  private long leaptMillis;
   private long lastLeap;
   private long lostPastThrough;
   private long firstTokenOfReign;
@@ -82,6 +83,7 @@ public final class ShardState {
     wallMillis = image.getWallMs();
     commitMicros = image.getCommitUs();
     leaderlessMillis = image.getLeaderlessMs();
+    leaptMillis = image.getLeaptMs();
     lastLeap = image.getLastLeap();
     lostPastThrough = image.getLostPastThrough();
     refusedAnIntent = image.getRefusedAnIntent();
@@ -135,10 +137,10 @@ public final class ShardState {
 
   /**
    * Log time stands still between reigns, which only makes receipts last longer. Apply queues go by
-   * log time plus this, so that an update's age includes such a gap.
+   * log time plus this, so that an update's age includes such a gap, and no leap.
    */
   public long leaderlessMillis() {
-    return leaderlessMillis;
+    return leaderlessMillis - leaptMillis;
   }
 
   /** Whether a split there would leave something on either side. */
@@ -188,6 +190,9 @@ public final class ShardState {
     format = Math.max(format, Formats.checked(entry.getFormat()));
     if (entry.hasBeginReign()) {
       leaderlessMillis += reign == 0 ? 0 : gapBefore(entry);
+      long leapMillis = Math.max(0, entry.getBeginReign().getLeastTimeMs() - timeMillis);
+      leaptMillis += leapMillis;
+      leapInTime(leapMillis);
       boolean isOverridden = reign > 0 && noteOverride(entry);
       wallMillis = entry.getWallMs();
       noteLeap(entry.getBeginReign().getSkipTokens());
@@ -246,6 +251,7 @@ public final class ShardState {
             .setWallMs(wallMillis)
             .setCommitUs(commitMicros)
             .setLeaderlessMs(leaderlessMillis)
+            .setLeaptMs(leaptMillis)
             .setLastLeap(lastLeap)
             .setLostPastThrough(lostPastThrough)
             .setRemovedADatabase(removedADatabase)
@@ -308,11 +314,18 @@ public final class ShardState {
     if (isOverridden) {
       // An earlier reign may have ended the outage.
       long leapMillis = Math.max(leaderlessMillis, millisSinceLastEntry(entry.getWallMs()));
-      timeMillis += leapMillis;
       leaderlessMillis -= leapMillis;
-      receipts.overriddenAt(timeMillis, leapMillis);
+      leapInTime(leapMillis);
+      receipts.overriddenAt(timeMillis);
     }
     return isOverridden;
+  }
+
+  private void leapInTime(long millis) {
+    if (millis > 0) {
+      timeMillis += millis;
+      receipts.leapInTime(millis);
+    }
   }
 
   /** The wall clock tells it from an earlier leap, from the same ceiling, that was lost in turn. */
@@ -436,7 +449,7 @@ public final class ShardState {
     if (!records.amend(intent)) {
       return false;
     }
-    long queuedMillis = timeMillis + leaderlessMillis;
+    long queuedMillis = timeMillis + leaderlessMillis();
     for (Step step : intent.getStepsList()) {
       for (StepPart part : step.getPartsList()) {
         ByteString replaced =
