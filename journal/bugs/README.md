@@ -648,3 +648,5 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [YC1. After an override, a given-up order was called applied](YC1-override-calls-a-given-up-order-applied.md)
 - [ZA1, ZA2. A plain import put keys in doubt](ZA1-plain-import-doubts-keys.md)
 - [ZA3. A key runs again after a resync and a take-over (open)](ZA3-key-runs-again-after-a-resync-and-a-take-over.md)
+- [AC1. An undecided part could not be given up](AC1-undecided-part-cannot-be-given-up.md)
+- [AC3. Verify and resync passed a restored row whose entity had a part queued](AC3-resync-passes-a-restored-table-whose-part-is-queued.md)

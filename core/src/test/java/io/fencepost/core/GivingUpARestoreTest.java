@@ -13,17 +13,15 @@ import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A resync has left the restore of a row to an update that the database then rejects. */
+/** A resync has left the restore of a row to an update that is then parked. */
 class GivingUpARestoreTest {
   private final LoneShard shard = new LoneShard(Map.of());
   private long rejected;
 
-  @BeforeEach
-  void leaveTheRestoreToARejectedUpdate() {
-    shard.answerAll(Answer.newBuilder().setVerdict(Answer.Verdict.REJECTED));
+  private void leaveTheRestoreToAnUpdateThatIs(Answer.Verdict verdict) {
+    shard.answerAll(Answer.newBuilder().setVerdict(verdict));
     rejected = save();
     QueueControl.Builder resync = QueueControl.newBuilder();
     resync
@@ -37,6 +35,7 @@ class GivingUpARestoreTest {
 
   @Test
   void theNextPartRestoresTheRow() {
+    leaveTheRestoreToAnUpdateThatIs(Answer.Verdict.REJECTED);
     long correction = save();
 
     giveUp();
@@ -47,7 +46,20 @@ class GivingUpARestoreTest {
   }
 
   @Test
+  void anUndecidedUpdateThatHasArrivedNeedsNone() {
+    leaveTheRestoreToAnUpdateThatIs(Answer.Verdict.UNDECIDED);
+    assertThat(shard.report().getQueues(0).getParked()).isOne();
+
+    giveUp();
+
+    assertThat(shard.report().getQueues(0).getParked()).isZero();
+    assertThat(Iterables.getLast(shard.writesTaken()).getKind()).isEqualTo(Write.Kind.TOKEN_ONLY);
+  }
+
+  @Test
   void withoutOneNothingIsGivenUp() {
+    leaveTheRestoreToAnUpdateThatIs(Answer.Verdict.REJECTED);
+
     giveUp();
 
     assertThat(shard.report().getQueues(0).getParked()).isOne();

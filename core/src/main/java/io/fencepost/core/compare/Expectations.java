@@ -309,7 +309,8 @@ public final class Expectations {
                   reached < part.getToken()
                       ? queue.resumptions().above(entity, reached)
                       : Optional.empty(),
-                  next == null ? ByteString.EMPTY : baseOf(queue, next)));
+                  next == null ? ByteString.EMPTY : baseOf(queue, next),
+                  queue.database().getJdbc().hasStatements()));
         });
     return expected;
   }

@@ -19,6 +19,7 @@ import java.util.function.BiPredicate;
  * @param awaitsChange whether the oldest queued update began from a part, and so from its row
  * @param resumption what an earlier repair has noted about the queued updates
  * @param base the part that the oldest queued update builds on, if it does and the queue tells
+ * @param hasStatements whether a department's own statements write the row. No guard stops those
  */
 public record Expected(
     String entity,
@@ -30,7 +31,8 @@ public record Expected(
     boolean awaitsChange,
     Optional<ParkedChain> parked,
     Optional<Resumption> resumption,
-    ByteString base) {
+    ByteString base,
+    boolean hasStatements) {
 
   /**
    * Judges a row that was read after this was made. {@code AHEAD} of the part and {@code DIFFERENT}
@@ -72,16 +74,16 @@ public record Expected(
     return differs || lacksBase(row, matches) ? Standing.DIFFERENT : whileQueued();
   }
 
-  /** Whether the queued updates would go on from the wrong row. A digest may vouch for it. */
+  /** Whether the queued updates would go on from the wrong row. A digest may tell either way. */
   boolean lacksBase(HeldRow row, BiPredicate<ByteString, ByteString> matches) {
     boolean isAsWritten =
         row.getSince() == HeldRow.Since.UNCHANGED && row.getUnwrittenColumnsCount() == 0;
     return hasQueuedPart()
         && row.getToken() == confirmed
-        && !base.isEmpty()
         && row.hasValue()
-        && !isAsWritten
-        && !matches.test(base, row.getValue());
+        && (base.isEmpty()
+            ? hasStatements && row.getSince() == HeldRow.Since.CHANGED
+            : !isAsWritten && !matches.test(base, row.getValue()));
   }
 
   /** How it stands if the database lacks only what is queued. */

@@ -196,7 +196,7 @@ final class Controls {
     if (!queue.resumptions().canSpare(wish.getEntity(), wish.getToken())) {
       return refusal(
           Code.INVALID,
-          "Nothing was given up: that update is to restore a row that went back in time, and no part follows it directly. Commit a correction first, or if events wait behind it, give the part with `fencepost database reconcile %s ENTITY --value`."
+          "Nothing was given up: that update is to restore a row that went back in time or was changed, and no part follows it directly. Commit a correction first, or if events wait behind it, give the part with `fencepost database reconcile %s ENTITY --value`."
               .formatted(queue.database().getName()));
     }
     String why =

@@ -48,16 +48,23 @@ public final class Resumptions {
     return above(entry.entity(), token).filter(note -> note.getFollows() == token).isPresent();
   }
 
-  /** Not if that update is to restore a row that went back, and the next one could not. Slow. */
+  /**
+   * Not if that update is to put a wrong row right, and the next one could not. An undecided update
+   * is given up because it has arrived, so its row lacks nothing. Slow.
+   */
   public boolean canSpare(String entity, long token) {
     return restoreLeftTo(entity, token).isEmpty()
-        || queue.next(entity, token).filter(next -> !next.keepsValue()).isPresent();
+        || partAfter(entity, token).isPresent()
+        || queue
+            .rejection(entity, token)
+            .filter(chain -> chain.getReason() == ParkedChain.Reason.UNDECIDED)
+            .isPresent();
   }
 
   /** That update is given up, so the next one restores the row in its place. */
   void spare(String entity, long token) {
     restoreLeftTo(entity, token)
-        .map(note -> note.toBuilder().setPart(queue.next(entity, token).orElseThrow().token()))
+        .flatMap(note -> partAfter(entity, token).map(note.toBuilder()::setPart))
         .ifPresent(note -> add(note.build()));
   }
 
@@ -129,10 +136,19 @@ public final class Resumptions {
     }
   }
 
+  private Optional<Long> partAfter(String entity, long token) {
+    return queue.next(entity, token).filter(next -> !next.keepsValue()).map(QueueEntry::token);
+  }
+
+  /** In a table, the guard keeps later updates from a changed row. */
   private Optional<Resumption> restoreLeftTo(String entity, long token) {
+    boolean isUnguarded = queue.database().getJdbc().hasStatements();
     return above(entity, token - 1)
         .filter(note -> note.getPart() == token && note.getManner() == Manner.RESTORES)
-        .filter(note -> note.getReason() == ParkedChain.Reason.DATABASE_BEHIND);
+        .filter(
+            note ->
+                note.getReason() == ParkedChain.Reason.DATABASE_BEHIND
+                    || (isUnguarded && note.getReason() == ParkedChain.Reason.ROW_CHANGED));
   }
 
   private static void voidPart(Write.Builder write) {

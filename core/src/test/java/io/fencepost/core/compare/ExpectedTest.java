@@ -9,6 +9,8 @@ import io.fencepost.protocol.Resumption;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ExpectedTest {
   @Test
@@ -17,12 +19,56 @@ final class ExpectedTest {
     ByteString part = ByteString.copyFromUtf8("{}");
     Expected confirmedUpTo6 =
         new Expected(
-            "patient/7", 8, 8, part, false, 6, true, Optional.empty(), Optional.of(note), part);
+            "patient/7",
+            8,
+            8,
+            part,
+            false,
+            6,
+            true,
+            Optional.empty(),
+            Optional.of(note),
+            part,
+            false);
 
     assertThat(Stream.of(4, 5, 6, 7))
         .map(token -> HeldRow.newBuilder().setToken(token).build())
         .map(row -> confirmedUpTo6.standingOf(row, ByteString::equals))
         .containsExactly(Standing.BEHIND, Standing.BEHIND, Standing.LAGGING, Standing.LAGGING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 5, CHANGED, DIFFERENT",
+    "true, 5, UNCHANGED, LAGGING",
+    "true, 5, UNRECORDED, LAGGING",
+    "true, 6, CHANGED, LAGGING",
+    "false, 5, CHANGED, LAGGING"
+  })
+  void statementsAreNotToBuildOnARowThatItsDigestShowsAsChanged(
+      boolean hasStatements, long held, HeldRow.Since since, Standing standing) {
+    ByteString part = ByteString.copyFromUtf8("123");
+    Expected confirmedUpTo5 =
+        new Expected(
+            "patient/7",
+            7,
+            7,
+            part,
+            false,
+            5,
+            true,
+            Optional.empty(),
+            Optional.empty(),
+            ByteString.EMPTY,
+            hasStatements);
+    HeldRow row =
+        HeldRow.newBuilder()
+            .setToken(held)
+            .setValue(ByteString.copyFromUtf8("100"))
+            .setSince(since)
+            .build();
+
+    assertThat(confirmedUpTo5.standingOf(row, ByteString::equals)).isEqualTo(standing);
   }
 
   @Test
@@ -38,7 +84,8 @@ final class ExpectedTest {
             false,
             Optional.empty(),
             Optional.empty(),
-            ByteString.EMPTY);
+            ByteString.EMPTY,
+            false);
     HeldRow row = HeldRow.newBuilder().setValue(ByteString.copyFromUtf8("{}")).build();
 
     assertThat(deleted.standingOf(row, ByteString::equals)).isEqualTo(Standing.UNADOPTED);

@@ -31,7 +31,8 @@ class PairTest {
             false,
             Optional.empty(),
             Optional.empty(),
-            ByteString.EMPTY);
+            ByteString.EMPTY,
+            false);
     HeldRow row =
         HeldRow.newBuilder()
             .setEntity("a")
@@ -81,7 +82,8 @@ class PairTest {
             true,
             Optional.empty(),
             Optional.empty(),
-            none);
+            none,
+            false);
     HeldRow row = HeldRow.newBuilder().setValue(ByteString.copyFromUtf8("1")).build();
 
     assertThat(new Pair(part, row, ByteString::equals).reason()).isEqualTo(Reason.DATABASE_BEHIND);
@@ -107,7 +109,8 @@ class PairTest {
             true,
             Optional.of(chain),
             Optional.empty(),
-            ByteString.EMPTY);
+            ByteString.EMPTY,
+            false);
     HeldRow row = HeldRow.newBuilder().setToken(9).setValue(value).build();
 
     assertThat(new Pair(part, row, ByteString::equals).reason()).isEqualTo(Reason.DATABASE_AHEAD);
@@ -126,7 +129,8 @@ class PairTest {
             true,
             Optional.empty(),
             Optional.empty(),
-            ByteString.EMPTY);
+            ByteString.EMPTY,
+            false);
     Pair pair = new Pair(part, row.build(), ByteString::equals);
     assertThat(pair.isSuspect()).isTrue();
     return pair;

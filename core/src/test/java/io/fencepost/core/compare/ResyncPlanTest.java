@@ -78,7 +78,8 @@ class ResyncPlanTest {
             false,
             Optional.empty(),
             Optional.empty(),
-            ByteString.EMPTY);
+            ByteString.EMPTY,
+            false);
     row.setToken(0);
     word.setOnlyFenceLost(true);
 
@@ -184,7 +185,8 @@ class ResyncPlanTest {
         token > 5,
         Optional.empty(),
         Optional.empty(),
-        ByteString.EMPTY);
+        ByteString.EMPTY,
+        false);
   }
 
   private void assertWritesOnly(Write.Kind kind, ByteString value) {
