@@ -3,6 +3,7 @@ package io.fencepost.core;
 import static io.fencepost.core.Requests.PATIENT;
 import static io.fencepost.core.Requests.commit;
 import static io.fencepost.core.Requests.lock;
+import static io.fencepost.core.Requests.lockAfter;
 import static io.fencepost.core.Requests.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,9 +13,13 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Request;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lock that waits for a database goes by the row wherever no token vouches for that. */
 class AwaitedRowTest {
@@ -50,6 +55,33 @@ class AwaitedRowTest {
     assertThat(isGranted()).as("After a resync").isTrue();
     write("2");
     assertThat(isGranted()).as("After an update").isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 8})
+  void rowsThatAreTooLargeForOneReadAreReadInSeveral(int fitting) throws ParseException {
+    List<String> entities = IntStream.range(0, 12).mapToObj(n -> "patient/" + n).toList();
+    shard.showAppliedTokens();
+    describeAs(MAPPED);
+    for (String entity : entities) {
+      long token = shard.ask(lock(entity)).getGranted().getToken();
+      shard.ask(commit(token, part("records", "1")).setEntity(entity));
+    }
+    shard.pass(Duration.ofSeconds(5));
+    describeAs("statements { write: 'CALL put(:value)' }");
+    shard.restartWithFoundingList();
+    shard.showValue("1");
+    shard.refuseReadsOfMoreThan(fitting);
+
+    long last =
+        shard.send(
+            entities.stream()
+                .map(it -> lockAfter("records").setEntity(it))
+                .toArray(Request.Builder[]::new));
+    shard.pass(Duration.ofSeconds(5));
+
+    assertThat(LongStream.rangeClosed(last - entities.size() + 1, last))
+        .allMatch(id -> shard.answerTo(id).hasGranted());
   }
 
   private void describeAs(String options) throws ParseException {

@@ -118,6 +118,17 @@ class BoundsTest {
   }
 
   @Test
+  void aFullBacklogRefusesNoPatchThatOnlyTestsItsPart() {
+    LoneShard shard = new LoneShard(Map.of("backlogBudgetBytes", 10_000));
+    update(shard, part("pharmacy", "{\"ward\":7,\"note\":\"" + "x".repeat(9_500) + "\"}"));
+    Part condition = part("pharmacy", "[{\"op\":\"test\",\"path\":\"/ward\",\"value\":7}]");
+
+    assertThat(shard.ask(patch("first", increment("pharmacy"))).getFailure().getCode())
+        .isEqualTo(Code.BACKLOG_FULL);
+    assertThat(shard.ask(patch("second", condition, increment("records"))).hasSaved()).isTrue();
+  }
+
+  @Test
   void aFullBacklogLeavesAHealthyDatabaseItsRoomForUpdatesOnTheirWay() {
     LoneShard shard = new LoneShard(Map.of("backlogBudgetBytes", 10_000));
     update(shard, part("pharmacy", "\"" + "x".repeat(9_500) + "\""));

@@ -109,6 +109,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private long wallErrorMillis;
   private long noise;
   private long readToken = -1;
+  private int valuesThatFit = Integer.MAX_VALUE;
   private long diskBudgetBytes = 1L << 30;
   private long lastId;
   private boolean showsApplied;
@@ -488,6 +489,10 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     readValue = ByteString.copyFromUtf8(json);
   }
 
+  void refuseReadsOfMoreThan(int values) {
+    valuesThatFit = values;
+  }
+
   void acceptAll() {
     rejected.clear();
   }
@@ -585,7 +590,9 @@ final class LoneShard implements Log, Databases, Workers, Caller {
       HeldRow.Builder row = HeldRow.newBuilder().setEntity(entity).setToken(token);
       rows.add((withValues && readValue != null ? row.setValue(readValue) : row).build());
     }
-    if (readToken >= 0 || (showsApplied && isUp(database))) {
+    if (withValues && entities.size() > valuesThatFit) {
+      tasks.add(() -> failed.accept("The rows are too large for one read"));
+    } else if (readToken >= 0 || (showsApplied && isUp(database))) {
       answerFrom(database, () -> answered.accept(rows), /* held= */ false);
     } else {
       tasks.add(() -> failed.accept("It cannot be read"));

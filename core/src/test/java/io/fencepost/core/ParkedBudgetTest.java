@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.Response;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +41,21 @@ class ParkedBudgetTest {
         .isEqualTo(Code.BACKLOG_FULL);
     assertThat(write("busy", "pharmacy").hasSaved()).isTrue();
     assertOthersGoOn("records");
+  }
+
+  @Test
+  void anOperatorsDecisionIsNotRefusedForTheBacklogThatItFrees() {
+    shard.reject("busy");
+    writeUntilRefused("busy", "records");
+    long token = shard.ask(lock("busy")).getGranted().getToken();
+    QueueControl.Builder note = QueueControl.newBuilder().setDatabase("records");
+    note.addDecisionsBuilder().setEntity("busy").setToken(token);
+    shard.controls(List.of(note.build()));
+    shard.pass(Duration.ofMillis(100));
+
+    assertThat(shard.ask(commit(token, part("records", VALUE)).setEntity("busy")).hasSaved())
+        .isTrue();
+    assertThat(write("busy", "records").getFailure().getCode()).isEqualTo(Code.BACKLOG_FULL);
   }
 
   @Test

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Patch;
 import java.io.IOException;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Reads a list of operations, and refuses one that could not be carried out on any part. */
@@ -14,6 +16,9 @@ public final class Operations {
   private static final int MAX_OPERATIONS = 1_000;
   private static final int SHORT_BYTES = 64 << 10;
   private static final Pattern BAD_ESCAPE = Pattern.compile("~(?![01])");
+
+  /** So much is parsed on a thread that must not stall. */
+  private static final int MOST_BYTES_OF_TESTS = 1_024;
 
   private Operations() {}
 
@@ -46,15 +51,19 @@ public final class Operations {
     return operations;
   }
 
-  /** Whether a patch that has passed wrote nothing. */
-  public static boolean onlyTest(Patch patch) {
+  /** Whether a patch writes nothing to those databases. Long operations count as a write. */
+  public static boolean onlyTest(Patch patch, Predicate<String> databases) {
+    int bytes = 0;
     try {
       for (Part part : patch.getPartsList()) {
-        if (!onlyTest(part.getValue())) {
-          return false;
+        if (databases.test(part.getDatabase())) {
+          bytes += part.getValue().size();
+          if (bytes > MOST_BYTES_OF_TESTS || !onlyTest(part.getValue())) {
+            return false;
+          }
         }
       }
-      return patch.getEventsCount() == 0;
+      return patch.getEventsList().stream().map(Event::getDatabase).noneMatch(databases);
     } catch (PatchRefused malformed) {
       return false;
     }

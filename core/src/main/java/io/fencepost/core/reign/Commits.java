@@ -134,11 +134,13 @@ final class Commits {
       return true;
     }
     Failure full = reign.budgets().refusalOf(queue, call.entity());
-    if (full != null) {
-      grants.revoke(grant);
-      refuseForGood(call, full);
+    // An operator's decision is what lets a parked entity's backlog go.
+    if (full == null || queue.repairNotes().decisions(call.entity(), 0).contains(grant.token)) {
+      return false;
     }
-    return full != null;
+    grants.revoke(grant);
+    refuseForGood(call, full);
+    return true;
   }
 
   private boolean overfillsRecord(Call call, Grant grant, List<Step> steps) {

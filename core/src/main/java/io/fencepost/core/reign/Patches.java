@@ -2,6 +2,7 @@ package io.fencepost.core.reign;
 
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.patch.Operations;
 import io.fencepost.core.patch.PatchTurn;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
@@ -280,7 +281,7 @@ final class Patches implements Turns {
     for (String database : call.patchedDatabases()) {
       ApplyQueue queue = reign.state().queues().named(database);
       Failure full = queue == null ? null : reign.budgets().refusalOf(queue, call.entity());
-      if (full != null) {
+      if (full != null && !Operations.onlyTest(call.request().getPatch(), database::equals)) {
         return full;
       }
     }

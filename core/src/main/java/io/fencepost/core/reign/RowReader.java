@@ -31,6 +31,10 @@ final class RowReader {
   private final SetMultimap<String, Asker> unanswered = LinkedHashMultimap.create();
   private final SetMultimap<String, Asker> unsent = LinkedHashMultimap.create();
   private int calls;
+
+  /** Large rows may not fit one call, and one row that cannot be read fails the whole call. */
+  private int mostValues = MAX_VALUES;
+
   private boolean isDue;
   private boolean failing;
   private long silentSinceNanos;
@@ -79,7 +83,7 @@ final class RowReader {
     isDue = false;
     while (calls < MAX_CALLS && !unsent.isEmpty() && !queue.isPaused()) {
       List<String> entities = new ArrayList<>();
-      Iterables.limit(unsent.keySet(), withValues ? MAX_VALUES : MAX_TOKENS).forEach(entities::add);
+      Iterables.limit(unsent.keySet(), withValues ? mostValues : MAX_TOKENS).forEach(entities::add);
       SetMultimap<String, Asker> sent = LinkedHashMultimap.create();
       entities.forEach(entity -> sent.putAll(entity, unsent.removeAll(entity)));
       calls++;
@@ -100,6 +104,7 @@ final class RowReader {
     calls--;
     endSilence();
     failing = rows.size() != entities.size();
+    mostValues = failing ? Math.max(1, entities.size() / 2) : Math.min(MAX_VALUES, mostValues + 1);
     if (failing || !unsent.isEmpty()) {
       sendAfter(failing ? RETRY_MILLIS : 0);
     }

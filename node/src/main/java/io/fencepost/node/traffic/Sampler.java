@@ -7,7 +7,6 @@ import io.fencepost.core.patch.Operations;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.FrequentEntity;
 import io.fencepost.protocol.Limits;
-import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Request.OperationCase;
 import io.fencepost.protocol.Response;
@@ -42,7 +41,6 @@ public final class Sampler {
 
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int FREQUENT_SHOWN = 10;
-  private static final int MOST_PARSED_BYTES = 1_024;
 
   /** Among millions of entities, many are picked once or twice by chance. */
   private static final int PICKS_OF_A_FREQUENT_ENTITY = 4;
@@ -196,8 +194,7 @@ public final class Sampler {
     if (!request.hasPatch()) {
       return request.getCommit().getUpdatesCount();
     }
-    Patch patch = request.getPatch();
-    return patch.getSerializedSize() <= MOST_PARSED_BYTES && Operations.onlyTest(patch) ? 0 : 1;
+    return Operations.onlyTest(request.getPatch(), any -> true) ? 0 : 1;
   }
 
   /** The repeat of a write is answered with the same version. */

@@ -25,6 +25,11 @@ interface Atomicity {
   /** Before these take effect. Fails if an earlier try may have left effects of one. */
   default void requireRepeatable(Connection connection, List<Write> writes) throws SQLException {}
 
+  /** After {@link #requireBeforeWriting}: whether a table keeps one version for each commit. */
+  default boolean versionsByTransaction() {
+    return false;
+  }
+
   /** Their transaction has ended without a rollback that {@link #hasLeftEffects} could judge. */
   default void interrupted(List<Write> writes) {}
 

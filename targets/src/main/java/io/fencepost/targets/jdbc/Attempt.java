@@ -31,6 +31,8 @@ final class Attempt {
     /** Those of different entities may change places, and share statements. */
     IN_ANY_ORDER,
     IN_ORDER,
+    /** In order, and those of different entities may write the same rows. */
+    TIED,
     /** In order, and with one commit whatever that runs, since a key refuses each of them alone. */
     AS_ONE
   }
@@ -139,14 +141,16 @@ final class Attempt {
       }
     }
     atomicity.requireRepeatable(connection, succession.passed());
+    if (atomicity.versionsByTransaction() && mayWriteRowTwice(succession.passed())) {
+      throw new Entangled(Entangled.By.VERSION);
+    }
     begun = succession.passed();
     if (siftsOut.isPresent()) {
       throw new Sieve.Sifted(succession.sift(siftsOut.get()));
     }
     succession.run(manner == Manner.IN_ANY_ORDER);
     List<Write> passed = succession.passed();
-    if (passed.stream().map(Write::getEntity).distinct().count() < passed.size()
-        && manner != Manner.AS_ONE) {
+    if (mayWriteRowTwice(passed) && manner != Manner.AS_ONE) {
       sideEffects.requireNoVersioning();
     }
     if (!passed.isEmpty()) {
@@ -171,6 +175,12 @@ final class Attempt {
     repeatGuard.unanswered().answered(begun);
     inDoubt = false;
     return answers;
+  }
+
+  private boolean mayWriteRowTwice(List<Write> passed) {
+    return manner == Manner.TIED
+        ? passed.size() > 1
+        : passed.stream().map(Write::getEntity).distinct().count() < passed.size();
   }
 
   /** The writes whose statements may have been sent. */

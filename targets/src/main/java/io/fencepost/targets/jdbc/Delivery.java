@@ -372,6 +372,9 @@ final class Delivery {
     if (turns.getFirst().split() == Suspects.Split.NEVER) {
       return Attempt.Manner.AS_ONE;
     }
+    if (requireNonNull(ties).needOrder()) {
+      return Attempt.Manner.TIED;
+    }
     return mayShareStatements && mayChangePlaces()
         ? Attempt.Manner.IN_ANY_ORDER
         : Attempt.Manner.IN_ORDER;
@@ -586,7 +589,8 @@ final class Delivery {
       abandonGroup(piece);
       return;
     }
-    switch (cause) {
+    boolean isTied = cause == Entangled.By.VERSION && manner() == Attempt.Manner.TIED;
+    switch (isTied ? Entangled.By.COMMIT : cause) {
       case STATEMENT -> {
         mayShareStatements = false;
         pieces.addFirst(piece);

@@ -107,10 +107,11 @@ final class MariaDbAtomicity implements Atomicity {
     if (!fault.isEmpty()) {
       throw new SQLException(fault);
     }
-    if (versionsByTransaction
-        && writes.stream().map(Write::getEntity).distinct().count() < writes.size()) {
-      throw new Entangled(Entangled.By.VERSION);
-    }
+  }
+
+  @Override
+  public boolean versionsByTransaction() {
+    return versionsByTransaction;
   }
 
   @Override

@@ -55,7 +55,8 @@ final class PostgresSideEffects implements SideEffects {
   /**
    * A trigger that may ask whether this very transaction wrote the old row. It uses the
    * transaction's id. Or it uses its time, and compares that, or compares the old row with anything
-   * but the new one or a constant, or lets a key decide.
+   * but the new one or a constant, or lets a key decide. Or it compares a time of the old row,
+   * which anybody may have stamped with the transaction's.
    */
   private static final String MET_VERSIONING =
       """
@@ -65,7 +66,11 @@ final class PostgresSideEffects implements SideEffects {
         AND (SELECT probin ~ 'temporal_tables|periods' OR code ~* $$\\m(xmin\\M|txid_current|pg_current_xact_id)$$
             OR code ~* $$%1$s$$ AND (code ~* $$on\\s+conflict|%2$s(%1$s|[\\w(]*old\\.)|%1$s\\)*(%2$s|\\s*=)$$
               OR code ~* $$\\m(where|and|or|if)\\s+[\\w.()"]+\\s*=\\s*%1$s|\\mold\\.[\\w"):]+(%2$s|\\s*=\\s*)[a-z_("]$$)
-          FROM pg_proc p, regexp_replace(prosrc || pg_get_triggerdef(t.oid),
+            OR EXISTS (SELECT FROM pg_attribute a JOIN pg_type y ON y.oid = atttypid,
+                concat($$\\mold\\."?$$, regexp_replace(attname, $$\\W$$, '.', 'g'), $$\\M"?$$) AS stamp
+              WHERE attrelid = tgrelid AND typcategory = 'D' AND atttypid <> 'date'::regtype
+                AND whole ~* (stamp || $$\\)*(%2$s|\\s*=)|(%2$s|new\\.[\\w")]+\\s*=\\s*)\\(*$$ || stamp COLLATE "C"))
+          FROM pg_proc p, concat(prosrc, pg_get_triggerdef(t.oid)) AS whole, regexp_replace(whole,
             $$(old|new)\\.[\\w"]+(%2$s|\\s*=\\s*)(old|new)\\.$$, '', 'gi') AS code
           WHERE p.oid = tgfoid)"""
           .formatted(TIME, DIFFERS);

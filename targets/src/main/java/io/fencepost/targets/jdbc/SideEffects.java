@@ -31,7 +31,7 @@ interface SideEffects {
     writing.run();
   }
 
-  /** Queues a check that an entity's updates may share this transaction. */
+  /** Queues a check that two updates of one row may share this transaction. */
   default void requireNoVersioning() {}
 
   /** Whether an update may have failed so over what an earlier one left in the transaction. */

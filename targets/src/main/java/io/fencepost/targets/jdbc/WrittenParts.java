@@ -114,7 +114,8 @@ final class WrittenParts {
   private static Since sinceOf(HeldRow row, Map<String, Entry> entries) {
     // A delivery may have come since the row was read.
     return digestIn(entries, row.getEntity())
-        .filter(digest -> entries.getOrDefault(row.getEntity(), Entry.NONE).token() == row.getToken())
+        .filter(
+            digest -> entries.getOrDefault(row.getEntity(), Entry.NONE).token() == row.getToken())
         .map(digest -> PartDigest.since(digest, row.getValue()))
         .orElse(Since.UNRECORDED);
   }

@@ -104,6 +104,49 @@ class SharedTransactionTest extends OnEachServer {
     assertEveryVersionIsKept("OLD.since < now()", "true");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NEW.since > OLD.since",
+        "OLD.since IS DISTINCT FROM NEW.since",
+        "NOT (NEW.since) = (OLD.since)"
+      })
+  void soDoesOneThatComparesAStampWhichAnotherTriggerSets(String isEarlier) {
+    server.execute(
+        "CREATE TABLE t (id text PRIMARY KEY, v int, since timestamptz DEFAULT now())",
+        "CREATE TABLE history (v int)",
+        "CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.since := now(); RETURN NEW; END $$",
+        "CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO history VALUES (OLD.v); RETURN NULL; END $$",
+        "CREATE TRIGGER stamp BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION stamp()",
+        "CREATE TRIGGER keep AFTER UPDATE ON t FOR EACH ROW WHEN (%s) EXECUTE FUNCTION keep()"
+            .formatted(isEarlier));
+
+    offer(connect(MAPPED), write("a", 1, 0), write("a", 2, 1), write("a", 3, 2));
+
+    assertThat(server.query("SELECT v FROM history ORDER BY v")).containsExactly("1", "2");
+  }
+
+  @Test
+  void soDoesOneWhoseRowSeveralEntitiesChange() {
+    server.execute(
+        "CREATE TABLE bed (patient text, since timestamptz DEFAULT now())",
+        "INSERT INTO bed VALUES ('none')",
+        "CREATE TABLE history (place serial, patient text)",
+        "CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF OLD.since < now() THEN NEW.since := now(); INSERT INTO history (patient) VALUES (OLD.patient); END IF; RETURN NEW; END $$",
+        "CREATE TRIGGER keep BEFORE UPDATE ON bed FOR EACH ROW EXECUTE FUNCTION keep()");
+    QueuedEvent take =
+        QueuedEvent.newBuilder().setType("take").setValue(ByteString.copyFromUtf8("{}")).build();
+
+    offer(
+        connect("{events: {take: 'UPDATE bed SET patient = :entity'}}"),
+        write("a", 1, 0).toBuilder().addEvents(take).build(),
+        write("b", 2, 0).toBuilder().addEvents(take).build(),
+        write("c", 3, 0).toBuilder().addEvents(take).build());
+
+    assertThat(server.query("SELECT patient FROM history ORDER BY place"))
+        .containsExactly("none", "a", "b");
+  }
+
   private void assertEveryVersionIsKept(String when, String isEarlier) {
     server.execute(
         "CREATE TABLE t (id text PRIMARY KEY, v int, since timestamptz DEFAULT now())",
