@@ -10,4 +10,4 @@
 
 **Cost.** With own statements, a parked entity whose row someone has changed is now `different`, and no longer `parked`. If a resync or `reconcile` has left such a row to an update that is then rejected, a correction must be committed before that update is given up.
 
-**Test.** `ExpectedTest.statementsAreNotToBuildOnARowThatItsDigestShowsAsChanged`, and the case AC3.
+**Test.** `ExpectedTest.nothingIsToBuildOnARowThatItsDigestShowsAsChanged`, and the case AC3.

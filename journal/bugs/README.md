@@ -656,3 +656,4 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [AA4. A parked entity's backlog refused its own reconciliation](AA4-parked-entitys-budget-refuses-its-reconcile.md)
 - [AB7. The history of a shared row lost versions](AB7-history-of-a-shared-row-loses-versions.md)
 - [AB8. A history that went by a stamped column lost versions](AB8-history-by-a-stamped-column-loses-versions.md)
+- [AC4. An event ran on a restored row that a resync had passed](AC4-event-runs-on-a-row-that-resync-passed.md)

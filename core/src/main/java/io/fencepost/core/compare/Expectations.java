@@ -310,16 +310,19 @@ public final class Expectations {
                       ? queue.resumptions().above(entity, reached)
                       : Optional.empty(),
                   next == null ? ByteString.EMPTY : baseOf(queue, next),
-                  queue.database().getJdbc().hasStatements()));
+                  next != null && buildsOnRow(queue, next)));
         });
     return expected;
   }
 
   /** A part replaces a table's whole row, so only events and statements build on what is there. */
+  private static boolean buildsOnRow(ApplyQueue queue, QueueEntry update) {
+    return update.keepsValue() || queue.database().getJdbc().hasStatements();
+  }
+
   private static ByteString baseOf(ApplyQueue queue, QueueEntry oldest) {
     ByteString part = oldest.replaces();
-    boolean buildsOnRow = oldest.keepsValue() || queue.database().getJdbc().hasStatements();
-    return part == null || !buildsOnRow || queue.givenUp().hasAnyOf(oldest.entity())
+    return part == null || !buildsOnRow(queue, oldest) || queue.givenUp().hasAnyOf(oldest.entity())
         ? ByteString.EMPTY
         : part;
   }

@@ -19,7 +19,7 @@ import java.util.function.BiPredicate;
  * @param awaitsChange whether the oldest queued update began from a part, and so from its row
  * @param resumption what an earlier repair has noted about the queued updates
  * @param base the part that the oldest queued update builds on, if it does and the queue tells
- * @param hasStatements whether a department's own statements write the row. No guard stops those
+ * @param buildsOnRow whether that update runs on the row as it finds it, with no guard
  */
 public record Expected(
     String entity,
@@ -32,7 +32,7 @@ public record Expected(
     Optional<ParkedChain> parked,
     Optional<Resumption> resumption,
     ByteString base,
-    boolean hasStatements) {
+    boolean buildsOnRow) {
 
   /**
    * Judges a row that was read after this was made. {@code AHEAD} of the part and {@code DIFFERENT}
@@ -82,7 +82,7 @@ public record Expected(
         && row.getToken() == confirmed
         && row.hasValue()
         && (base.isEmpty()
-            ? hasStatements && row.getSince() == HeldRow.Since.CHANGED
+            ? buildsOnRow && row.getSince() == HeldRow.Since.CHANGED
             : !isAsWritten && !matches.test(base, row.getValue()));
   }
 

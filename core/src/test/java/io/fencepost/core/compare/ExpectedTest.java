@@ -45,8 +45,8 @@ final class ExpectedTest {
     "true, 6, CHANGED, LAGGING",
     "false, 5, CHANGED, LAGGING"
   })
-  void statementsAreNotToBuildOnARowThatItsDigestShowsAsChanged(
-      boolean hasStatements, long held, HeldRow.Since since, Standing standing) {
+  void nothingIsToBuildOnARowThatItsDigestShowsAsChanged(
+      boolean buildsOnRow, long held, HeldRow.Since since, Standing standing) {
     ByteString part = ByteString.copyFromUtf8("123");
     Expected confirmedUpTo5 =
         new Expected(
@@ -60,7 +60,7 @@ final class ExpectedTest {
             Optional.empty(),
             Optional.empty(),
             ByteString.EMPTY,
-            hasStatements);
+            buildsOnRow);
     HeldRow row =
         HeldRow.newBuilder()
             .setToken(held)
