@@ -53,7 +53,7 @@ class GivingUpARestoreTest {
     giveUp();
 
     assertThat(shard.report().getQueues(0).getParked()).isZero();
-    assertThat(Iterables.getLast(shard.writesTaken()).getKind()).isEqualTo(Write.Kind.TOKEN_ONLY);
+    assertThat(shard.writesTaken()).last().extracting(Write::getKind).isEqualTo(Write.Kind.TOKEN_ONLY);
   }
 
   @Test
