@@ -53,7 +53,10 @@ class GivingUpARestoreTest {
     giveUp();
 
     assertThat(shard.report().getQueues(0).getParked()).isZero();
-    assertThat(shard.writesTaken()).last().extracting(Write::getKind).isEqualTo(Write.Kind.TOKEN_ONLY);
+    assertThat(shard.writesTaken())
+        .last()
+        .extracting(Write::getKind)
+        .isEqualTo(Write.Kind.TOKEN_ONLY);
   }
 
   @Test
