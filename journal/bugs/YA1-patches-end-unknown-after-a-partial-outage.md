@@ -1,13 +1,17 @@
-# YA1. Patches end unknown after a partial outage (open)
+# YA1. Patches end unknown after a partial outage
 
 **How it showed.** After a long outage of some shards and then a node's death, one patch of the Python client ended unknown after 30 s. It was seen once.
 
 **Who found it.** An independent check of the core.
 
-**Cause.** By reading, the client dates all the keys that it makes up by one time, while the shards' times had come apart.
+**Cause.** The Python and TypeScript clients dated a first copy by the last answer of any shard, while the shards' times had come apart. A misdated copy whose answer is lost can never be settled. The Java client and the nodes keep a time for each shard, so they do not have this mistake.
 
-**Fix.** Asking for the shard's time after two wrong dates was written, but not tested, and so was left out.
+**Fix.** Once a client has had to correct its time twice, each patch first asks its own shard for the time, with a copy that is always refused. A single correction may come from an outage of all shards. Undated keys were rejected, since they would bring [DC17](DC17-default-patches-shut-out-every-key.md) back.
 
-**Test.** The case YA1, which is expected to fail.
+**What failed.** The first TypeScript test hung, because its proxy answered the question for the time with a success, which no node does.
 
-**An attempt that is not in the product.** Its new TypeScript test gave no result within a minute. It is in the commit `4bfbdc7c`, whose tests were not all run.
+**Cost.** Such a client sends each patch twice from then on.
+
+**What remains.** The patches that teach a client are still misdated. One of them ends as unknown if its answer is lost.
+
+**Test.** One test each in `test_outcomes.py` and `outcomes.ts`, and the case YA1.

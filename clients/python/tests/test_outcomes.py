@@ -67,6 +67,14 @@ class Outcomes(ScriptedTest):
         self.assertRaises(UnknownOutcomeError, self.client.patch, "k", VISIT)
         self.assertEqual(len(set(self.keys[3:])), 1, "A patch in doubt took another key")
 
+    def test_once_shards_differ_in_their_time_a_patch_asks_its_own_first(self) -> None:
+        early, late = ((400, {"outcome": "refused", "code": "TOO_OLD", "log_time_ms": n * 10**7}) for n in (1, 9))
+        self.script["patch"] = [early, saved(1), late, saved(2), HANG_UP, early, HANG_UP, saved(3)]
+        self.assertEqual([self.client.patch(key, VISIT).version for key in "aba"], [1, 2, 3])
+        self.assertEqual(self.keys[4:6], [f"write-id:{10**15}:{'0' * 32}"] * 2)
+        self.assertRegex(str(self.keys[6]), r"^write-id:1\d{7}:")
+        self.assertEqual(self.keys[7:], [self.keys[6]])
+
     def test_a_patch_without_a_key_is_not_repeated_once_it_may_have_arrived(self) -> None:
         self.script["patch"] = [refused("BUSY"), HANG_UP, saved(1)]
         self.assertRaises(UnknownOutcomeError, self.client.patch, "k", VISIT, idempotency_key=False)

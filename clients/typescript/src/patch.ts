@@ -1,6 +1,6 @@
 import { isRefusal } from "./errors.js";
 import { stringify, type Json, type JsonNumber } from "./json.js";
-import { MadeUpKeys } from "./keys.js";
+import { ASKING_THE_TIME, MadeUpKeys } from "./keys.js";
 import { wholeNumber, type PatchOptions } from "./options.js";
 import { recordIn, type AnyParts } from "./record.js";
 import type { Request, Router } from "./router.js";
@@ -34,6 +34,8 @@ const MAX_IDENTITIES = 4;
 interface PatchRequest<T> extends Request<T> {
   /** False if the key is the caller's. */
   takeNewKey(): boolean;
+  /** Goes first, and is refused. A misdated patch whose answer is lost could never be settled. */
+  readonly askingTheTime: Request<T> | undefined;
 }
 
 /** @internal */
@@ -57,16 +59,26 @@ export function patchRequest<Parts extends object>(
     headers["idempotency-key"] = idempotencyKey;
   }
   const body = stringify({ parts: patch, events, allow_unknown_parts: true });
+  const hear = (answer: Record<string, unknown>) => keys.hear(answer);
+  const question: Request<never> = {
+    kind: "read",
+    nextCopy: () => ({ method: "PATCH", path, headers: ASKING_THE_TIME, body }),
+    read: () => undefined,
+    hear,
+  };
   return {
+    askingTheTime:
+      options.idempotencyKey === undefined && keys.shardsDiffer() ? question : undefined,
     kind: idempotencyKey === false ? "bare patch" : "patch",
     nextCopy: () => ({ method: "PATCH", path, headers, body }),
     read(answer) {
       const record = recordIn<Parts>(answer);
       return record && { version: record.version, parts: record.knownParts() };
     },
-    hear: (answer) => keys.hear(answer),
+    hear,
     takeNewKey() {
       if (options.idempotencyKey === undefined) {
+        keys.misdated();
         headers["idempotency-key"] = keys.next();
       }
       return options.idempotencyKey === undefined;
@@ -82,7 +94,7 @@ export async function sendPatch<T>(
 ): Promise<T> {
   for (let identities = 1; ; identities++) {
     try {
-      return await router.send(request, scope);
+      return await router.send((identities === 1 && request.askingTheTime) || request, scope);
     } catch (error) {
       if (!isRefusal(error, "TOO_OLD") || identities === MAX_IDENTITIES || !request.takeNewKey()) {
         throw error;

@@ -41,6 +41,31 @@ const SPOILERS = {
 };
 
 describe("outcomes", { concurrency: true }, () => {
+  it("settles a patch whose answer is lost while shards differ in their time", async (t) => {
+    const [ahead, key] = [newKey(), newKey()];
+    const body = JSON.stringify({ version: 1, parts: {}, log_time_ms: 10 ** 14 });
+    const ofLaterShard = `HTTP/1.1 200 OK\r\ncontent-length: ${body.length}\r\n\r\n${body}`;
+    let isAhead = false;
+    let losses = 0;
+    const proxies = await Proxies.start(t, async (request) => {
+      const isDated = request.kind === "patch" && !/if-match/i.test(request.head);
+      if (isDated && isAhead) {
+        return Buffer.from(ofLaterShard);
+      }
+      const answer = await request.forward();
+      return isDated && losses-- > 0 ? undefined : answer;
+    });
+    const client = connect(proxies.urls);
+    for (const lost of [0, 0, 1]) {
+      isAhead = true;
+      await client.patch(ahead, VISIT);
+      [isAhead, losses] = [false, lost];
+      await client.patch(key, VISIT);
+    }
+
+    assert.equal(await visitsOf(key), 3);
+  });
+
   for (const [what, spoil] of Object.entries(SPOILERS)) {
     it(`saves an update once when its answer ${what}`, async (t) => {
       const key = newKey();

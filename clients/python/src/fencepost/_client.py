@@ -13,6 +13,7 @@ from yarl import URL
 from ._background import Background
 from ._errors import RefusedError, UnknownOutcomeError
 from ._json import encode
+from ._keys import ASKING_THE_TIME
 from ._link import Copy, post
 from ._router import PASSING, Kind
 from ._timing import Deadline
@@ -118,13 +119,18 @@ class Fencepost:
 
         # Shards differ in their time. On the loop, no other answer comes between a refusal and the next key.
         async def send(identities_left: int) -> EntityRecord:
-            made_up = {"Idempotency-Key": self._router.keys.next()} if idempotency_key is None else {}
+            keys = self._router.keys
+            if idempotency_key is None and keys.shards_differ() and identities_left == _FURTHER_IDENTITIES:
+                await self._ask_the_time(path, body, deadline)
+            misdatings = keys.misdatings
+            made_up = {"Idempotency-Key": keys.next()} if idempotency_key is None else {}
             copy = Copy("PATCH", path, body, headers | made_up)
             try:
                 return await self._router.send(kind, lambda: copy, record_in, deadline)
             except RefusedError as refusal:
                 if not (made_up and refusal.code == "TOO_OLD" and identities_left):
                     raise
+            keys.misdated(misdatings)
             return await send(identities_left - 1)
 
         try:
@@ -137,6 +143,15 @@ class Fencepost:
                 ) from refusal
             raise
         return PatchResult(record.version, record.known_parts)
+
+    async def _ask_the_time(self, path: str, patch: bytes, deadline: Deadline) -> None:
+        """A misdated patch whose answer is lost could never be settled."""
+        question = Copy("PATCH", path, patch, ASKING_THE_TIME)
+        try:
+            await self._router.send("read", lambda: question, record_in, deadline)
+        except RefusedError as refusal:
+            if refusal.code != "TOO_OLD":
+                raise
 
     def get(self, key: str, *, timeout_ms: int | None = None) -> EntityRecord:
         """The latest acknowledged record. It waits for no lock. An entity that was never written has version 0."""
