@@ -6,8 +6,8 @@
 
 **Cause.** By reading, it is what [J20](J20-hung-up-waiters-stall-an-entity.md) left. The grant is on its way to the node that passed the lock on, or to the caller, when the call is cancelled. It then lasts for its lease.
 
-**Why it is open.** No fix was built. Between nodes, a cancel would have to name the call and outlast its answer. On the last hop, a caller that hung up unanswered looks like one that has read its grant and will commit on another connection. Releasing both would fence the second.
+**What is fixed.** A leader releases a grant that it could not hand to its call. A grant that was on its way between nodes is withdrawn, as [ZC3](ZC3-lock-waits-behind-its-own-copy.md) describes. The case then stalled in 3 of 40 tries, where it had in 3 of 6.
 
-**Test.** The case JH13, which is expected to fail.
+**Why it is open.** The race on the last hop remains. The node writes the grant before it sees that the connection has closed, and the caller closes without having read it. To the node, that caller looks like one that has read its grant and will commit on another connection. Releasing both would fence the second. Only an acknowledgement could tell them apart, and programs that follow the manual send none. That this race caused the remaining stalls was not traced.
 
-**An attempt that is not in the product.** Releasing a grant that is lost inside the leader or between nodes left 2 of 60 tries failing, where 3 of 6 had. It is in the commit `4bfbdc7c`, whose tests were not all run.
+**Test.** `SingleCallTest` and `PassedOnLocksTest`. The case JH13 is still expected to fail, though it can pass by chance.

@@ -640,7 +640,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [ZB3. A department's own warning parked an update](ZB3-departments-own-warning-parks-an-update.md)
 - [ZA6. A write id runs again after a take-over](ZA6-write-id-runs-again-after-a-take-over.md)
 - [ZC2. A node stays sick while half of its backlog waits (open)](ZC2-node-stays-sick-while-half-its-backlog-waits.md)
-- [ZC3. A lock waits behind its own lost copy (open)](ZC3-lock-waits-behind-its-own-copy.md)
+- [ZC3. A lock waits behind its own lost copy](ZC3-lock-waits-behind-its-own-copy.md)
 - [YA1. Patches end unknown after a partial outage](YA1-patches-end-unknown-after-a-partial-outage.md)
 - [ZB4. Independent entities could not be declared so](ZB4-independent-entities-cannot-be-declared.md)
 - [ZB5. A trigger's new table was rolled back for ever](ZB5-triggers-new-table-rolls-back-for-ever.md)

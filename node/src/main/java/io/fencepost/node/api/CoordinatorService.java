@@ -79,7 +79,7 @@ final class CoordinatorService {
     if (router.isEmpty()) {
       return CompletableFuture.completedFuture(notAMember(request));
     }
-    if (request.hasCancel()) {
+    if (request.hasCancel() && request.getPassedOnFor().isEmpty()) {
       return CompletableFuture.completedFuture(
           failure(request, Code.INVALID, "Cancel is for streams. Cancel the call itself instead."));
     }

@@ -24,9 +24,7 @@ public interface AnswerRoom {
     }
     Response.Builder standIn = Response.newBuilder().setId(answer.getId());
     if (answer.hasGranted()) {
-      Request.Builder release = Request.newBuilder().setId(answer.getId()).setEntity(entity);
-      release.getReleaseBuilder().setToken(answer.getGranted().getToken());
-      leader.accept(release.build());
+      leader.accept(PassedOnLocks.releaseOf(entity, answer));
     } else if (!answer.hasRecord() && !answer.hasDeliveries()) {
       return standIn
           .setFailure(

@@ -1,5 +1,6 @@
 package io.fencepost.node.routing;
 
+import io.fencepost.protocol.Cancel;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
@@ -23,6 +24,9 @@ final class Relay {
   private static final long PATIENCE_MILLIS = 3_000;
   private static final long MAX_PAUSE_MILLIS = 200;
 
+  /** Their pauses give this node the time to learn which way to the leader still works. */
+  private static final int TRIES_TO_WITHDRAW = 3;
+
   /** How long beyond its wait for the lock a leader that seems alive may keep a copy. */
   static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
 
@@ -36,7 +40,11 @@ final class Relay {
    * @param hop that node, or the one that passes the copy on to it
    */
   private record Flight(
-      ShardLeader to, String hop, long sentAtMillis, CompletableFuture<Response> answer) {}
+      Request copy,
+      ShardLeader to,
+      String hop,
+      long sentAtMillis,
+      CompletableFuture<Response> answer) {}
 
   private final Copies copies;
   private final String entity;
@@ -96,9 +104,13 @@ final class Relay {
     }
     ShardLeader to = leader.orElseThrow();
     Request copy = copies.next(setbacks == 0 ? 0 : elapsedMillis());
+    if (copy.hasLock()) {
+      copy =
+          copy.toBuilder().setId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE)).build();
+    }
     CompletableFuture<Response> answer =
         sendThrough(hop.get(), to, copy, ANSWER_TIMEOUT.plusMillis(copies.waitMillis()));
-    flight = new Flight(to, hop.get(), elapsedMillis(), answer);
+    flight = new Flight(copy, to, hop.get(), elapsedMillis(), answer);
     answer.whenCompleteAsync(this::landed, loop);
   }
 
@@ -155,6 +167,9 @@ final class Relay {
     }
     if (failure == null || !Peers.wasNeverSent(failure)) {
       copies.lost();
+      if (ended != null && ended.copy.hasLock()) {
+        withdraw(ended, TRIES_TO_WITHDRAW);
+      }
       // A copy that was given up from here may have been kept by a leader that stood still.
       if (ended != null && !ended.answer.isCancelled()) {
         copies.brokeOffAfter(
@@ -168,10 +183,24 @@ final class Relay {
   /** A grant that its caller no longer waits for would hold the others up for its whole lease. */
   private void handOver(Response grant, Flight ended) {
     if (!result.complete(grant)) {
-      Request.Builder release = Request.newBuilder().setId(grant.getId()).setEntity(entity);
-      release.getReleaseBuilder().setToken(grant.getGranted().getToken());
-      sendThrough(ended.hop, ended.to, release.build(), ANSWER_TIMEOUT);
+      sendThrough(ended.hop, ended.to, PassedOnLocks.releaseOf(entity, grant), ANSWER_TIMEOUT);
     }
+  }
+
+  /** Otherwise the leader may grant a lost copy, which holds up even the copy that follows it. */
+  private void withdraw(Flight lost, int triesLeft) {
+    Optional<String> hop = directory.firstHopTo(lost.to.getNode());
+    if (hop.isEmpty() || triesLeft == 0) {
+      return;
+    }
+    Request cancel = lost.copy.toBuilder().setCancel(Cancel.getDefaultInstance()).build();
+    sendThrough(hop.get(), lost.to, cancel, ANSWER_TIMEOUT)
+        .whenComplete(
+            (answer, failure) -> {
+              if (failure != null) {
+                loop.schedule(() -> withdraw(lost, triesLeft - 1), 1, TimeUnit.SECONDS);
+              }
+            });
   }
 
   private boolean isReachable(ShardLeader leader) {

@@ -33,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 
 /** A member's ways to the shards: its own directly, and all others through their leaders. */
 public final class Router implements AutoCloseable {
@@ -42,6 +41,7 @@ public final class Router implements AutoCloseable {
   private final Directory directory;
   private final WriteIds writeIds;
   private final Sampler sampler;
+  private final PassedOnLocks passedOnLocks;
   private volatile Shards shards;
 
   private Router(Charter charter, Member self, Shards shards, Peers peers, Sampler sampler) {
@@ -49,6 +49,8 @@ public final class Router implements AutoCloseable {
     this.sampler = sampler;
     this.shards = shards;
     this.peers = peers;
+    this.passedOnLocks =
+        new PassedOnLocks(release -> submit(release, self.getName(), AnswerRoom.ENDLESS));
     this.directory = new Directory(charter, self, () -> this.shards.leaders(), peers);
     this.writeIds =
         new WriteIds(
@@ -186,7 +188,7 @@ public final class Router implements AutoCloseable {
     Relay.Sender sender =
         (node, copy, timeout) ->
             node.equals(self.getName())
-                ? submit(copy, callerName, room)
+                ? submitCopy(copy, callerName, room)
                     .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 : forward(node, passedOn(copy, callerName), room, timeout);
     return new Relay(new Copies(request, writeIds), request.getEntity(), directory, sender, loop)
@@ -201,14 +203,26 @@ public final class Router implements AutoCloseable {
       Request request, String callerName, AnswerRoom room) {
     String node = request.getPassOnTo();
     if (node.equals(self.getName()) || !reaches(node)) {
-      return submit(request, callerName, room);
+      return submitCopy(request, callerName, room);
     }
     Request copy = passedOn(request.toBuilder().clearPassOnTo().build(), callerName);
     return forward(node, copy, room, Relay.ANSWER_TIMEOUT.plusMillis(Limits.MAX_WAIT_MILLIS));
   }
 
+  private CompletableFuture<Response> submitCopy(Request copy, String callerName, AnswerRoom room) {
+    if (copy.hasCancel()) {
+      passedOnLocks.withdraw(copy.getId());
+      return CompletableFuture.completedFuture(Response.getDefaultInstance());
+    }
+    CompletableFuture<Response> answer = submit(copy, callerName, room);
+    if (!copy.getPassedOnFor().isEmpty()) {
+      passedOnLocks.track(copy, answer);
+    }
+    return answer;
+  }
+
   private static Request passedOn(Request request, String callerName) {
-    if (!request.hasLock()) {
+    if (!request.hasLock() && !request.hasCancel()) {
       return request;
     }
     String earlier = request.getPassedOnFor();
@@ -240,8 +254,7 @@ public final class Router implements AutoCloseable {
   /** Hands the request to this node's own shards. Cancelling the future drops a waiting request. */
   public CompletableFuture<Response> submit(Request request, String callerName, AnswerRoom room) {
     CompletableFuture<Response> answer = new CompletableFuture<>();
-    SingleCall call =
-        new SingleCall(callerName, fitter(request.getEntity(), callerName, room), answer);
+    SingleCall call = singleCall(request.getEntity(), callerName, room, answer);
     Sampler.Sample sample = sampler.pick(request);
     if (sample != null) {
       answer.thenAccept(sample::answered);
@@ -258,9 +271,14 @@ public final class Router implements AutoCloseable {
     return answer;
   }
 
-  private UnaryOperator<Response> fitter(String entity, String callerName, AnswerRoom room) {
-    return answer ->
-        room.fit(entity, answer, release -> submit(release, callerName, AnswerRoom.ENDLESS));
+  private SingleCall singleCall(
+      String entity, String callerName, AnswerRoom room, CompletableFuture<Response> heard) {
+    Consumer<Request> leader = release -> submit(release, callerName, AnswerRoom.ENDLESS);
+    return new SingleCall(
+        callerName,
+        answer -> room.fit(entity, answer, leader),
+        heard,
+        grant -> leader.accept(PassedOnLocks.releaseOf(entity, grant)));
   }
 
   /** Fails at once for a node that is known to be silent, so that nobody waits for it. */

@@ -112,7 +112,26 @@ class RelayTest {
     assertThat(waitsAfter(lock, new IOException())).isEmpty();
   }
 
+  @Test
+  void aLostCopyOfALockIsWithdrawnAndTheNextIsNot() {
+    directory.start();
+    await().atMost(PATIENCE).until(() -> directory.view().reachable().contains("a"));
+    Request lock = Request.newBuilder().setLock(Lock.getDefaultInstance()).build();
+
+    List<Request> sent = sentAfter(lock, new CancellationException());
+
+    assertThat(sent).extracting(Request::hasCancel).containsExactly(false, true, false);
+    assertThat(sent.get(1).getId())
+        .isEqualTo(sent.get(0).getId())
+        .isNotEqualTo(sent.get(2).getId());
+  }
+
   private List<RowWait> waitsAfter(Request request, Exception loss) {
+    List<Request> sent = sentAfter(request, loss);
+    return sent.get(sent.size() - 1).getRowWaitsList();
+  }
+
+  private List<Request> sentAfter(Request request, Exception loss) {
     List<Request> sent = new CopyOnWriteArrayList<>();
     Relay.Sender sender =
         (node, copy, timeout) -> {
@@ -123,7 +142,7 @@ class RelayTest {
     completedFuture(new Relay(copies, "e", directory, sender, loop))
         .thenComposeAsync(Relay::start, loop)
         .join();
-    return sent.get(1).getRowWaitsList();
+    return sent;
   }
 
   private CompletableFuture<Response> relayWithLateNewsOf(String leader) {
