@@ -634,7 +634,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [YB5. A number was text beside an absent field](YB5-number-is-text-beside-an-absent-field.md)
 - [YB8. A fraction beside a whole number was rejected](YB8-fraction-beside-a-whole-number-is-rejected.md)
 - [YB10. A position was taken for a name](YB10-position-is-taken-for-a-name.md)
-- [YB11. MariaDB alters a boolean and a fraction of a second (open)](YB11-mariadb-alters-a-boolean-and-a-fraction.md)
+- [YB11. MariaDB alters a boolean and a fraction of a second](YB11-mariadb-alters-a-boolean-and-a-fraction.md)
 - [YC4. Giving an update up cancelled a restore](YC4-giving-up-cancels-a-restore.md)
 - [ZB1. The fixes of YB8 and YB10 rounded a fraction, and parked two joined numbers](ZB1-computed-fraction-is-rounded-unseen.md)
 - [ZB3. A department's own warning parked an update](ZB3-departments-own-warning-parks-an-update.md)

@@ -228,8 +228,8 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     if (runs.isEmpty()) {
       return;
     }
-    String sent =
-        Transactions.of(connection).once(sql, String.class, () -> vetted(connection, sql));
+    MariaDbLiterals forms =
+        Transactions.of(connection).once(sql, MariaDbLiterals.class, () -> vetted(connection, sql));
     Supplier<List<Boolean>> storedWhole =
         Suppliers.memoize(
             () -> new Destinations(sql, NamedStatement.outline(this, sql)).storedWhole());
@@ -241,6 +241,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
         boolean asNumber = isBeyondLong(value) && !keepsSpelling;
         arguments.add(asNumber ? numberOf(value) : bound(value));
       }
+      String sent = forms.sqlFor(run);
       Sql.queue(
           connection,
           Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it)));
@@ -252,7 +253,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   /** A department's statement as it is sent. */
-  private String vetted(Connection connection, String sql) throws SQLException {
+  private MariaDbLiterals vetted(Connection connection, String sql) throws SQLException {
     Optional<String> refusal = new MariaDbEngines(this).refusal(connection, sql);
     if (refusal.isPresent()) {
       throw new SQLException(refusal.get());
@@ -263,8 +264,9 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
             .session()
             .handover()
             .statementFor(Handover.Settings.DEPARTMENTS);
-    return MariaDbWarnings.watched(
-        sent, NamedStatement.outline(this, sent), modes.contains("ORACLE"));
+    String watched =
+        MariaDbWarnings.watched(sent, NamedStatement.outline(this, sent), modes.contains("ORACLE"));
+    return new MariaDbLiterals(watched, NamedStatement.outline(this, watched));
   }
 
   @Override

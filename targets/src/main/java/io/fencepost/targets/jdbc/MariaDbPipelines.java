@@ -22,6 +22,7 @@ import org.mariadb.jdbc.ServerPreparedStatement;
 import org.mariadb.jdbc.Statement;
 import org.mariadb.jdbc.client.Completion;
 import org.mariadb.jdbc.client.Context;
+import org.mariadb.jdbc.client.DataType;
 import org.mariadb.jdbc.client.socket.Reader;
 import org.mariadb.jdbc.client.socket.Writer;
 import org.mariadb.jdbc.client.util.ClosableLock;
@@ -61,6 +62,15 @@ final class MariaDbPipelines {
 
   /** The driver keeps every answer until the last has come, so it gets this in their place. */
   private static final Completion TAKEN = new Completion() {};
+
+  /** The driver's own is a text, and would make a text of the 0 in {@code COALESCE(?, 0)}. */
+  private static final Parameter<?> TYPELESS_NULL =
+      new Parameter<Object>(null, null) {
+        @Override
+        public int getBinaryEncodeType() {
+          return DataType.NULL.get();
+        }
+      };
 
   /**
    * @param owner through which the driver finds the description of the result
@@ -163,7 +173,9 @@ final class MariaDbPipelines {
     }
     ParameterList parameters = new ParameterList(step.parameters().size());
     for (int i = 0; i < step.parameters().size(); i++) {
-      parameters.set(i, parameterOf(step.parameters().get(i)));
+      Object value = step.parameters().get(i);
+      boolean isTypeless = value == null && step.settings() == Handover.Settings.DEPARTMENTS;
+      parameters.set(i, isTypeless ? TYPELESS_NULL : parameterOf(value));
     }
     ClientMessage run =
         new ExecutePacket(statement.handle(), parameters, step.sql(), statement.owner(), null);

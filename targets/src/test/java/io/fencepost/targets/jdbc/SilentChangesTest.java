@@ -222,6 +222,61 @@ class SilentChangesTest {
       assertThat(server.query("SELECT it FROM t ORDER BY n")).containsExactly("120", "80.5");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+        strings = {
+          "JSON_OBJECT('urgent', :value.flag, 'at', :value.at)",
+          "json_array(:value.flag, COALESCE(:value.flag, FALSE), :value.flag + 1, :value.flag IS NULL)",
+          "JSON_SET('{}', '$.a', :value.flag)",
+          "CONCAT(:value.flag, 'TIME(?)', :value.at)",
+          "TIMESTAMP(:value.at)",
+          "time /* ( */ ( :value.at )",
+          "TIMESTAMP(:value.at, '1:00:00')",
+          "MICROSECOND(TIME(TIMESTAMP(COALESCE(:value.at, '2020-01-01'))))",
+          "JSON_ARRAY(TIME(:value.at), :value.flag, TIMESTAMP(:value.at))"
+        })
+    void aParameterMeansWhatItsLiteralMeans(String expression) {
+      server.execute("CREATE TABLE t (id int, it text)", "CREATE TABLE by_hand LIKE t");
+      List<String> flags = List.of("true", "false", "null", "1", "true");
+      List<String> fractions = List.of("", ".25", ".123456", ".5", "");
+      Write[] writes = new Write[flags.size()];
+      for (int i = 0; i < writes.length; i++) {
+        String at = "'2027-01-01 10:00:00%s'".formatted(fractions.get(i));
+        writes[i] = write("" + i, 1, 0, json("{'flag':%s,'at':%s}".formatted(flags.get(i), at)));
+        String literal = expression.replace(":value.flag", flags.get(i)).replace(":value.at", at);
+        server.execute("INSERT INTO by_hand VALUES (%d, %s)".formatted(i, literal));
+      }
+      List<String> wanted = server.query("SELECT it FROM by_hand ORDER BY id");
+
+      for (String form : List.of("%s", "BEGIN NOT ATOMIC %s; END")) {
+        server.execute("DELETE FROM t");
+        String sql = form.formatted("INSERT INTO t VALUES (:entity, %s)".formatted(expression));
+        String options = "{fence_table: f%d, statements: {write: \"%s\"}}";
+        offer(connect(options.formatted(form.length(), sql)), writes);
+
+        assertThat(server.query("SELECT it FROM t ORDER BY id")).isEqualTo(wanted);
+      }
+    }
+
+    @Test
+    void aProcedureMayBeCalledTimeAndChangeItsArgument() {
+      server.execute(
+          "CREATE TABLE t (it text)",
+          "CREATE PROCEDURE time(at text) INSERT INTO t VALUES (at)",
+          "CREATE PROCEDURE p(INOUT flag bool, more text) INSERT INTO t VALUES (CONCAT_WS('', flag, more))");
+      Write write = write("a", 1, 0, json("{'flag':true,'at':'about 1.5'}"));
+
+      offer(connect("{statements: {write: 'CALL time(:value.at)'}}"), write);
+      offer(
+          connect(
+              "{fence_table: other, statements: {write: 'CALL p(:value.flag, JSON_ARRAY(:value.flag))'}}"),
+          write("b", 1, 0, "{}"),
+          write);
+
+      assertThat(server.query("SELECT it FROM t"))
+          .containsExactlyInAnyOrder("about 1.5", "[null]", "1[true]");
+    }
+
     @Test
     void aReadFindsItsEntityInAListOfValues() {
       server.execute("CREATE TABLE t (id varchar(9), n int)", "INSERT INTO t VALUES ('ada', 7)");
