@@ -13,7 +13,7 @@
 - The list of altering warnings lacked a skipped hour, a replaced letter and a cut `GROUP_CONCAT` (YB7). The harmless ones are now listed instead.
 - A department's `read` had every warning 1292 ignored, so `'2,5'` was adopted as 2, and the key `2b` found the row 2. It is now ignored only if it quotes the key, and no row was found.
 
-**What is still open.** A cut in a function or a trigger, or in a procedure that goes on to another statement. A `DELETE IGNORE` there also skips a locked row unnoticed (YB6). These were tried on MariaDB 10.11, with each of the three:
+**What is still open.** A cut in a function or a trigger, or in a procedure that goes on to another statement. These were tried on MariaDB 10.11, with each of the three:
 
 | attempt | result |
 | --- | --- |
@@ -23,7 +23,8 @@
 
 So none of these tells the session. The performance schema is off by default, and takes a restart. A stored program keeps the mode in which it was made, so a strict session does not help.
 That leaves refusing all such code unseen. It would stop every department whose routines came from an old dump, or skip duplicates with `INSERT IGNORE`, although their SQL does just what it does in their own sessions.
+Judging the readable code was weighed again with [YB6](YB6-procedure-skips-a-locked-row.md). The catalogue shows a routine's mode and its `IGNORE`, but not whether a value will fit, so it would refuse those same departments. A cut also takes no time, which is the trace that a skipped row leaves.
 
 **Cost.** See WA9. A warning that is not known to be harmless parks its update. A compound statement runs with `sql_notes` off, since a handler cannot tell a note from a warning.
 
-**Test.** `SilentChangesTest`, and the case YB7. The cases WA2, XC1 and YB6 are expected to fail.
+**Test.** `SilentChangesTest`, and the case YB7. The cases WA2 and XC1 are expected to fail.

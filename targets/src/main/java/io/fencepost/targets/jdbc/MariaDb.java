@@ -42,6 +42,8 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   /** Only MariaDB reads the comment. MySQL always waits a second. */
   static final String NO_WAIT = "1 /*M! - 1 */";
 
+  static final String STOP_WAITING = "SET innodb_lock_wait_timeout = " + NO_WAIT;
+
   /**
    * Where a statement begins, and so not the DO of a loop. Before a dot, or before the next word of
    * a CASE, it is the name of a table or a column.
@@ -388,7 +390,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   @Override
   public void waitForLocks(Connection connection, boolean waits) throws SQLException {
     if (!waits) {
-      Sql.run(connection, "SET innodb_lock_wait_timeout = " + NO_WAIT);
+      Sql.run(connection, STOP_WAITING);
     }
   }
 

@@ -63,6 +63,7 @@ final class MariaDbAtomicity implements Atomicity {
   private final AtomicReference<List<String>> changesOfSchema = new AtomicReference<>(List.of());
   private volatile long changingUntilNanos = System.nanoTime();
   private volatile boolean versionsByTransaction;
+  private volatile boolean maySkipRows;
   private final List<String> statements;
   private final MariaDbIsolation isolation;
   private final CachedCheck bill = new CachedCheck();
@@ -90,6 +91,9 @@ final class MariaDbAtomicity implements Atomicity {
     doubted.forEach(interrupted::remove);
     if (fault.isPresent() && halfDone.isEmpty()) {
       throw new SQLException(fault.get());
+    }
+    if (maySkipRows) {
+      ((MariaDbSession) Transactions.of(connection).session()).watchForSkippedRows();
     }
     // Those that are half done are to be parked first, which needs their tokens.
     Transactions.of(connection).once(this, String.class, () -> fault.orElse(""));
@@ -155,7 +159,12 @@ final class MariaDbAtomicity implements Atomicity {
     versionsByTransaction = MariaDbCatalogue.hasVersioningByTransaction(connection);
     List<Entry> programs = MariaDbCatalogue.programs(connection);
     List<Entry> own = MariaDbCatalogue.statements(connection, statements);
-    for (Entry writer : reachedFrom(own, programs, Entry::mayName)) {
+    List<Entry> writers = reachedFrom(own, programs, Entry::mayName);
+    // A statement's own DELETE IGNORE leaves a warning.
+    maySkipRows =
+        writers.stream()
+            .anyMatch(it -> !own.contains(it) && MariaDbSkippedRows.mayArise(it.text()));
+    for (Entry writer : writers) {
       for (Entry table : tables) {
         if (writer.mayName(table)
             && (!own.contains(writer) || MAY_WRITE_A_JOIN.matcher(writer.text()).find())) {

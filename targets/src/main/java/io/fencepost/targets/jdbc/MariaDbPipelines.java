@@ -99,7 +99,10 @@ final class MariaDbPipelines {
         .toList();
   }
 
-  void send(List<String> opening, Pipeline pipeline) throws SQLException {
+  /**
+   * @param maySkipRows whether it may run code that {@link MariaDbSkippedRows} has to watch
+   */
+  void send(List<String> opening, Pipeline pipeline, boolean maySkipRows) throws SQLException {
     closeSurplus();
     List<Message> preparations = new ArrayList<>();
     // A statement is read in the mode in which it is prepared.
@@ -123,9 +126,43 @@ final class MariaDbPipelines {
     // A statement that cannot be prepared fails in its turn.
     List<Message> runs =
         pipeline.steps().stream().takeWhile(this::isReady).map(it -> runOf(it, pipeline)).toList();
-    exchange(preparations.isEmpty() ? opening : List.of(), runs);
+    List<String> unsent = preparations.isEmpty() ? opening : List.of();
+    if (maySkipRows) {
+      sendOneByOne(unsent, runs, pipeline);
+    } else {
+      exchange(unsent, runs);
+    }
     if (refusal != null) {
       throw refusal;
+    }
+  }
+
+  private void sendOneByOne(List<String> opening, List<Message> runs, Pipeline pipeline)
+      throws SQLException {
+    MariaDbSkippedRows skipped = new MariaDbSkippedRows(this, opening);
+    for (int i = 0; i < runs.size(); i++) {
+      List<Message> run = List.of(runs.get(i));
+      try {
+        skipped.time(() -> exchange(List.of(), run));
+      } catch (SQLException failure) {
+        if (connection.isClosed()) {
+          throw failure;
+        }
+        pipeline.failed(failure);
+      }
+      boolean needsWarnings =
+          !pipeline.hasFailed()
+              && i + 1 < runs.size()
+              && runs.get(i + 1).description().equals(MariaDbWarnings.REQUIRE_WHOLE_EFFECT.sql());
+      // A skipped row may also be why the statement has failed.
+      if (!needsWarnings && skipped.mayHaveArisen()) {
+        pipeline.overrule(MariaDbWarnings.rowStayedLocked());
+      }
+      if (pipeline.hasFailed()) {
+        // The rest may put settings back.
+        exchange(List.of(MariaDb.STOP_WAITING), runs.subList(i + 1, runs.size()));
+        return;
+      }
     }
   }
 

@@ -43,6 +43,16 @@ final class Pipeline {
     }
   }
 
+  /** None of the answers so far counts, whether it passed or failed. */
+  void overrule(SQLException complaint) {
+    failure = complaint;
+    passed = 0;
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
   /** How many statements have not been seen to pass. */
   int unconfirmed() {
     return steps.size() - passed;

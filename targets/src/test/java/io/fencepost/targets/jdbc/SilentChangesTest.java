@@ -2,8 +2,10 @@ package io.fencepost.targets.jdbc;
 
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.protocol.Answer.Verdict.REJECTED;
+import static io.fencepost.protocol.Answer.Verdict.STALE;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Write;
@@ -11,6 +13,7 @@ import io.fencepost.targets.Target;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -313,6 +316,59 @@ class SilentChangesTest {
 
         assertThat(verdicts(target, write("1", 1, 0))).doesNotContain(APPLIED);
       }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+        strings = {
+          "{statements: {write: 'CALL outer_one(:entity)'}}",
+          "{statements: {write: 'SELECT f(:entity)'}}",
+          "{statements: {write: 'INSERT INTO inbox VALUES (:entity, 0)'}}",
+          "{statements: {write: \"IF TRUE THEN CALL p(:entity); IF :entity IN (SELECT id FROM t) THEN SIGNAL SQLSTATE '45000'; END IF; END IF\"}}",
+          "{columns: {table: inbox, key_column: id, fields: {n: ''}}}"
+        })
+    void noStoredProgramSkipsALockedRow(String options) throws SQLException {
+      String body =
+          "DELETE /* all */ QUICK IGNORE FROM t WHERE id = %s; DELETE FROM t WHERE id = 0;";
+      server.execute(
+          "CREATE TABLE t (id int PRIMARY KEY, n int)",
+          "CREATE TABLE inbox LIKE t",
+          "CREATE TABLE child (id int PRIMARY KEY, FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE)",
+          "INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)",
+          "INSERT INTO child VALUES (1), (2), (3)",
+          "CREATE PROCEDURE p(it int) BEGIN %s END".formatted(body.formatted("it")),
+          "CREATE PROCEDURE outer_one(it int) CALL p(it)",
+          "CREATE FUNCTION f(it int) RETURNS int BEGIN %s RETURN 1; END"
+              .formatted(body.formatted("it")),
+          "CREATE TRIGGER fire AFTER INSERT ON inbox FOR EACH ROW "
+              + "BEGIN %s END".formatted(body.formatted("NEW.id")));
+      Target target = connect(options);
+      Write[] writes = {write("1", 1, 0, "7"), write("2", 1, 0, "7"), write("3", 1, 0, "7")};
+      try (Connection clerk = server.process().connectAsAdmin()) {
+        clerk.setAutoCommit(false);
+        Sql.run(clerk, "SELECT 1 FROM child WHERE id = 1 FOR UPDATE");
+
+        // By the second time, a delivery has stopped waiting for locks.
+        for (int time = 0; time < 2; time++) {
+          assertThat(verdicts(target, writes).get(0)).isNotIn(APPLIED, STALE, REJECTED);
+        }
+        clerk.rollback();
+      }
+
+      await()
+          .until(
+              () -> verdicts(target, writes).stream().allMatch(Set.of(APPLIED, STALE)::contains));
+      assertThat(server.query("SELECT id FROM child")).isEmpty();
+    }
+
+    @Test
+    void aSlowProgramThatMaySkipALockedRowIsAppliedIfItMeetsNone() {
+      server.execute(
+          "CREATE TABLE t (id int PRIMARY KEY)",
+          "CREATE PROCEDURE p() BEGIN DELETE IGNORE FROM t; INSERT INTO t VALUES (SLEEP(1.2)); END");
+
+      assertThat(verdicts(connect("{statements: {write: 'CALL p()'}}"), write("1", 1, 0)))
+          .containsExactly(APPLIED);
     }
 
     @Test
