@@ -20,14 +20,15 @@ final class MariaDbWarnings {
 
   /**
    * Any other warning rejects an update. These are about a row that IGNORE skips whole, a column
-   * that is given no value, a search without a result, the department's own SIGNAL, old syntax, and
-   * the binary log.
+   * that is given no value, a search without a result, the department's own SIGNAL, old syntax, the
+   * binary log, and a partition of history that has outgrown its limit.
    */
   private static final Set<Integer> HARMLESS_CODES =
-      Set.of(1022, 1062, 1586, 1451, 1452, 1369, 3819, 4025, 1364, 1329, 1642, 1287, 1681, 1592);
+      Set.of(
+          1022, 1062, 1586, 1451, 1452, 1369, 3819, 4025, 1364, 1329, 1642, 1287, 1681, 1592, 4114);
 
-  /** A department's SIGNAL may give any other number. */
-  private static final Range<Integer> SERVERS_CODES = Range.closedOpen(1_000, 5_000);
+  /** A department's SIGNAL may give any other number. The server warns with none below these. */
+  private static final Range<Integer> SERVERS_CODES = Range.closedOpen(1_004, 5_000);
 
   /** The warnings that a value was cut or replaced. A handler has to name them. */
   private static final List<Integer> ALTERING_CODES =

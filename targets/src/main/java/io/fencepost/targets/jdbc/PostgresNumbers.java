@@ -10,6 +10,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
@@ -38,8 +39,11 @@ final class PostgresNumbers {
   private static final int MOST_TRIES_WITH_NULLS = 64;
   private static final Pattern CALL = Pattern.compile("(?i)\\s*CALL\\b");
   private static final Pattern SUBQUERY = Pattern.compile("(?i)\\(\\s*(SELECT|VALUES|WITH)\\b");
-  private static final Pattern COMPARED =
-      Pattern.compile("(?:[<>]|[<>!]=)(?<!=>)\\s*\\?|\\?(?=\\s*[<>!=])");
+  private static final Pattern COMPARISON_BEFORE =
+      Pattern.compile(
+          "(?i)(?:(?:[<>]|[<>!]=)(?<!=>)|\\b\\d++\\s*+=|(?<!(?:ROWS|GROUPS)\\s{1,99})\\bBETWEEN\\b(?:\\s*+\\S++\\s++AND\\b)?)\\s*+$");
+  private static final Pattern COMPARISON_AFTER =
+      Pattern.compile("(?i)[\\s)]*+(?:[<>!=]|(?:NOT\\s++)?(?:BETWEEN|IN)\\b)");
 
   private enum Kind {
     STRING,
@@ -49,12 +53,16 @@ final class PostgresNumbers {
      * As 38.5 in {@code ? > 38}, where the server would take the other side's type. One that is
      * computed with stays an error, since a column might round the result unseen.
      */
-    COMPARED_BEYOND_INT;
+    COMPARED_BEYOND_INT,
+    /** A number that a bigint holds is not cast beside one, so that its index serves. */
+    COMPARED_BEYOND_LONG;
 
     boolean takesForAGuess(int type) {
       return type == Types.VARCHAR
           || type == Types.DOUBLE
-          || (type == Types.INTEGER && this == COMPARED_BEYOND_INT);
+          || ((type == Types.INTEGER || type == Types.SMALLINT)
+              && (this == COMPARED_BEYOND_INT || this == COMPARED_BEYOND_LONG))
+          || (type == Types.BIGINT && this == COMPARED_BEYOND_LONG);
     }
   }
 
@@ -75,7 +83,7 @@ final class PostgresNumbers {
     hasSubquery = SUBQUERY.matcher(outline).find();
     offsets = IntStream.range(0, sql.length()).filter(at -> outline.charAt(at) == '?').toArray();
     offsetsOfCompared =
-        COMPARED.matcher(outline).results().map(it -> it.end() - 1).collect(toSet());
+        IntStream.of(offsets).filter(at -> isCompared(outline, at)).boxed().collect(toSet());
     List<Boolean> whole = new Destinations(sql, outline).storedWhole();
     // A procedure may have one form for numbers, and one for text.
     boolean isCall = CALL.matcher(outline).lookingAt();
@@ -109,9 +117,12 @@ final class PostgresNumbers {
     if (!argument.isNumber()) {
       return Fields.text(argument) == null ? Kind.NULL : Kind.STRING;
     }
-    return offsetsOfCompared.contains(offset) && Ints.tryParse(argument.asText()) == null
-        ? Kind.COMPARED_BEYOND_INT
-        : Kind.NUMBER;
+    if (!offsetsOfCompared.contains(offset) || Ints.tryParse(argument.asText()) != null) {
+      return Kind.NUMBER;
+    }
+    return Longs.tryParse(argument.asText()) == null
+        ? Kind.COMPARED_BEYOND_LONG
+        : Kind.COMPARED_BEYOND_INT;
   }
 
   /**
@@ -203,6 +214,11 @@ final class PostgresNumbers {
       }
       return guessed;
     }
+  }
+
+  private static boolean isCompared(String outline, int at) {
+    return COMPARISON_BEFORE.matcher(outline).region(0, at).find()
+        || COMPARISON_AFTER.matcher(outline).region(at + 1, outline.length()).lookingAt();
   }
 
   private static boolean isCast(String outline, int at) {

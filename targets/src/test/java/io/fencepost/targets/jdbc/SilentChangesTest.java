@@ -65,6 +65,12 @@ class SilentChangesTest {
           "(SELECT a > COALESCE(x, y, b) OR lower(z) = z FROM (SELECT :value.a, :value.x, :value.y, :value.z, :value.b) AS v(a, x, y, z, b)) | true",
           "(SELECT concat(a > COALESCE(x, b), COALESCE(y, $$007$$)) FROM (SELECT :value.a, :value.x, :value.y, :value.b) AS v(a, x, y, b)) | t007",
           ":value.a > 10 | true",
+          "(:value.a) > 10::smallint | true",
+          "10::bigint < :value.a | true",
+          ":value.a NOT BETWEEN 9 AND 10 | true",
+          "3 BETWEEN :value.b AND :value.a | true",
+          ":value.b IN (2, 3) | false",
+          "3 = :value.b | false",
           "':value.a || :value.b' | 10.22.5",
           "jsonb_build_object(2.5, 7) ->> :value.b | 7",
           "round(:value.b) | 3",
@@ -294,10 +300,25 @@ class SilentChangesTest {
     }
 
     @Test
-    void aDepartmentsOwnWarningRejectsNothing() {
+    void aFullPartitionOfHistoryRejectsNothing() {
+      server.execute(
+          "CREATE TABLE t (id int PRIMARY KEY, n int) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME LIMIT 1 PARTITIONS 2",
+          "INSERT INTO t VALUES (1, 0)");
+      Target target =
+          connect("{statements: {write: 'UPDATE t SET n = :token WHERE id = :entity'}}");
+
+      for (int token = 1; token < 5; token++) {
+        assertThat(verdicts(target, write("1", token, token - 1))).containsExactly(APPLIED);
+      }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 30001})
+    void aDepartmentsOwnWarningRejectsNothing(int number) {
       Target target =
           connect(
-              "{statements: {write: \"IF :token > 0 THEN SIGNAL SQLSTATE '01000' SET MYSQL_ERRNO = 30001; END IF\"}}");
+              "{statements: {write: \"IF :token > 0 THEN SIGNAL SQLSTATE '01000' SET MYSQL_ERRNO = %d; END IF\"}}"
+                  .formatted(number));
 
       assertThat(verdicts(target, write("a", 1, 0))).containsExactly(APPLIED);
     }
