@@ -1,0 +1,12 @@
+# AB9. A reworded time-out parks a valid update (open)
+
+**How it showed.** A clerk held a row for five seconds. A procedure's handler raised the delivery's time-out again with a state of its own, and the update was parked as rejected, on both servers. Nothing is lost, and a retry by the operator applies it.
+
+**Who found it.** An independent tester of the connectors.
+
+**Cause.** A delivery waits far less for a lock than a department's session, and a failure is judged by its state and number alone.
+
+**Fix.** It is still open, and none was tried. The timing of [YB6](YB6-procedure-skips-a-locked-row.md) should cover MariaDB if it were used for all code with a handler, but that is common, and would pay its cost. It does nothing for PostgreSQL.
+Looking for the server's words in the message would miss a handler that drops them, and a server in another language.
+
+**Test.** The case AB9, which is expected to fail.
