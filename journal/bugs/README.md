@@ -647,6 +647,10 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [ZC3. A lock waits behind its own lost copy](ZC3-lock-waits-behind-its-own-copy.md)
 - [YA1. Patches end unknown after a partial outage](YA1-patches-end-unknown-after-a-partial-outage.md)
 - [ZB4. Independent entities could not be declared so](ZB4-independent-entities-cannot-be-declared.md)
+- [AB1. A name that looked like a keyword hid a read](AB1-table-named-order-hides-a-read.md)
+- [AB2. A key behind a cascade tied nothing](AB2-key-behind-a-cascade-is-not-ordered.md)
+- [AB3. A row of two entities passed for one's own](AB3-row-of-two-entities-passes-for-ones-own.md)
+- [AB5. A policy, a shared number or a replaced parameter went unordered](AB5-order-is-dropped-for-a-policy-or-a-shared-number.md)
 - [ZB5. A trigger's new table was rolled back for ever](ZB5-triggers-new-table-rolls-back-for-ever.md)
 - [ZB6. A procedure's rollback broke the sifting](ZB6-procedures-rollback-breaks-the-sifting.md)
 - [YC1. After an override, a given-up order was called applied](YC1-override-calls-a-given-up-order-applied.md)

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -32,8 +34,21 @@ final class EntityKey {
               + "|\\bSUBSTR(?:ING)? ?\\( ?§ ?(?:,|FROM) ?\\d++ ?\\)|\\bREPLACE ?\\( ?§ ?, '' , '' \\)"
               + "|\\bCONCAT ?\\((?: '' ,)? ?§ ?(?:, '' )?\\)");
 
+  private static final Pattern CUT_OF_KEY =
+      Pattern.compile("(?i)\\b(?:SUBSTR(?:ING)?|REPLACE) ?\\([^)§]*+§");
+  private static final Pattern CUT =
+      Pattern.compile(
+          "(?i)\\b(?:SUBSTR(?:ING)?|REPLACE)\\s*+\\((?!\\s*+:value)[^;]*?(?:,|\\bFROM\\b)([^)]*+)\\)");
+
   private static final String ASSIGNED =
-      "(?i)\\bINTO (?:STRICT )?(?:[\\w.]++ ?, ?)*%1$s|%1$s ?:=|(?:;|\\b(?:SET|BEGIN|THEN|ELSE|LOOP)) ?%1$s ?=";
+      "(?i)\\bINTO (?:STRICT )?(?:[^ ,;(]++ ?, ?)*%1$s|%1$s ?:=|(?:;|\\b(?:DECLARE|FOR|FOREACH)) ?%1$s|(?:,|\\b(?:SET|BEGIN|THEN|ELSE|LOOP|DIAGNOSTICS)) ?%1$s ?=";
+
+  private static final Pattern RETURNS_OTHER_ROW =
+      Pattern.compile(
+          "(?i)\\bRETURN\\b(?! ?(?:%1$s|COALESCE ?\\(%1$s,%1$s\\)|CASE (?:(?!THEN )[^;])++THEN%1$sELSE%1$sEND) ?;)"
+              .formatted(" ?\\(?(?:NEW|OLD|NULL)\\)? ?"));
+
+  private static final Pattern NEW_ROW = Pattern.compile("(?i)\\bNEW\\b");
 
   private final List<Pattern> words;
   private final Standard standard;
@@ -46,13 +61,23 @@ final class EntityKey {
     this.standard = standard;
     this.words =
         words.stream()
-            .map(word -> "(?<![\\w$.])" + Pattern.quote(word) + "(?![\\w$])")
-            .filter(
-                word ->
-                    standard == Standard.POSSIBLE
-                        || !Pattern.compile(ASSIGNED.formatted(word)).matcher(text).find())
-            .map(word -> Pattern.compile(word, Pattern.CASE_INSENSITIVE))
+            .filter(word -> standard == Standard.POSSIBLE || !isAssigned(word, text))
+            .map(word -> Pattern.compile(alone(word), Pattern.CASE_INSENSITIVE))
             .toList();
+  }
+
+  static boolean isAssigned(String word, String text) {
+    return Pattern.compile(ASSIGNED.formatted(alone(word))).matcher(text).find();
+  }
+
+  /** Whether a trigger may put a whole other row in the place of the new one. */
+  static boolean replacesRow(String text) {
+    return isAssigned("NEW", text)
+        || (NEW_ROW.matcher(text).find() && RETURNS_OTHER_ROW.matcher(text).find());
+  }
+
+  private static String alone(String word) {
+    return "(?<![\\w$.])" + SqlWords.spellingsOf(word) + "(?![\\w$.])";
   }
 
   boolean is(String expression) {
@@ -64,11 +89,23 @@ final class EntityKey {
     return reduces(expression, WHOLE);
   }
 
-  private boolean reduces(String expression, Pattern spellings) {
-    String left = expression.strip();
+  /** The arguments by which that SQL may take the prefix off the key. */
+  Set<String> cutsIn(String sql) {
+    return CUT_OF_KEY.matcher(marked(SqlWords.of(sql))).find()
+        ? CUT.matcher(sql).results().map(it -> it.group(1).replaceAll("\\s", "")).collect(toSet())
+        : Set.of();
+  }
+
+  private String marked(String text) {
+    String marked = text;
     for (Pattern word : words) {
-      left = word.matcher(left).replaceAll(KEY);
+      marked = word.matcher(marked).replaceAll(KEY);
     }
+    return marked;
+  }
+
+  private boolean reduces(String expression, Pattern spellings) {
+    String left = marked(expression.strip());
     while (spellings.matcher(left).find()) {
       left = spellings.matcher(left).replaceAll(KEY);
     }

@@ -43,7 +43,7 @@ interface KeyCatalogue {
 
   /**
    * @param columns in lower case, and in the order in which an insert takes them
-   * @param programs all that a write sets off: triggers, rules, defaults and checks
+   * @param programs all that a write sets off: triggers, rules, defaults, checks and policies
    * @param view its query if it is one, which is "" if the account may not read it
    * @param outlines for it and each of its partitions, a text that changes with the keys, triggers
    *     and rules. Only {@link #askWritten} needs them
@@ -68,7 +68,14 @@ interface KeyCatalogue {
   /**
    * @param body empty if the account may not read it, or if it is not SQL
    */
-  record Routine(Name name, List<String> parameters, String body) {}
+  record Routine(Name name, List<String> parameters, String body) {
+    /** How a row policy's name begins. A query sets that off too. */
+    static final String POLICY = "the policy ";
+
+    boolean isPolicy() {
+      return name.name().startsWith(POLICY);
+    }
+  }
 
   interface WrittenCheck {
     void check(Map<Name, String> outlines) throws SQLException;

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +46,7 @@ final class KnownTies {
           SqlSketch.Written.byKey(
               mapping.getTable(), mapping.getKeyColumn(), mapping.getFieldsMap().keySet()));
     }
-    statements =
-        Stream.concat(
-                Stream.of(options.getStatements().getWrite(), options.getStatements().getDelete()),
-                options.getEventsMap().values().stream())
-            .toList();
+    statements = List.of(options.getStatements().getWrite(), options.getStatements().getDelete());
     this.options = options;
   }
 
@@ -112,7 +107,10 @@ final class KnownTies {
   private Ties search(Connection connection, Map<Name, String> unforeseen) throws SQLException {
     try {
       Ties found =
-          backstop.complete(new TieSearch(catalogue, connection).run(own, statements), unforeseen);
+          backstop.complete(
+              new TieSearch(catalogue, connection)
+                  .run(own, statements, options.getEventsMap().values()),
+              unforeseen);
       return options.getIndependentEntities() ? found.withoutDoubts() : found;
     } catch (SQLException failure) {
       if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {

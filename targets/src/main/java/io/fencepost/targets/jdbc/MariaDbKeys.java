@@ -38,8 +38,8 @@ final class MariaDbKeys implements KeyCatalogue {
 
   private static final String FOREIGN =
       """
-      SELECT constraint_name, GROUP_CONCAT(LOWER(column_name)), referenced_table_schema,
-        referenced_table_name, GROUP_CONCAT(LOWER(referenced_column_name))
+      SELECT constraint_name, GROUP_CONCAT(LOWER(column_name) ORDER BY ordinal_position), referenced_table_schema,
+        referenced_table_name, GROUP_CONCAT(LOWER(referenced_column_name) ORDER BY ordinal_position)
       FROM information_schema.key_column_usage
       WHERE referenced_table_name IS NOT NULL AND%s GROUP BY 1, 3, 4"""
           .formatted(OF_TABLE);

@@ -60,15 +60,22 @@ final class PostgresKeys implements KeyCatalogue {
       %s SELECT proname::text, %s FROM tree JOIN pg_trigger ON tgrelid = member AND NOT tgisinternal
         JOIN pg_proc p ON p.oid = tgfoid
       UNION SELECT 'the rule ' || rulename, '' FROM tree JOIN pg_rewrite ON ev_class = member AND ev_type <> '1'
+      UNION SELECT '%3$s' || polname,
+          concat('SELECT ', pg_get_expr(polqual, member), ', ', pg_get_expr(polwithcheck, member))
+        FROM tree JOIN pg_policy ON polrelid = member JOIN pg_class c ON c.oid = member AND relrowsecurity
       UNION SELECT proname::text, %2$s FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
         WHERE refclassid = 'pg_proc'::regclass AND (classid, objid) IN (
           SELECT d.tableoid, d.oid FROM tree JOIN pg_attrdef d ON adrelid = member
           UNION SELECT k.tableoid, k.oid FROM tree JOIN pg_constraint k ON conrelid = member)
       ORDER BY 1"""
-          .formatted(TREE, BODY);
+          .formatted(TREE, BODY, Routine.POLICY);
 
   private static final String COLUMNS =
       "ARRAY(SELECT lower(attname) FROM pg_attribute WHERE attrelid = %s AND attnum = ANY (%s) ORDER BY attnum)";
+
+  /** Those of a foreign key, each at the place of the one that it is compared with. */
+  private static final String PAIRED_COLUMNS =
+      COLUMNS.replace("BY attnum", "BY array_position(%2$s, attnum)");
 
   /** The name stands for all of a schema's constraints that have it, and needs a right there. */
   private static final String DEFERRABLE =
@@ -112,9 +119,9 @@ final class PostgresKeys implements KeyCatalogue {
       WHERE contype = 'f' AND conparentid = 0 AND (conrelid IN (TABLE tree) OR confrelid IN (TABLE tree)) ORDER BY 1"""
           .formatted(
               TREE,
-              COLUMNS.formatted("conrelid", "conkey"),
+              PAIRED_COLUMNS.formatted("conrelid", "conkey"),
               DEFERRABLE,
-              COLUMNS.formatted("confrelid", "confkey"),
+              PAIRED_COLUMNS.formatted("confrelid", "confkey"),
               ROOT.formatted("conrelid"),
               ROOT.formatted("confrelid"));
 

@@ -42,18 +42,30 @@ final class SqlSketch {
   private static final Pattern CATCHES =
       Pattern.compile("(?i)\\b(?:EXCEPTION WHEN|HANDLER FOR)\\b");
 
-  private static final Pattern JOIN = Pattern.compile(START + "(?:STRAIGHT_)?JOIN\\b|,");
   private static final Pattern CALL =
       Pattern.compile(START + "(?:(?<call>CALL )|(?=[\\p{L}\\p{N}_$.]++ ?\\())" + NAME + " ?\\(?");
   private static final Pattern SOURCE =
       Pattern.compile(
-          START + "(?:(?<!DELETE |DISTINCT )FROM|(?:STRAIGHT_)?JOIN|TABLE|USING(?! ?\\())(?=[ (])");
+          START
+              + "(?:(?<!DELETE |DISTINCT )FROM|(?:STRAIGHT_)?JOIN|TABLE|USING(?! ?\\())(?![\\p{L}\\p{N}_$])");
+
+  /** Only what cannot be a name without quotes. To read too far only adds sources. */
   private static final Pattern END_OF_SOURCES =
       Pattern.compile(
           START
-              + "(?:WHERE|GROUP|ORDER|HAVING|LIMIT|UNION|SELECT|RETURNING|INTO|SET|LOOP|DUPLICATE)\\b");
+              + "(?:WHERE|(?<!FOR )(?:GROUP|ORDER) BY|HAVING|LIMIT|UNION|SELECT|RETURNING|INTO|UPDATE SET|DUPLICATE KEY)\\b");
+
+  /** How a source begins. Functions such as EXTRACT have a value after their FROM. */
   private static final Pattern LISTED =
-      Pattern.compile("(?i) ?(?:(?:ONLY|LATERAL)\\b ?)?(?:(?<bracket>\\()|" + NAME + ")");
+      Pattern.compile(
+          "(?i) ?(?:(?:ONLY|LATERAL)\\b ?)?+(?:(?<bracket>\\()|%s(?![.&\\P{ASCII}])|[-+:@']|$)"
+              .formatted(NAME));
+
+  /** Only in this form is it certain which table the condition is about. */
+  private static final Pattern ONE_SOURCE =
+      Pattern.compile(
+          "(?i)FROM (?:ONLY )?%s(?:(?: AS)? (?<alias>%s))? WHERE\\b".formatted(NAME, WORD));
+
   private static final Pattern WHERE = Pattern.compile(START + "WHERE\\b");
   private static final Pattern UNION = Pattern.compile(START + "UNION\\b");
   private static final Pattern ASSIGNS_LIST = Pattern.compile("\\) ?=");
@@ -67,7 +79,8 @@ final class SqlSketch {
   private static final Pattern CHOICE = Pattern.compile(START + "(?:X?OR|CASE|SELECT)\\b|\\|\\|");
 
   private static final Pattern END_OF_CONDITION =
-      Pattern.compile(START + "(?:RETURNING|GROUP|HAVING|ORDER|LIMIT|FOR|LOCK|INTO|ON|LOOP)\\b");
+      Pattern.compile(
+          START + "(?:RETURNING|GROUP|HAVING|ORDER|LIMIT|FOR|LOCK IN SHARE|INTO|ON|LOOP)\\b");
   private static final Pattern EQUATION =
       Pattern.compile(
           "(?:(?:%1$s\\.)?(?<table>%1$s)\\.)?(?<column>%1$s) ?=(?<value>.*)".formatted(WORD));
@@ -86,8 +99,8 @@ final class SqlSketch {
               + Pattern.quote(SqlWords.AMBIGUOUS)
               + ")");
 
-  private static final Pattern INTO_NEW =
-      Pattern.compile(START + "(?:INTO |(?=NEW\\.%1$s ?:?=))NEW\\.(%1$s)".formatted(WORD));
+  private static final Pattern OF_NEW =
+      Pattern.compile(START + SqlWords.spellingsOf("NEW") + "\\.(" + WORD + ")");
   private static final Pattern EQUALS = Pattern.compile(START + "(" + WORD + ")\\s*+:?=");
   private static final Pattern ROW =
       Pattern.compile("(?i)(?: AS \\w++)?\\s*+(?:VALUES?\\s*+\\(|SELECT\\b)");
@@ -134,9 +147,17 @@ final class SqlSketch {
     }
 
     /** With the columns that a trigger gives a value instead. */
-    Written alteredBy(String trigger) {
-      Set<String> columns = columnsIn(INTO_NEW, SqlWords.of(trigger));
-      return new Written(table, entityColumns, entityPlaces, Optional.of(columns), onlyInserts);
+    Written alteredBy(String trigger, Standard standard) {
+      String text = SqlWords.of(trigger);
+      Set<String> columns = columnsIn(OF_NEW, text);
+      columns.removeIf(it -> !EntityKey.isAssigned("NEW." + SqlWords.escaped(it), text));
+      Optional<Set<String>> altered =
+          EntityKey.replacesRow(text) ? Optional.empty() : Optional.of(columns);
+      Set<String> kept = new HashSet<>(entityColumns);
+      if (standard == Standard.PROVEN) {
+        kept.removeAll(altered.orElse(entityColumns));
+      }
+      return new Written(table, kept, entityPlaces, altered, onlyInserts);
     }
   }
 
@@ -154,8 +175,9 @@ final class SqlSketch {
   record Source(Name table, Set<String> entityColumns) {}
 
   private final String text;
-  private final List<Source> chosen = new ArrayList<>();
+  private final List<Source> sources = new ArrayList<>();
   private final EntityKey key;
+  private final Set<String> cuts;
   private final Standard standard;
   private final List<Written> writes = new ArrayList<>();
   private final List<String> doubts = new ArrayList<>();
@@ -171,6 +193,7 @@ final class SqlSketch {
     this.standard = standard;
     text = SqlWords.of(sql);
     key = new EntityKey(text, entityWords, standard);
+    cuts = key.cutsIn(sql);
     if (OBSCURE.matcher(text).find()) {
       doubts.add("has SQL that cannot be followed");
     }
@@ -181,6 +204,10 @@ final class SqlSketch {
         add(write, statement.substring(write.end(), end));
       }
     }
+    for (Matcher source = SOURCE.matcher(text); source.find(); ) {
+      String query = text.substring(source.start());
+      addSources(text.substring(source.end()), demandedBy(query));
+    }
   }
 
   List<Written> writes() {
@@ -190,6 +217,11 @@ final class SqlSketch {
   /** Each is a reason why the order of entities may matter, in words that follow the SQL's name. */
   List<String> doubts() {
     return doubts;
+  }
+
+  /** As {@link EntityKey#cutsIn} gives them. */
+  Set<String> cuts() {
+    return cuts;
   }
 
   boolean catchesErrors() {
@@ -205,33 +237,29 @@ final class SqlSketch {
     return found;
   }
 
-  /** In a join, it is not told which table a condition is about. */
   List<Source> sources() {
-    List<Source> found = new ArrayList<>(chosen);
-    for (Matcher source = SOURCE.matcher(text); source.find(); ) {
-      String query = text.substring(source.start());
-      String from = query.substring(0, endOfClause(query, WHERE)).strip();
-      String alias = from.substring(Math.max(from.lastIndexOf(' '), from.lastIndexOf('.')) + 1);
-      Set<String> demanded =
-          JOIN.matcher(from).find() ? Set.of() : demandedBy(query, alias, key::isWhole);
-      tablesIn(text.substring(source.end())).forEach(it -> found.add(new Source(it, demanded)));
-    }
-    return found;
+    return sources;
   }
 
-  /** Those in the list of sources that begins here. A subquery or a join has a list of its own. */
-  private static List<Name> tablesIn(String sql) {
-    List<Name> tables = new ArrayList<>();
+  /** Those in the list that begins here. A subquery or a join has a list of its own. */
+  private void addSources(String sql, Set<String> demanded) {
     for (String item : divided(sql.substring(0, endOfClause(sql, END_OF_SOURCES)), COMMA)) {
       Matcher first = LISTED.matcher(item);
-      if (first.lookingAt()) {
-        tables.addAll(
-            first.group("bracket") == null
-                ? List.of(nameOf(first))
-                : tablesIn(item.substring(first.end())));
+      if (!first.lookingAt()) {
+        doubts.add("has a query whose tables cannot be told");
+      } else if (first.group("bracket") != null) {
+        addSources(item.substring(first.end()), Set.of());
+      } else if (first.group("name") != null) {
+        sources.add(new Source(nameOf(first), demanded));
       }
     }
-    return tables;
+  }
+
+  private Set<String> demandedBy(String query) {
+    Matcher one = ONE_SOURCE.matcher(query);
+    return one.lookingAt()
+        ? demandedBy(query, Objects.toString(one.group("alias"), one.group("name")), key::isWhole)
+        : Set.of();
   }
 
   private void add(Matcher write, String rest) {
@@ -251,7 +279,7 @@ final class SqlSketch {
     if (!verb.equals("INSERT") && !verb.equals("REPLACE")) {
       Set<String> kept = new HashSet<>(demandedBy(rest, alias, key::is));
       kept.removeAll(Sets.difference(given, entityColumns));
-      chosen.add(new Source(table, kept));
+      sources.add(new Source(table, kept));
       entityColumns.addAll(kept);
       if (kept.isEmpty() || !hasOneTable || has(changes, FROM_OTHERS)) {
         doubts.add("may change other entities' rows of " + table.name());
@@ -311,7 +339,7 @@ final class SqlSketch {
     for (String term : terms) {
       Matcher equation = EQUATION.matcher(term.strip());
       if (equation.matches()
-          && alias.equalsIgnoreCase(Objects.toString(equation.group("table"), alias))
+          && columnOf(alias).equals(columnOf(Objects.toString(equation.group("table"), alias)))
           && isKey.test(equation.group("value"))) {
         columns.add(columnOf(equation.group("column")));
       }

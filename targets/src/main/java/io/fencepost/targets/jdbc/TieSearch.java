@@ -1,9 +1,13 @@
 package io.fencepost.targets.jdbc;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.fencepost.targets.jdbc.EntityKey.Standard;
 import io.fencepost.targets.jdbc.KeyCatalogue.Key;
 import io.fencepost.targets.jdbc.KeyCatalogue.Name;
@@ -15,7 +19,7 @@ import io.fencepost.targets.jdbc.SqlSketch.Written;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Follows a delivery through routines, triggers, views and cascades to the tables that it writes,
@@ -32,7 +37,11 @@ import java.util.Set;
  * is a doubt, which counts like a key. See journal/order-unless-shown.md.
  */
 final class TieSearch {
-  private record Use(Table table, List<Written> writes) {}
+  private record Use(Table table, List<Written> writes) {
+    boolean onlyInserts() {
+      return writes.stream().allMatch(Written::onlyInserts);
+    }
+  }
 
   private final KeyCatalogue catalogue;
   private final Connection connection;
@@ -48,6 +57,21 @@ final class TieSearch {
 
   /** The tables that are written by or for code that catches errors. It must hear of their keys. */
   private final Set<Name> handled = new HashSet<>();
+
+  /** The tables that a cascade was followed to. MariaDB tells only of a table's parents. */
+  private final Set<Name> cascaded = new HashSet<>();
+
+  /** Those whose rows the department's own SQL changes or deletes. */
+  private final Set<Name> changedBySql = new HashSet<>();
+
+  /** For each table, the ways in which the key was cut before it got there. Uncut, it is "". */
+  private final SetMultimap<Name, String> spellings = LinkedHashMultimap.create();
+
+  /** Those on the way to the SQL that is being followed. */
+  private Set<String> cuts = Set.of();
+
+  /** Its statement, if one is being followed. Each event may come from another kind of entity. */
+  private String event = "";
 
   private boolean isUnderHandler;
 
@@ -69,8 +93,10 @@ final class TieSearch {
   /**
    * @param own what Fencepost writes itself. While such a table is missing, nothing is delivered.
    *     The last takes the parts, unless statements do
+   * @param statements those that take the parts
    */
-  Ties run(List<Written> own, List<String> statements) throws SQLException {
+  Ties run(List<Written> own, List<String> statements, Collection<String> events)
+      throws SQLException {
     for (Written written : own) {
       for (Table table : tablesNamed(written.table(), "")) {
         follow(table, written);
@@ -80,9 +106,19 @@ final class TieSearch {
     for (String sql : statements) {
       follow(new Name("", "a statement"), sql, Set.of(":entity"));
     }
+    for (String sql : events) {
+      event = sql;
+      follow(new Name("", "a statement"), sql, Set.of(":entity"));
+    }
+    uses.forEach(
+        (table, use) -> {
+          if (spellings.get(table).size() > 1 && !use.onlyInserts()) {
+            doubts.add("two entities' keys may be cut to the same for " + table.name());
+          }
+        });
     for (Source source : sources) {
-      Use use = uses.get(source.table());
-      if (use != null && !hasEntity(use, List.copyOf(source.entityColumns()))) {
+      if ((uses.containsKey(source.table()) || changesRows(source.table()))
+          && !hasEntity(source.table(), source.entityColumns())) {
         doubts.add("an update may meet what others write into " + source.table().name());
       }
     }
@@ -90,13 +126,15 @@ final class TieSearch {
     for (Key key : keys) {
       if (ties(key)) {
         between.add(key);
+      } else if (meetsCascade(key)) {
+        doubts.add("a cascade may change the rows that %s looks at".formatted(Ties.described(key)));
       }
     }
     List<Key> certain = new ArrayList<>(between);
     if (standard == Standard.PROVEN && !between.isEmpty()) {
       // A key is found only if it ties whatever the expressions of the entity's key may give.
       TieSearch lenient = new TieSearch(catalogue, connection, tables, Standard.POSSIBLE);
-      certain.retainAll(lenient.run(own, statements).between());
+      certain.retainAll(lenient.run(own, statements, events).between());
     }
     between.stream()
         .filter(key -> !certain.contains(key))
@@ -148,33 +186,95 @@ final class TieSearch {
     if (use == null || leadsOutside(key)) {
       return false;
     }
-    boolean isOwn = hasEntity(use, key.columns());
-    Use parent = uses.get(key.parent());
-    if (parent != null) {
-      return !isOwn || !hasEntity(parent, key.parentColumns());
+    if (key.parent() != null) {
+      return !staysWithEntity(key, key.parent());
     }
     boolean isDrawn =
         key.drawn().stream().anyMatch(it -> use.writes.stream().noneMatch(one -> one.mayGive(it)));
-    return !isOwn && !isDrawn && changesRows(use.table, new HashSet<>());
+    return !hasEntity(key.table(), key.columns()) && !isDrawn && changesRows(key.table());
   }
 
-  private static boolean hasEntity(Use use, List<String> columns) {
-    return use.writes.stream().noneMatch(it -> Collections.disjoint(columns, it.entityColumns()));
+  /** For a foreign key of which deliveries write one table, and may cascade to the other. */
+  private boolean meetsCascade(Key key) throws SQLException {
+    Name parent = key.parent();
+    if (parent == null || !leadsOutside(key)) {
+      return false;
+    }
+    if (tablesNamed(parent, "").isEmpty()) {
+      // The account may not see it, nor what cascades to it.
+      return changedBySql.stream().anyMatch(it -> !it.equals(key.table()));
+    }
+    boolean mayRefuse =
+        uses.containsKey(key.table()) || (cascaded.contains(key.table()) && !key.cascades());
+    return mayRefuse && changesRows(parent) && !staysWithEntity(key, parent);
+  }
+
+  /** Whether the foreign key compares the entity's key in one table with that in the other. */
+  private boolean staysWithEntity(Key key, Name parent) throws SQLException {
+    for (int place = 0; place < key.columns().size(); place++) {
+      if (hasEntity(key.table(), key.columns().get(place), Set.of())
+          && hasEntity(parent, key.parentColumns().get(place), Set.of())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** It must be the same column in every write, or else two entities can share a row. */
+  private boolean hasEntity(Name table, Collection<String> columns) throws SQLException {
+    for (String column : columns) {
+      if (hasEntity(table, column, Set.of())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether each row that a delivery writes, or else cascades to, has its entity's key there. */
+  private boolean hasEntity(Name name, String column, Set<Name> path) throws SQLException {
+    Use use = uses.get(name);
+    if (use != null) {
+      return use.writes.stream().allMatch(it -> it.entityColumns().contains(column));
+    }
+    if (path.contains(name)) {
+      return false;
+    }
+    Set<Name> longer = Sets.union(path, Set.of(name));
+    for (Key key : cascadesTo(name)) {
+      Name parent = requireNonNull(key.parent());
+      int place = key.columns().indexOf(column);
+      if (changesRows(parent)
+          && (place < 0 || !hasEntity(parent, key.parentColumns().get(place), longer))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<Key> cascadesTo(Name name) throws SQLException {
+    return tablesNamed(name, "").stream()
+        .flatMap(table -> table.keys().stream())
+        .filter(key -> key.cascades() && key.table().equals(name))
+        .toList();
   }
 
   /** Whether a delivery may change or delete rows of the table, if only through cascades. */
-  private boolean changesRows(Table table, Set<Name> met) throws SQLException {
-    Use use = uses.get(table.name());
-    boolean changes = use != null && !use.writes.stream().allMatch(Written::onlyInserts);
-    for (Key key : table.keys()) {
-      Name parent = key.parent();
-      if (parent != null && key.cascades() && key.table().equals(table.name()) && met.add(parent)) {
-        for (Table each : tablesNamed(parent, "")) {
-          changes = changes || changesRows(each, met);
-        }
+  private boolean changesRows(Name table) throws SQLException {
+    return changesRows(table, new HashSet<>());
+  }
+
+  private boolean changesRows(Name table, Set<Name> met) throws SQLException {
+    Use use = uses.get(table);
+    if (use != null && !use.onlyInserts()) {
+      return true;
+    }
+    for (Key key : cascadesTo(table)) {
+      Name parent = requireNonNull(key.parent());
+      if (met.add(parent) && changesRows(parent, met)) {
+        return true;
       }
     }
-    return changes;
+    return false;
   }
 
   private boolean leadsOutside(Key key) {
@@ -183,12 +283,15 @@ final class TieSearch {
   }
 
   private void follow(Name program, String sql, Set<String> entityWords) throws SQLException {
-    if (!followed.add(List.of(program, sql, entityWords, isUnderHandler))) {
+    if (!followed.add(List.of(program, sql, entityWords, isUnderHandler, cuts, event))) {
       return;
     }
     SqlSketch sketch = new SqlSketch(sql, entityWords, standard);
     boolean wasUnderHandler = isUnderHandler;
     isUnderHandler |= sketch.catchesErrors();
+    Set<String> outerCuts = cuts;
+    cuts =
+        Stream.concat(cuts.stream(), sketch.cuts().stream().map(it -> event + it)).collect(toSet());
     sketch.doubts().forEach(it -> doubts.add(program.name() + " " + it));
     for (Written written : sketch.writes()) {
       follow(program, written);
@@ -196,11 +299,17 @@ final class TieSearch {
     for (Source source : sketch.sources()) {
       for (Table table : tablesNamed(source.table(), program.schema())) {
         sources.add(new Source(table.name(), source.entityColumns()));
-        follow(table.name(), table.view().orElse(""), Set.of());
+        for (Routine policy : table.programs().stream().filter(Routine::isPolicy).toList()) {
+          follow(policy, Set.of());
+        }
+        if (table.view().isPresent()) {
+          follow(new Routine(table.name(), List.of(), table.view().get()), Set.of());
+        }
       }
     }
     followCalls(program, sketch.calls());
     isUnderHandler = wasUnderHandler;
+    cuts = outerCuts;
   }
 
   private void followCalls(Name program, List<Called> calls) throws SQLException {
@@ -217,7 +326,15 @@ final class TieSearch {
             "%s calls %s, which was not found".formatted(program.name(), call.routine().name()));
       }
       for (Routine routine : meant) {
-        follow(routine, wordsFor(routine, call.entityPlaces()));
+        Set<String> words = wordsFor(routine, call.entityPlaces());
+        follow(routine, words);
+        // Only a routine has variables, to which a procedure can hand a value back.
+        if (call.isProcedure()
+            && !program.schema().isEmpty()
+            && words.stream()
+                .anyMatch(it -> EntityKey.isAssigned(it, SqlWords.of(routine.body())))) {
+          doubts.add("%s may replace the entity's key".formatted(routine.name().name()));
+        }
       }
     }
   }
@@ -248,6 +365,9 @@ final class TieSearch {
           "%s writes %s, which was not found".formatted(program.name(), written.table().name()));
     }
     for (Table table : meant) {
+      if (!written.onlyInserts()) {
+        changedBySql.add(table.name());
+      }
       follow(table, written);
     }
   }
@@ -255,10 +375,11 @@ final class TieSearch {
   private void follow(Table table, Written given) throws SQLException {
     Written written = given.into(table.name(), table.columns());
     keys.addAll(table.keys());
+    spellings.putAll(table.name(), cuts.isEmpty() ? Set.of("") : cuts);
     if (isUnderHandler) {
       handled.add(table.name());
     }
-    if (!followed.add(List.of(written, isUnderHandler))) {
+    if (!followed.add(List.of(written, isUnderHandler, cuts))) {
       return;
     }
     Use use = uses.computeIfAbsent(table.name(), name -> new Use(table, new ArrayList<>()));
@@ -273,14 +394,19 @@ final class TieSearch {
         follow(table.name(), written.throughViewOf(source.table()));
       }
     }
-    table.programs().forEach(it -> use.writes.add(written.alteredBy(it.body())));
-    followEffects(table, written.entityColumns(), !written.onlyInserts());
+    Set<String> kept = new HashSet<>(written.entityColumns());
+    for (Routine program : table.programs()) {
+      Written altered = written.alteredBy(program.body(), standard);
+      use.writes.add(altered);
+      kept.retainAll(altered.entityColumns());
+    }
+    followEffects(table, kept, !written.onlyInserts());
   }
 
   /** A cascade only frees keys, which {@link #changesRows} allows for. But it fires triggers. */
   private void followEffects(Table table, Set<String> entityColumns, boolean cascades)
       throws SQLException {
-    if (!followed.add(List.of(table.name(), entityColumns, cascades, isUnderHandler))) {
+    if (!followed.add(List.of(table.name(), entityColumns, cascades, isUnderHandler, cuts))) {
       return;
     }
     outlines.putAll(table.outlines());
@@ -294,6 +420,7 @@ final class TieSearch {
     for (Key key : table.keys()) {
       if (cascades && key.cascades() && table.name().equals(key.parent())) {
         boolean isOwn = entityColumns.containsAll(key.parentColumns());
+        cascaded.add(key.table());
         for (Table child : tablesNamed(key.table(), "")) {
           followEffects(child, isOwn ? Set.copyOf(key.columns()) : Set.of(), /* cascades= */ true);
         }

@@ -116,6 +116,16 @@ class OrderNeededTest extends OnEachServer {
             new Schema(
                 CALL,
                 procedure("p", "SELECT max(id) INTO who FROM stays; DELETE FROM t WHERE id = who")),
+            new Schema(
+                CALL,
+                procedure("q", "SELECT 1 INTO who").replace("(who", "(INOUT who"),
+                procedure("p", "CALL q(who, 1); DELETE FROM t WHERE id = who")),
+            new Schema(
+                CALL,
+                procedure(
+                    "p",
+                    server.either("DECLARE who text := 1; BEGIN", "BEGIN DECLARE who text;")
+                        + " DELETE FROM t WHERE id = who; END")),
             new Schema(CALL, procedure("p", MOVE)),
             new Schema(CALL, procedure("p", "CALL unknown(who)")),
             new Schema(CALL, procedure("p", "INSERT INTO unknown VALUES (who)")),
@@ -180,6 +190,157 @@ class OrderNeededTest extends OnEachServer {
   }
 
   @Test
+  void noNameHidesARead() {
+    Stream<Schema> quoted =
+        Stream.of("order", "set", "where", "only", "select", "a" + quote() + quote() + "b")
+            .map(name -> quote() + name + quote())
+            .map(
+                name ->
+                    new Schema(
+                        events("INSERT INTO " + name + " VALUES (:entity)", COUNTING + name),
+                        "CREATE TABLE " + name + " (id text)"));
+    Stream<String> onBoth =
+        Stream.of(
+            COUNTING + "t JOIN stays ON t.bed = :value.limit, log",
+            COUNTING + "t duplicate, log",
+            COUNTING + "(SELECT id FROM log EXCEPT SELECT id FROM t WHERE id = :entity) d",
+            COUNTING + "(SELECT id FROM log INTERSECT SELECT id FROM t WHERE id = :entity) d",
+            "DELETE FROM t WHERE id = :entity AND bed = :value.order OR bed = 1");
+    Stream<String> onOne =
+        server.either(
+            Stream.of(
+                COUNTING + "t loop, log",
+                COUNTING + "here.public.log",
+                COUNTING + "U&\"log\"",
+                "INSERT INTO t SELECT :entity, max(bed) FROM t"
+                    + orUpdate()
+                    + " WHERE id = :entity"),
+            Stream.of(
+                COUNTING + ".log",
+                COUNTING + "{ OJ log LEFT JOIN t ON true }",
+                COUNTING + "t USE INDEX FOR ORDER BY (PRIMARY), log"));
+    assertOrdered(
+        true, Stream.concat(quoted, Stream.concat(onBoth, onOne).map(it -> new Schema(own(it)))));
+    assertOrdered(
+        false,
+        Stream.of(
+                "UPDATE `t` SET `bed` = :value.from WHERE t.`id` = :entity",
+                "INSERT INTO `log` (`id`, bed) VALUES (:entity, EXTRACT(DAY FROM :value.update))",
+                COUNTING + "`log` AS `order` WHERE `order`.id = :entity")
+            .map(it -> new Schema(own(it.replace("`", quote())))));
+  }
+
+  @Test
+  void whatACascadeChangesCountsAsWritten() {
+    String beds =
+        "CREATE TABLE beds (n int PRIMARY KEY, ward varchar(9) UNIQUE, FOREIGN KEY (ward) REFERENCES t (id) ON DELETE CASCADE)";
+    String close = "DELETE FROM t WHERE id = :entity";
+    String admit = "INSERT INTO log (id, bed) VALUES (:entity, :value.bed)";
+    String toBed = "ALTER TABLE log ADD FOREIGN KEY (bed) REFERENCES beds (n)";
+    Stream<Schema> onBoth =
+        Stream.of(
+            new Schema(events(close, admit), beds, toBed),
+            new Schema(events(close, COUNTING + "beds"), beds));
+    Schema freed =
+        new Schema(MAPPED, beds, "ALTER TABLE beds ADD lender varchar(9) REFERENCES t (id)");
+    assertOrdered(true, Stream.concat(onBoth, server.either(Stream.of(freed), Stream.of())));
+    assertOrdered(
+        false,
+        Stream.of(
+            new Schema(own(admit), beds, toBed),
+            new Schema(MAPPED, beds, toBed + " ON DELETE CASCADE"),
+            new Schema(events(close, COUNTING + "beds WHERE ward = :entity"), beds),
+            new Schema(
+                events(close, admit),
+                beds,
+                "ALTER TABLE log ADD FOREIGN KEY (id) REFERENCES beds (ward)")));
+  }
+
+  @Test
+  void aRowIsAnEntitysOwnOnlyByOneColumnThatKeepsItsKey() {
+    String care = "CREATE TABLE care (a varchar(9), b varchar(9), bed int, PRIMARY KEY (a, b))";
+    String upsert = "INSERT INTO care VALUES (%s, 1)" + orUpdate().replace("(id)", "(a, b)");
+    String asA = upsert.formatted(":entity, :value.other");
+    String note = "INSERT INTO notes (x, y) VALUES (:entity, :value.other)";
+    String notes =
+        "CREATE TABLE notes (x varchar(9), y varchar(9), FOREIGN KEY (%s) REFERENCES care (a, b))";
+    List<Schema> redirected =
+        server
+            .either(
+                Stream.of(
+                    "NEW.id := lower(NEW.id)",
+                    "SELECT 1, max(id) INTO NEW.bed, NEW.\"id\" FROM stays",
+                    "SELECT * INTO NEW FROM stays",
+                    "NEW := other(NEW)",
+                    "RETURN other(NEW)",
+                    "CALL p(NEW.id, 1)"),
+                Stream.of("SET NEW.id = lower(NEW.id)", "SET NEW.bed = 1, NEW.`id` = 2"))
+            .map(it -> new Schema(MAPPED, procedure("p", "SELECT 1 INTO who"), before(it)))
+            .toList();
+
+    assertOrdered(true, redirected.stream());
+    assertOrdered(false, redirected.stream().map(Schema::declared));
+    assertOrdered(
+        true,
+        Stream.of(
+            new Schema(events(asA, upsert.formatted(":value.other, :entity")), care),
+            new Schema(events(asA, note), care, notes.formatted("y, x"))));
+    assertOrdered(
+        false,
+        Stream.of(
+            new Schema(events(asA, note), care, notes.formatted("x, y")),
+            new Schema(MAPPED, before(server.either("", "SET ") + "NEW.bed = 1")),
+            new Schema(
+                MAPPED,
+                before("IF NEW.id = OLD.id THEN INSERT INTO log (id) VALUES (NEW.id); END IF"))));
+  }
+
+  @Test
+  void aKeyWithoutItsPrefixMayBeAnotherKindOfEntitys() {
+    String insert = "INSERT INTO t (id) VALUES (SUBSTR(%s, 9))";
+    String update = "UPDATE t SET bed = 1 WHERE id = ";
+    String note = "INSERT INTO log (id) VALUES (SUBSTR(:entity, 9))";
+    String byEvent = insert.formatted(":entity");
+    assertOrdered(
+        true,
+        Stream.of(
+            new Schema(events(byEvent, update + "SUBSTR(:entity, 9)")),
+            new Schema(
+                events("CALL p(:entity, 1)", "CALL p(:entity, 2)"),
+                procedure("p", update + "SUBSTR(who, 9)")),
+            new Schema(
+                events(byEvent.replace("SUBSTR(:entity, 9)", ":entity"), "CALL p(:entity, 1)"),
+                procedure("p", update + "REPLACE(who, 'result/', 'request/')")),
+            new Schema(
+                MAPPED.replace("}}}", "}}, events: {e: '" + update + "SUBSTR(:entity, 8)'}}")),
+            new Schema(
+                CALL, procedure("p", insert.formatted("who") + "; " + update + "SUBSTR(who, 8)"))));
+    assertOrdered(
+        false,
+        Stream.of(
+            new Schema(events(note, note.replace("9", "8"))),
+            new Schema(
+                MAPPED.replace("}}}", "}}, events: {e: '" + note + "'}}"),
+                "ALTER TABLE log ADD FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE"),
+            new Schema(
+                "{statements: {write: '%s', delete: '%s'}}"
+                    .formatted(byEvent + orUpdate(), update + "substring(:entity FROM 9)"))));
+  }
+
+  @Test
+  void aPolicyIsAQueryToo() {
+    String policy =
+        "ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON %1$s USING (%2$s)";
+    String others = "EXISTS (SELECT FROM log)";
+    String both = events(COUNTING + "stays", "INSERT INTO t VALUES (:entity, 1)");
+    if (server != Server.MARIADB) {
+      assertOrdered(
+          true, Stream.of("t", "stays").map(it -> new Schema(both, policy.formatted(it, others))));
+      assertOrdered(false, Stream.of(new Schema(MAPPED, policy.formatted("t", others))));
+    }
+  }
+
+  @Test
   void plainTablesAndTheirAuditsDoNot() {
     assertOrdered(
         false,
@@ -197,6 +358,7 @@ class OrderNeededTest extends OnEachServer {
             new Schema(
                 "{}", trigger("fencepost_parts", "INSERT INTO log (id) VALUES (NEW.entity)")),
             new Schema(MAPPED, trigger("t", "INSERT INTO log (id) VALUES ('UPDATE stays')")),
+            new Schema(MAPPED, trigger("t", "INSERT INTO log(bed,id)VALUES(1,NEW.id)")),
             new Schema(MAPPED, "ALTER TABLE t ADD n serial UNIQUE"),
             new Schema(
                 MAPPED,
@@ -298,6 +460,18 @@ class OrderNeededTest extends OnEachServer {
 
   private static String own(String write) {
     return "{statements: {write: '" + write + "'}}";
+  }
+
+  private static String events(String one, String other) {
+    return "{events: {one: '%s', other: '%s'}}".formatted(one, other);
+  }
+
+  private String quote() {
+    return server.either("\"", "`");
+  }
+
+  private String before(String body) {
+    return trigger("t", body).replace("AFTER", "BEFORE").replace("RETURN NULL", "RETURN NEW");
   }
 
   private String procedure(String name, String body) {
