@@ -1,11 +1,13 @@
-# ZC2. A node stays sick while half of its backlog waits (open)
+# ZC2. A node stays sick while half of its backlog waits
 
 **How it showed.** Two databases were down. Once the smaller backlog had been delivered, a node that was short of room still stood aside.
 
 **Who found it.** An independent tester, who tried to break the fix of CO11.
 
-**Cause.** By reading, the node comes back only when the sum of the backlogs has halved.
+**Cause.** The node came back only when the sum of a replica's backlogs had halved, although each database's backlog is compacted by itself.
 
-**Fix.** None was tried.
+**Fix.** A node's health now says what is queued for each database. A backlog counts once it has halved, or once what is left of it can be written anew on that disk. One that has grown counts against the gain, which must still be an eighth of the reserve. Dropping the demand for a half altogether was rejected: while a large backlog drains, the node would spend its reserve on visits that can free nothing yet.
 
-**Test.** The case ZC2, which is expected to fail.
+**Cost.** A node's health grows by a few bytes for each replica and database with a queue. The field is new in this version, and is not stored.
+
+**Test.** `ParticipationTest`, and the case ZC2.

@@ -1,6 +1,10 @@
 package io.fencepost.node.health;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.fencepost.protocol.QueuedBytes;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Whether one replica takes part in its group, and on what terms. {@link Health} keeps it up to
@@ -30,7 +34,7 @@ public final class Participation {
   private volatile boolean needed;
   private volatile List<String> lackingRoom = List.of();
   private volatile long backlogBudgetBytes;
-  private volatile long queuedBytes;
+  private volatile QueuedBytes queuedBytes = QueuedBytes.getDefaultInstance();
   private volatile boolean gainsRoomByCatchingUp;
   private long judgedUnreachable;
 
@@ -65,12 +69,13 @@ public final class Participation {
     return needed ? Math.max(0, room.freeBytes() - room.reserveBytes() / 4) : room.spareBytes();
   }
 
-  /** What the replica has queued for all databases. */
-  public void noteQueued(long bytes) {
-    queuedBytes = bytes;
+  /** What the replica has queued, by the id of each database. */
+  public void noteQueued(Map<Integer, Long> bytes) {
+    queuedBytes =
+        QueuedBytes.newBuilder().putAllByDatabase(Maps.filterValues(bytes, it -> it > 0)).build();
   }
 
-  long queuedBytes() {
+  QueuedBytes queuedBytes() {
     return queuedBytes;
   }
 
@@ -80,12 +85,31 @@ public final class Participation {
   }
 
   /**
-   * Only the log tells a replica what has been delivered. It comes back for that each time that the
-   * others' queues are half of its own, and leaves again as soon as they are alike.
+   * Only the log tells a replica what has been delivered. It comes back for that each time that it
+   * would gain an eighth of its reserve, and leaves again as soon as the queues are alike.
    */
   private boolean holdsDeliveredBacklog(Verdicts verdicts, Room room) {
-    return verdicts.queuedByOthers(group).stream()
-        .anyMatch(theirs -> queuedBytes - theirs >= Math.max(theirs, room.reserveBytes() / 8));
+    Map<Integer, Long> own = queuedBytes.getByDatabaseMap();
+    return verdicts
+        .queuedByOthers(group)
+        .map(
+            theirs ->
+                Sets.union(own.keySet(), theirs.keySet()).stream()
+                    .mapToLong(
+                        id -> gainOf(own.getOrDefault(id, 0L), theirs.getOrDefault(id, 0L), room))
+                    .sum())
+        .filter(gain -> gain >= room.reserveBytes() / 8)
+        .isPresent();
+  }
+
+  /**
+   * Each database's backlog is compacted by itself, which takes room for what is left of it. So a
+   * large one counts only once it has halved. One that has grown is a loss.
+   */
+  private static long gainOf(long ownBytes, long theirBytes, Room room) {
+    long delivered = ownBytes - theirBytes;
+    boolean counts = theirBytes <= Math.max(delivered, room.freeBytes() / 2);
+    return counts ? delivered : Math.min(0, delivered);
   }
 
   /** One that is back only to drop a backlog is still sick. */

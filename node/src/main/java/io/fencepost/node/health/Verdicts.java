@@ -6,7 +6,7 @@ import io.fencepost.protocol.NodeHealth;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -52,14 +52,23 @@ final class Verdicts {
         novel -> decide(new Voters(group, voters, self, heard, witnesses), before));
   }
 
-  /** The most that another replica which takes part has queued. Empty if none has told. */
-  OptionalLong queuedByOthers(int group) {
+  /**
+   * For each database, the most that another replica which takes part has queued. Empty if none has
+   * told.
+   */
+  Optional<Map<Integer, Long>> queuedByOthers(int group) {
     return heard.entrySet().stream()
         .filter(node -> !node.getKey().equals(self) && !aside.containsEntry(group, node.getKey()))
         .map(Map.Entry::getValue)
         .filter(other -> other.containsQueuedBytes(group))
-        .mapToLong(other -> other.getQueuedBytesOrThrow(group))
-        .max();
+        .map(other -> other.getQueuedBytesOrThrow(group).getByDatabaseMap())
+        .reduce(Verdicts::mostOfEach);
+  }
+
+  private static Map<Integer, Long> mostOfEach(Map<Integer, Long> one, Map<Integer, Long> other) {
+    Map<Integer, Long> most = new HashMap<>(one);
+    other.forEach((database, bytes) -> most.merge(database, bytes, Math::max));
+    return most;
   }
 
   private static Verdict decide(Voters voters, Ailment before) {

@@ -102,9 +102,8 @@ final class Housekeeping {
       lane.execute(
           () -> {
             Map<Integer, Long> queued = shard.queuedBytes();
-            long bytes = queued.values().stream().mapToLong(Long::longValue).sum();
             if (log.isDone()) {
-              log.thenAccept(open -> open.participation().noteQueued(bytes));
+              log.thenAccept(open -> open.participation().noteQueued(queued));
             }
             node.reclaimer.execute(() -> reclaim(queued));
           });

@@ -3,6 +3,7 @@ package io.fencepost.node.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.NodeHealth;
+import io.fencepost.protocol.QueuedBytes;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,24 @@ class ParticipationTest {
   }
 
   @Test
+  void aBacklogThatStillWaitsDoesNotHideOneThatWasDelivered() {
+    for (long waiting : List.of(0L, 400L, 1_000_000L)) {
+      Map<Integer, Long> own = Map.of(1, waiting, 2, 300L);
+      assertThat(standsAside(own, queuing(own), JUST_SHORT)).isTrue();
+      assertThat(standsAside(own, queuing(waiting), JUST_SHORT)).isFalse();
+      assertThat(standsAside(own, queuing(waiting + 300), JUST_SHORT))
+          .as("if the other has grown by as much")
+          .isTrue();
+    }
+  }
+
+  @Test
+  void lessThanHalfIsEnoughIfTheRestCanBeWrittenAnew() {
+    assertThat(standsAside(500, queuing(390), JUST_SHORT)).isFalse();
+    assertThat(standsAside(510, queuing(400), JUST_SHORT)).isTrue();
+  }
+
+  @Test
   void itSpendsNoMoreThanHalfOfItsReserveOnThat() {
     assertThat(standsAside(1_000, queuing(0), new Room(400, 800, true))).isTrue();
   }
@@ -40,6 +59,10 @@ class ParticipationTest {
   }
 
   private boolean standsAside(long queuedBytes, NodeHealth others, Room room) {
+    return standsAside(Map.of(1, queuedBytes), others, room);
+  }
+
+  private boolean standsAside(Map<Integer, Long> queuedBytes, NodeHealth others, Room room) {
     NodeHealth own = queuing(queuedBytes).toBuilder().setShortOfDisk(true).build();
     Map<String, NodeHealth> heard = Map.of("a", own, "b", others, "c", others);
     part.noteQueued(queuedBytes);
@@ -48,6 +71,11 @@ class ParticipationTest {
   }
 
   private static NodeHealth queuing(long bytes) {
-    return NodeHealth.newBuilder().putQueuedBytes(GROUP, bytes).build();
+    return queuing(Map.of(1, bytes));
+  }
+
+  private static NodeHealth queuing(Map<Integer, Long> bytes) {
+    QueuedBytes queued = QueuedBytes.newBuilder().putAllByDatabase(bytes).build();
+    return NodeHealth.newBuilder().putQueuedBytes(GROUP, queued).build();
   }
 }
