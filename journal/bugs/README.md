@@ -643,13 +643,9 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [ZB1. The fixes of YB8 and YB10 rounded a fraction, and parked two joined numbers](ZB1-computed-fraction-is-rounded-unseen.md)
 - [ZB3. A department's own warning parked an update](ZB3-departments-own-warning-parks-an-update.md)
 - [ZA6. A write id runs again after a take-over](ZA6-write-id-runs-again-after-a-take-over.md)
-- [ZC2. A node stays sick while half of its backlog waits (open)](ZC2-node-stays-sick-while-half-its-backlog-waits.md)
+- [ZC2. A node stays sick while half of its backlog waits](ZC2-node-stays-sick-while-half-its-backlog-waits.md)
 - [ZC3. A lock waits behind its own lost copy](ZC3-lock-waits-behind-its-own-copy.md)
 - [YA1. Patches end unknown after a partial outage](YA1-patches-end-unknown-after-a-partial-outage.md)
-- [ZA6. A write id runs again after a take-over (open)](ZA6-write-id-runs-again-after-a-take-over.md)
-- [ZC2. A node stays sick while half of its backlog waits](ZC2-node-stays-sick-while-half-its-backlog-waits.md)
-- [ZC3. A lock waits behind its own lost copy (open)](ZC3-lock-waits-behind-its-own-copy.md)
-- [YA1. Patches end unknown after a partial outage (open)](YA1-patches-end-unknown-after-a-partial-outage.md)
 - [ZB4. Independent entities could not be declared so](ZB4-independent-entities-cannot-be-declared.md)
 - [AB1. A name that looked like a keyword hid a read](AB1-table-named-order-hides-a-read.md)
 - [AB2. A key behind a cascade tied nothing](AB2-key-behind-a-cascade-is-not-ordered.md)

@@ -44,12 +44,18 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
     boolean hung;
     boolean isEarlierVersion;
     int markCalls;
+    int offeredWrites;
+    Answer.Verdict verdict = Answer.Verdict.APPLIED;
 
     private ShardMark kept(ShardMark mark) {
       return isEarlierVersion ? mark.toBuilder().clearIdleSince().build() : mark;
     }
 
     private Answer take(Write write) {
+      offeredWrites++;
+      if (verdict != Answer.Verdict.APPLIED) {
+        return Answer.newBuilder().setVerdict(verdict).setToken(write.getPrevious()).build();
+      }
       Answer.Builder answer = Answer.newBuilder().setToken(write.getToken());
       if (tokens.contains(write.getToken())) {
         return answer.setVerdict(Answer.Verdict.STALE).build();

@@ -228,6 +228,14 @@ public final class Courier {
     deliveryProgress.afterReplay(then);
   }
 
+  /**
+   * Offers once more what is parked as rejected, or is about to be. It may have been a conflict.
+   */
+  public void retryRejected() {
+    deliveryProgress.unparkRejected();
+    afterProgress(deliveryProgress::unparkRejected);
+  }
+
   /** While a caller waits for a delivery, what the database has answered is logged at once. */
   public void setAwaited(boolean awaited) {
     this.awaited = awaited;

@@ -161,6 +161,19 @@ final class DeliveryProgress {
         });
   }
 
+  /** Slow. What was parked in a backup is left to the operator, as after any restore. */
+  void unparkRejected() {
+    if (queue.parked() == 0) {
+      return;
+    }
+    queue.backlog().parkedChains(Integer.MAX_VALUE).stream()
+        .filter(parked -> parked.getReason() == ParkedChain.Reason.REJECTED)
+        .filter(parked -> parked.getToken() > queue.database().getRestoredThrough())
+        .map(parked -> chains.parkedChain(parked.getEntity()))
+        .filter(chain -> chain.unreplayed == 0)
+        .forEach(this::unpark);
+  }
+
   /** Logs the draft, and with it shelves what was committed before that log time. */
   void flush(long shelveBeforeMillis, String sweptTo, long liveFromMillis) {
     Collections.sort(positions);

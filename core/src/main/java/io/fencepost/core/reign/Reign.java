@@ -15,6 +15,7 @@ import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.Restored;
 import io.fencepost.core.state.ShardState;
@@ -72,6 +73,9 @@ public final class Reign {
   private final Pulse pulse;
   private boolean movingHorizon;
 
+  /** Marks came with the same format as conflicts, so a shard that has none may predate both. */
+  private boolean mayPredateConflicts;
+
   /**
    * The state has just replayed {@code begin}.
    *
@@ -125,6 +129,7 @@ public final class Reign {
     intake = new Intake(ports.nanoClock(), settings.maxWaiters(), this::begun, this::begin);
     imports = new Imports(context, intake::offer, patches::patch);
     markers = marking.map(it -> new Markers(state, term, ports, it, proposals));
+    mayPredateConflicts = markers.isPresent() && state.lineage().isBlank();
     Ports marked = markers.map(ports::with).orElse(ports);
     fetchBudget = new FetchBudget(share);
     for (ApplyQueue queue : state.queues().all()) {
@@ -293,6 +298,11 @@ public final class Reign {
   }
 
   private void runCouriers() {
+    // This is logged before the first name, so that the next reign does it if this one ends first.
+    if (mayPredateConflicts && context.proposals().mayLog(Formats.CONFLICTS)) {
+      mayPredateConflicts = false;
+      couriers.forEach(Courier::retryRejected);
+    }
     markers.ifPresent(Markers::tick);
     couriers.forEach(Courier::tick);
     fetchBudget.review();

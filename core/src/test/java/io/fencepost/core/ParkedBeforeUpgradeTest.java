@@ -1,0 +1,77 @@
+package io.fencepost.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.core.state.Formats;
+import io.fencepost.protocol.Answer.Verdict;
+import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.ParkedChain.Reason;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Before format 6, every refusal is parked as a rejection. */
+class ParkedBeforeUpgradeTest {
+  private final MarkedShard node = new MarkedShard();
+
+  @BeforeEach
+  void start() {
+    node.start(List.of(), Formats.CONFLICTS - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 30", "false, 1000", "true, 1000"})
+  void aConflictArrivesWithoutAnOperator(boolean inNewReign, int millisBeforeUpgrade) {
+    node.records.verdict = Verdict.CONFLICT;
+    long token = node.save("records");
+    node.pass(millisBeforeUpgrade);
+    assertThat(node.records.offeredWrites).isOne();
+
+    if (inNewReign) {
+      node.start(node.log, Formats.NEWEST);
+    } else {
+      node.shard.limitFormat(Formats.NEWEST);
+    }
+    node.pass(2_000);
+    assertThat(parkings()).containsExactly(Reason.REJECTED, Reason.CONFLICT);
+
+    node.records.verdict = Verdict.APPLIED;
+    node.pass(10_000);
+    assertThat(node.records.tokens).containsExactly(token);
+  }
+
+  @Test
+  void aTrueRejectionIsOfferedOnceMoreAndThenAwaitsTheOperator() {
+    parkAndUpgrade(Verdict.REJECTED);
+    node.start(node.log, Formats.NEWEST);
+    node.pass(10_000);
+
+    assertThat(node.records.offeredWrites).isEqualTo(2);
+    assertThat(parkings()).containsExactly(Reason.REJECTED, Reason.REJECTED);
+  }
+
+  @Test
+  void whatIsParkedForAnotherReasonStaysSo() {
+    parkAndUpgrade(Verdict.UNADOPTED);
+
+    assertThat(node.records.offeredWrites).isOne();
+  }
+
+  private void parkAndUpgrade(Verdict verdict) {
+    node.records.verdict = verdict;
+    node.save("records");
+    node.pass(1_000);
+    node.shard.limitFormat(Formats.NEWEST);
+    node.pass(10_000);
+  }
+
+  private List<Reason> parkings() {
+    return node.log.stream()
+        .flatMap(entry -> entry.getProgressList().stream())
+        .flatMap(progress -> progress.getParkedList().stream())
+        .map(ParkedChain::getReason)
+        .toList();
+  }
+}
