@@ -231,12 +231,12 @@ class ResyncTest {
         {"fence_table": "beds_fence",
          "columns": {"table": "beds", "key_column": "id", "fields": {"n": ""}}}
         """);
-    put("wards", List.of("own", "deleted", "idle"), "1");
+    put("wards", List.of("own", "deleted", "idle", "early"), "1");
     change(List.of("deleted"), Change.delete("wards"));
     awaitDelivery("wards");
     postgres.execute(
         "DROP TABLE beds_fence",
-        "UPDATE beds SET n = 7 WHERE id = 'idle'",
+        "UPDATE beds SET n = 7 WHERE id IN ('idle', 'early')",
         "INSERT INTO beds VALUES ('deleted', 7), ('new', 7)");
     change(List.of("own", "deleted", "new"), Change.put("wards", "2"));
     run("pause", "wards").assertSucceeded();
@@ -247,19 +247,23 @@ class ResyncTest {
     assertThat(unaided.out()).containsPattern("own +unadopted");
 
     run("resync", "wards", "--only-fence-lost");
+    assertThatTheRowIsKept("early", "A decision for the row during a pause");
     run("resume", "wards").assertSucceeded();
     eventually().until(() -> cluster.completeStatusOf("wards"), it -> it.pending() == it.parked());
 
     assertThat(query("SELECT id || n FROM beds"))
         .as("Rows after a lost fence")
-        .containsExactlyInAnyOrder("own2", "deleted7", "idle7", "new7");
+        .containsExactlyInAnyOrder("own2", "deleted7", "idle7", "early7", "new7");
+    assertThatTheRowIsKept("idle", "A decision for the row");
+  }
 
-    String version = "--if-version=" + client.get("idle").version();
-    assertThat(run("reconcile", "wards", "idle", version, "--keep=row").exitCode())
-        .as("A decision for the row")
+  private void assertThatTheRowIsKept(String entity, String description) throws Exception {
+    String version = "--if-version=" + client.get(entity).version();
+    assertThat(run("reconcile", "wards", entity, version, "--keep=row").exitCode())
+        .as(description)
         .isZero();
-    assertThat(query("SELECT token FROM beds_fence WHERE entity = 'idle'"))
-        .containsExactly(Long.toString(client.get("idle").version()));
+    assertThat(query("SELECT token FROM beds_fence WHERE entity = '%s'".formatted(entity)))
+        .containsExactly(Long.toString(client.get(entity).version()));
   }
 
   @Test

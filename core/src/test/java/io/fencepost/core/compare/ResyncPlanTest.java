@@ -131,6 +131,17 @@ class ResyncPlanTest {
         .containsExactly(6L, Resumption.Manner.RESTORES);
   }
 
+  /** A restore of the queued part would take its token, and the {@code write} would never run. */
+  @Test
+  void aWriteThatDiffersFromTheRestoreStillGetsItsQueuedUpdate() {
+    database.getJdbcBuilder().getStatementsBuilder().setWrite("add").setRestore("set");
+
+    aQueuedPartIsLeftToItsCourierAndOwesTheRestore();
+    assertThat(plan(pair()).orElseThrow().losses())
+        .extracting(Loss::getCause, Loss::getAfter, Loss::getThrough)
+        .containsExactly(tuple(Loss.Cause.WENT_BACK, 4L, 5L));
+  }
+
   @Test
   void theWordThatOnlyTheFenceWasLostCountsForAnOlderTokenUnlessTheRowIsOlderToo() {
     word.setOnlyFenceLost(true);

@@ -101,6 +101,14 @@ class EventRepairTest {
         .filteredOn(it -> it.getKind() == Write.Kind.UPDATE && !it.getDecision())
         .extracting(Write::getToken)
         .containsExactly(withPart, last);
+    assertThat(database.history)
+        .as("The part that was passed over is not written in any manner")
+        .filteredOn(it -> it.getKind() != Write.Kind.TOKEN_ONLY)
+        .extracting(Write::getKind, Write::getValue)
+        .containsExactly(
+            tuple(Write.Kind.UPDATE, json(2)),
+            tuple(Write.Kind.UPDATE, json(2)),
+            tuple(Write.Kind.UPDATE, json(3)));
     assertThat(eventsOf(ENTITY, database.history)).containsExactly(alone, withPart);
     assertPassedOver(run, 1, passed, 0);
   }
@@ -173,7 +181,31 @@ class EventRepairTest {
 
     assertOnlyTheDecisionWasWritten(run.shards.database);
     assertThat(eventsOf(ENTITY, run.shards.database.history)).isEqualTo(queued);
-    assertThat(losses(run)).hasSize(3);
+    List<Loss> losses = losses(run);
+    assertThat(queued)
+        .map(it -> isListed(ENTITY, it, losses))
+        .containsExactly(true, false, true, false, true);
+    assertThat(losses)
+        .extracting(Loss::getCause, Loss::getUpdates, Loss::getEvents)
+        .hasSize(3)
+        .containsOnly(tuple(Loss.Cause.PASSED_OVER, 1L, 0L));
+  }
+
+  @Test
+  void keepingThePartBesideLargeEventsLosesNothing() {
+    Run run = quiet(1);
+    PaperDatabase database = run.shards.database;
+    List<Long> queued = parkLargeEvents(run, n -> n % 2 == 0);
+
+    reconcile(run, Step.KEEP_PART, ENTITY, Reason.DATABASE_AHEAD);
+    run.drain();
+
+    assertThat(eventsOf(ENTITY, database.history)).isEqualTo(queued);
+    assertThat(queued)
+        .flatMap(database.foundByEvents::get)
+        .containsExactly(json(0), json(0), json(2), json(2), json(4));
+    assertThat(database.row(ENTITY).getValue()).isEqualTo(json(4));
+    assertThat(losses(run)).isEmpty();
   }
 
   @Test

@@ -343,6 +343,26 @@ class ChangedRowTest extends OnEachServer {
   }
 
   @Test
+  void aDigestThatIsRenewedOverANullColumnCallsItWrittenOnlyIfThePartAgrees() {
+    offer(target, visit(1, 1), visit(2, 1), visit(3, 1));
+    target = connect(WIDER.replace("}}}", "}}, events: {e: 'SELECT length(:entity)'}}"));
+    ByteString nuts = ByteString.copyFromUtf8(json("{'phone':'555','visits':1,'allergy':'nuts'}"));
+    Write givenUp = of(TOKEN_ONLY, write("1", 2, 1, "")).toBuilder().setReplaces(nuts).build();
+    Write.Builder event = of(TOKEN_ONLY, write("2", 2, 1, "")).toBuilder();
+    event.addEventsBuilder().setType("e").setValue(ByteString.copyFromUtf8("1"));
+    Write withoutPart = event.build();
+    Write agreeing = replacing(event.setEntity("3").build());
+
+    assertThat(verdicts(target, givenUp, withoutPart, agreeing)).containsOnly(APPLIED);
+    server.execute("UPDATE t SET allergy = 'none known'");
+
+    assertThat(held(1).getChangedColumnsList()).isEmpty();
+    assertThat(held(2).getChangedColumnsList()).isEmpty();
+    assertThat(held(3).getChangedColumnsList()).containsExactly("allergy");
+    assertThat(verdicts(target, visit(1, 3), visit(2, 3), visit(3, 3))).containsOnly(ROW_CHANGED);
+  }
+
+  @Test
   void givingAnUpdateUpKeepsWhatTheRowShouldHold() {
     server.execute("INSERT INTO t (id, phone, visits) VALUES (2,'555',0), (3,'9',0), (4,'9',0)");
     offer(target, visit(1, 1));

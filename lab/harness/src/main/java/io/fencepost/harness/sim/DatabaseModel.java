@@ -237,7 +237,10 @@ final class DatabaseModel {
   }
 
   private void admit(Offer offer, Node node) {
-    offer.writes().forEach(it -> expected.checkCommitted(it, rejections.isGivenUp(it, node)));
+    long reign = node.reignInLog();
+    offer
+        .writes()
+        .forEach(it -> expected.checkCommitted(it, rejections.isGivenUp(it, node), reign));
     if (!node.shard().lineage().isBlank()) {
       offer.writes().forEach(it -> marks.checkCovers(it, expected.logSizeWith(it)));
     }

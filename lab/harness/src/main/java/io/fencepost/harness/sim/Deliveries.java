@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Resumption;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ final class Deliveries {
   /** Committed updates that the database has never applied. */
   record Lag(long entries, long valueBytes, long oldestLogMillis) {}
 
-  private record Due(Write write, Chain chain, int place, int logSize, long logMillis) {
+  private record Due(Write write, Chain chain, int place, int logSize, long logMillis, long reign) {
     boolean isBeforeDecision() {
       return write.getToken() < chain.decision;
     }
@@ -37,6 +38,9 @@ final class Deliveries {
 
     /** The updates whose token the database took, or went past, without their data. */
     final Set<Long> missed = new HashSet<>();
+
+    /** The parts that a repair has left to restore their row. */
+    final Set<Long> restoring = new HashSet<>();
 
     /** The token of the latest decision, which makes the parts before it void. */
     long decision;
@@ -61,7 +65,7 @@ final class Deliveries {
   }
 
   /** The update is in the log's last entry, which brought the log to that size. */
-  void add(String entity, long token, StepPart part, int logSize, long logMillis) {
+  void add(String entity, long token, StepPart part, int logSize, long logMillis, long reign) {
     Chain chain = chains.computeIfAbsent(entity, first -> new Chain());
     Write.Builder write =
         Write.newBuilder()
@@ -75,14 +79,15 @@ final class Deliveries {
     if (part.hasKey()) {
       write.setKey(part.getKey());
     }
-    Due due = new Due(write.build(), chain, chain.tokens.size(), logSize, logMillis);
+    Due due = new Due(write.build(), chain, chain.tokens.size(), logSize, logMillis, reign);
     chain.tokens.add(token);
     chain.hasValue = part.getKeepsValue() ? chain.hasValue : !part.getValue().isEmpty();
     byName.put(new Name(entity, token), due);
     inLogOrder.add(due);
   }
 
-  void checkCommitted(Write write, boolean givenUp) {
+  void checkCommitted(Write write, boolean givenUp, long reign) {
+    checkCauses(write, dueFor(write), reign);
     Write due = dueFor(write).write();
     if (dueFor(write).isBeforeDecision()) {
       checkPassedOver(write, due);
@@ -92,7 +97,6 @@ final class Deliveries {
         write.toBuilder()
             .clearCouldBeOrdered()
             .clearMayBeRepeat()
-            .clearFenceWentBack()
             .clearAlsoRestores()
             .clearDecision()
             .clearCanWait()
@@ -110,21 +114,49 @@ final class Deliveries {
         write.getToken());
   }
 
+  /** No simulated fence goes back without its data, and no simulated shard lends its updates. */
+  private void checkCauses(Write write, Due due, long reign) {
+    boolean isDecision = write.getToken() == due.chain().decision;
+    boolean hasEvents = write.getEventsCount() > 0;
+    boolean bringsDecision =
+        isDecision ? !hasEvents : due.isBeforeDecision() && hasValueOfDecision(write);
+    boolean mayRestore = isDecision ? hasEvents : due.chain().restoring.contains(write.getToken());
+    requireCause("decision", write, write.getDecision() == bringsDecision);
+    requireCause("also_restores", write, !write.getAlsoRestores() || mayRestore);
+    requireCause("may_be_repeat", write, write.getMayBeRepeat() == (due.reign() < reign));
+    requireCause("fence_went_back", write, !write.getFenceWentBack());
+  }
+
+  private void requireCause(String field, Write write, boolean isRight) {
+    Rule.ORDER.require(
+        isRight, "%s was offered update %d with the wrong %s", database, write.getToken(), field);
+  }
+
   private void checkPassedOver(Write write, Write due) {
-    Write decision =
-        dueFor(write.toBuilder().setToken(dueFor(write).chain().decision).build()).write();
     Rule.ORDER.require(
         write.getEventsList().equals(due.getEventsList())
+            && write.getPrevious() == due.getPrevious()
             && (dueFor(write).isApplied()
                 || write.getKind() == Write.Kind.TOKEN_ONLY
-                || write.getValue().equals(decision.getValue())),
-        "%s was offered update %d without its events, or with a part that is void",
+                || hasValueOfDecision(write)),
+        "%s was offered update %d without its events or its predecessor, or with a part that is void",
         database,
         write.getToken());
   }
 
+  private boolean hasValueOfDecision(Write write) {
+    Due decision = dueFor(write.toBuilder().setToken(dueFor(write).chain().decision).build());
+    return write.getValue().equals(decision.write().getValue());
+  }
+
   void decided(String entity, long token) {
     requireNonNull(chains.get(entity)).decision = token;
+  }
+
+  void resumed(Resumption note) {
+    if (note.getManner() == Resumption.Manner.RESTORES) {
+      requireNonNull(chains.get(note.getEntity())).restoring.add(note.getPart());
+    }
   }
 
   int logSizeWith(Write write) {

@@ -92,6 +92,11 @@ final class Node {
     return replayed;
   }
 
+  /** The number of the reign that it has come to. A child counts on from its parent. */
+  long reignInLog() {
+    return group.truth.reignAt(replayed);
+  }
+
   /** Tells its reigns apart, from each other and from all others. 0 if it does not serve. */
   int reign() {
     return isServing() ? reign : 0;

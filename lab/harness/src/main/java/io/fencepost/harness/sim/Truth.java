@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ final class Truth {
   private final List<DatabaseModel> databases;
   private final Map<String, EntityHistory> entities;
   private final Map<WriteHistory.Identity, WriteHistory> writes;
+  private final TreeMap<Integer, Long> reignFromLogSize = new TreeMap<>();
   private HashRange range;
   private long reign;
   private long term;
@@ -79,6 +81,11 @@ final class Truth {
   /** Whether the tokens have leapt over that one, as after an override. */
   boolean predatesLeap(long token) {
     return token <= leaptTo;
+  }
+
+  /** The reign that a replica is in once it has replayed so many entries. */
+  long reignAt(int entries) {
+    return reignFromLogSize.headMap(entries, /* inclusive= */ true).lastEntry().getValue();
   }
 
   HashRange range() {
@@ -139,6 +146,7 @@ final class Truth {
       leaptTo = entry.getBeginReign().getSkipTokens() > 0 ? tokenCeiling : leaptTo;
       tokenCeiling += entry.getBeginReign().getReserveTokens();
       reign++;
+      reignFromLogSize.put(logSize, reign);
       nextSequence = 0;
     } else if (entry.getReign() != reign || entry.getSequence() != nextSequence) {
       world.saw(Sighting.ENTRY_SKIPPED_BY_REPLAY);
@@ -295,7 +303,7 @@ final class Truth {
         world.saw(part.getKeepsValue() ? Sighting.EVENTS_ALONE : Sighting.EVENTS_WITH_A_PART);
         loggedEvents.put(database.name(), part.getEventsList());
       }
-      database.expected.add(entity, token, part, logSize, logMillis);
+      database.expected.add(entity, token, part, logSize, logMillis, reign);
     }
     Rule.DURABLE.require(
         loggedEvents.equals(byDatabase(events)),
@@ -347,7 +355,11 @@ final class Truth {
     sawIf(control.getRetryParked(), Sighting.PARKED_RETRIED);
     databases.stream()
         .filter(database -> database.name().equals(control.getDatabase()))
-        .forEach(database -> database.rejections.wished(control, range, logSize));
+        .forEach(
+            database -> {
+              database.rejections.wished(control, range, logSize);
+              control.getResumptionsList().forEach(database.expected::resumed);
+            });
   }
 
   private void sawIf(boolean happened, Sighting sighting) {
