@@ -28,14 +28,19 @@ The tests that give a leader ten more seconds have not been run without those.
 
 ## Still weaker than before
 
-An independent review of the tests that changed with the new repairs and overrides found these. None has been mended yet.
+An independent review of the tests that changed with the new repairs and overrides found checks that had been lost. These two are still missing.
 
 | where | what is no longer checked |
 | --- | --- |
-| The simulator's `Deliveries` | That `decision`, `also_restores`, `may_be_repeat` and `fence_went_back` are set only for their causes, and the predecessor of a part that is passed over |
-| The plan `reconcile` | A leader's death during `reconcile --keep row --reason ahead` |
+| The plan `reconcile` | A leader's death during `reconcile --keep row --reason ahead`. An override now takes the entities back from their rows, so that command finds none ahead. The check needs another set-up, such as a stranger's tokens |
 | `overrides.py` | The leap of tokens before the silent database is imported |
-| `EventRepairTest` | That no void part is written as a restore, which losses are listed, and keeping the part beside large events |
-| `ChangedRowTest` | The renewal of a digest over a `NULL` column |
-| `ResyncTest` | A decision during a pause, after a lost fence |
-| `ResyncPlanTest` | Statements whose `write` and `restore` differ |
+
+The others are back, in the form that today's rules allow.
+
+| where | what is checked again |
+| --- | --- |
+| The simulator's `Deliveries` | `decision` and `may_be_repeat` are set exactly for their causes, and `also_restores` only after a repair has asked for it. `fence_went_back` is never set, since no simulated fence goes back without its data. A part that is passed over has its predecessor |
+| `EventRepairTest` | No void part is written in any manner, exactly the passed parts are listed, and keeping the part beside large events loses nothing |
+| `ChangedRowTest` | A digest that is renewed over a `NULL` column does not call it written, unless the part agrees. An event that knows its part now waits for such a column, so a give-up and an event without its part renew the digest |
+| `ResyncTest` | A decision for the row takes effect during a pause, after a lost fence. Queued updates no longer arrive in a pause, so their rows are still checked after it |
+| `ResyncPlanTest` | Where `write` and `restore` differ, a resync restores no queued part. It no longer leaves such an entity to an operator, since the courier runs both |
