@@ -636,6 +636,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [AB4. A full partition of history parked every update](AB4-full-history-partition-parks-every-update.md)
 - [AB6. A fraction between whole numbers was rejected](AB6-fraction-between-whole-numbers-is-rejected.md)
 - [AB9. A reworded time-out parks a valid update (open)](AB9-reworded-lock-time-out-parks-for-good.md)
+- [YB13. A test of a date parks a valid update (open)](YB13-test-of-a-date-parks-a-valid-update.md)
 - [YB8. A fraction beside a whole number was rejected](YB8-fraction-beside-a-whole-number-is-rejected.md)
 - [YB10. A position was taken for a name](YB10-position-is-taken-for-a-name.md)
 - [YB11. MariaDB alters a boolean and a fraction of a second](YB11-mariadb-alters-a-boolean-and-a-fraction.md)
