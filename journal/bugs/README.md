@@ -666,3 +666,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [AB7. The history of a shared row lost versions](AB7-history-of-a-shared-row-loses-versions.md)
 - [AB8. A history that went by a stamped column lost versions](AB8-history-by-a-stamped-column-loses-versions.md)
 - [AC4. An event ran on a restored row that a resync had passed](AC4-event-runs-on-a-row-that-resync-passed.md)
+- [ZA3. A key runs again after a resync and a take-over](ZA3-key-runs-again-after-a-resync-and-a-take-over.md)
+- [AC2. Removing and adding a database forgot its lost receipts](AC2-second-add-forgets-lost-receipts.md)
+- [KY1. A library's own key was unknown for a day](KY1-made-up-key-is-unknown-after-a-take-over.md)
+- [KY2. A restored cluster called an update applied that `reconcile` had passed over](KY2-restore-calls-a-passed-over-update-applied.md)

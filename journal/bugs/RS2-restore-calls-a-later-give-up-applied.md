@@ -8,6 +8,6 @@
 
 **Fix.** A give-up leaves a trace among [the hashes of keys](TC6-restore-runs-a-newer-key-again.md), for ten years. The answer to a repeat whose token the database has says whether there is one.
 
-**Cost.** A batch with such repeats takes one more round trip, which happens after a change of leader. Give-ups by earlier versions have no trace, and nor has an update that `reconcile --value` passes over.
+**Cost.** A batch with such repeats takes one more round trip, which happens after a change of leader. Give-ups by earlier versions have no trace. For updates that `reconcile --value` passes over, see [KY2](KY2-restore-calls-a-passed-over-update-applied.md).
 
 **Test.** `KeySlotsTest.aGiveUpIsStillToldAfterALaterPart`, and the case RS2.

@@ -11,6 +11,7 @@ import io.fencepost.core.marks.Marking;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.reign.Reign;
 import io.fencepost.core.request.Call;
+import io.fencepost.core.request.KeyTraces;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Lineage;
@@ -342,6 +343,12 @@ public final class Shard {
   /** Empty unless it serves. */
   public Optional<Expectations> expectations() {
     return Optional.ofNullable(reign).map(Reign::expectations);
+  }
+
+  /** Empty while an upgrade keeps repairs from leaving traces. */
+  public Optional<KeyTraces> keyTraces() {
+    return Optional.of(new KeyTraces(settings.idempotencyKeyMillis()))
+        .filter(it -> allowedFormat() >= Formats.KEY_TRACES);
   }
 
   /** Empty unless it serves, and has that database. */

@@ -8,12 +8,15 @@ import static io.fencepost.core.Requests.part;
 import static io.fencepost.core.Requests.patch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.core.base.Settings;
+import io.fencepost.core.request.KeyTraces;
 import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Database.RestoreStage;
 import io.fencepost.protocol.EntityRecord;
+import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.Read;
@@ -324,6 +327,33 @@ final class RestoredTest {
     Response repeat = world.ask(patchBornAt(bornMillis));
     assertThat(repeat.getFailure().getCode()).isEqualTo(Code.TOO_OLD);
     assertThat(world.ask(patchBornAt(repeat.getLogTimeMs())).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aKeyThatARepairHasGonePastNeverRunsAgain() {
+    tables.put("records", PATIENT, backedUp + 5, "{\"n\":2}");
+    tables.keys.add(new KeyTraces(Settings.DEFAULTS.idempotencyKeyMillis()).ofAnyKey(PATIENT));
+    restore();
+
+    Failure answer = world.ask(patch("lost", increment("records"))).getFailure();
+    assertThat(answer.getCode()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(answer.getDetail()).contains("'records'", "repair", "`update`");
+    assertThat(world.ask(patchBornAt(world.leaderOf(PATIENT).timeMillis())).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aDoubtOutlastsALaterUpdateAndTheRemovalOfItsDatabase() {
+    deliverInALostPast("lost");
+    restore();
+    rowAfterAnIncrement();
+    world.relist(3, List.of(PHARMACY));
+    world.pass(20);
+    Database.Builder back = RECORDS.toBuilder().setId(3).setImporting(true).setTakenBack(true);
+    world.relist(4, List.of(back.setTokensAbove(4 * Shard.FORGOTTEN_TOKENS).build(), PHARMACY));
+    world.pass(20);
+
+    assertThat(codeOf(patch("lost", increment("records")))).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(world.ask(patch("new", increment("records"))).hasSaved()).isTrue();
   }
 
   @Test

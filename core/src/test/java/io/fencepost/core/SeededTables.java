@@ -38,7 +38,7 @@ final class SeededTables implements Databases {
   private final SeededShards world;
   private final Map<Key, HeldRow> rows = new HashMap<>();
 
-  private final Set<KeyTrace> keys = new HashSet<>();
+  final Set<KeyTrace> keys = new HashSet<>();
 
   SeededTables(SeededShards world) {
     this.world = world;

@@ -1,6 +1,9 @@
 package io.fencepost.targets;
 
+import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.KeyTrace;
+import io.fencepost.protocol.Write;
+import java.util.stream.Stream;
 
 /**
  * How long every kind of target keeps the traces of idempotency keys. Times are whole hours since
@@ -11,6 +14,20 @@ public final class KeyAges {
   public static final long ALWAYS = 0;
 
   private KeyAges() {}
+
+  /** Those that the write leaves if it is applied. */
+  public static Stream<KeyTrace> tracesOf(Write write) {
+    if (!write.hasRepairTrace()) {
+      return write.hasKey() ? Stream.of(write.getKey()) : Stream.empty();
+    }
+    KeyTrace anyKey = write.getRepairTrace().getAnyKey();
+    return write.hasKey() ? Stream.of(write.getKey(), anyKey) : Stream.of(anyKey);
+  }
+
+  /** Whether a trace that is kept through that hour answers the question. */
+  public static boolean counts(AskedKey asked, long lastHour, long now) {
+    return !asked.getOnlyUnexpired() || now <= lastHour;
+  }
 
   /** A trace lasts as long as a receipt can. */
   public static long hoursToKeep(KeyTrace key) {

@@ -56,6 +56,25 @@ public interface KeepingKeys {
     assertThat(mayHaveHad(target, 1, 2)).containsExactly(true, true);
   }
 
+  @Test
+  default void aRepairLeavesItsTraceBesideTheKeyOfItsWrite() {
+    Target target = connectAs(new Owner(7, 1));
+    Write.Builder write = keyed(1).toBuilder();
+    write.getRepairTraceBuilder().setAnyKey(trace(2));
+    assertApplies(target, write.build());
+
+    assertThat(mayHaveHad(target, 1, 3)).containsExactly(true, false);
+    assertThat(target.mayHaveHad(List.of(whileUnexpired(2))).join()).containsExactly(true);
+  }
+
+  static AskedKey whileUnexpired(int key) {
+    return AskedKey.newBuilder()
+        .setEntity("entity 1")
+        .setKey(trace(key))
+        .setOnlyUnexpired(true)
+        .build();
+  }
+
   /** A slow database may answer only some of a batch. */
   private static void applyAll(Target target, List<Write> batch) {
     List<Answer> answers = target.apply(batch).join();

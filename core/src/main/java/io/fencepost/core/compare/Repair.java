@@ -1,7 +1,9 @@
 package io.fencepost.core.compare;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.core.request.KeyTraces;
 import io.fencepost.protocol.Loss;
+import io.fencepost.protocol.RepairTrace;
 import io.fencepost.protocol.Resumption;
 import io.fencepost.protocol.Write;
 import java.util.List;
@@ -31,6 +33,27 @@ public record Repair(
    */
   public Optional<Resumption> resumptionBeforeWrite() {
     return resumption.filter(note -> write.isPresent() && note.getFollows() > pair.held());
+  }
+
+  /** The same, but it tells the database if it goes past updates that the database has not had. */
+  public Repair traced(KeyTraces keys) {
+    if (losses.isEmpty() && pair.held() >= pair.expected.confirmed()) {
+      return this;
+    }
+    RepairTrace.Builder trace = RepairTrace.newBuilder().setAnyKey(keys.ofAnyKey(pair.entity()));
+    for (Loss loss : losses) {
+      long after = Math.max(loss.getAfter(), pair.held());
+      if (loss.getCause() == Loss.Cause.PASSED_OVER && after < loss.getThrough()) {
+        trace.addPassedOverBuilder().setAfter(after).setThrough(loss.getThrough());
+      }
+    }
+    return new Repair(
+        pair,
+        write.map(it -> it.toBuilder().setRepairTrace(trace).build()),
+        resumption.map(it -> write.isPresent() ? it : it.toBuilder().setTrace(trace).build()),
+        value,
+        losses,
+        skipsDeletion);
   }
 
   /** Whether the note makes those updates void, whatever becomes of the write. */

@@ -1,13 +1,10 @@
 package io.fencepost.core.reign;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.hash.Hashing;
-import com.google.common.math.LongMath;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
+import io.fencepost.core.request.KeyTraces;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Receipts;
@@ -17,13 +14,13 @@ import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.KeyTrace;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Step;
-import java.math.RoundingMode;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Keeps a patch from running again if its receipt went with a restore, an override or a take-over.
@@ -44,8 +41,6 @@ final class LostReceipts {
   private static final long LONGEST_WAIT_MILLIS = 2_000;
   private static final long MAX_HELD_BYTES = 32 << 20;
   private static final int MAX_KEYS_IN_A_CALL = 256;
-  private static final long HOUR_MILLIS = 3_600_000;
-  private static final long MAX_HOURS = 10 * 366 * 24;
 
   /** Two of these are never equal. */
   private static final class Held {
@@ -61,6 +56,7 @@ final class LostReceipts {
   }
 
   private final Context reign;
+  private final KeyTraces traces;
   private final Map<Held, Timers.Timer> held = new LinkedHashMap<>();
   private final SetMultimap<ApplyQueue, Held> unanswered = LinkedHashMultimap.create();
   private final Set<ApplyQueue> beingAsked = new HashSet<>();
@@ -68,6 +64,7 @@ final class LostReceipts {
 
   LostReceipts(Context reign) {
     this.reign = reign;
+    traces = new KeyTraces(reign.settings().idempotencyKeyMillis());
   }
 
   /** The patch's update, with what its databases are to keep of its key. */
@@ -114,7 +111,7 @@ final class LostReceipts {
     List<String> named = call.patchedDatabases();
     return reign.state().queues().all().stream()
         .filter(queue -> named.contains(queue.database().getName()))
-        .filter(queue -> receipts.mayBeLost(call.entity(), queue.database().getId()))
+        .filter(queue -> receipts.mayBeLost(call.entity(), queue.database()))
         .toList();
   }
 
@@ -132,10 +129,10 @@ final class LostReceipts {
         .databases()
         .mayHaveHad(
             queue.database(),
-            batch.stream().map(patch -> questionAbout(patch.call)).toList(),
+            batch.stream().flatMap(patch -> questionsAbout(patch.call)).toList(),
             answers -> {
               for (int i = 0; i < batch.size(); i++) {
-                heard(batch.get(i), queue, answers.get(i));
+                heard(batch.get(i), queue, answers.get(2 * i), answers.get(2 * i + 1));
               }
               askNext(queue);
             },
@@ -151,9 +148,11 @@ final class LostReceipts {
     ask(queue);
   }
 
-  private void heard(Held patch, ApplyQueue from, boolean mayHaveHad) {
+  private void heard(Held patch, ApplyQueue from, boolean mayHaveHad, boolean cannotTell) {
     unanswered.remove(from, patch);
-    if (mayHaveHad) {
+    if (cannotTell) {
+      turnAway(patch, untold(from.database().getName()));
+    } else if (mayHaveHad) {
       turnAway(patch, KEY_MAY_HAVE_RUN);
     } else if (!unanswered.containsValue(patch) && release(patch)) {
       patch.isNew.run();
@@ -178,27 +177,32 @@ final class LostReceipts {
     return true;
   }
 
+  private static Failure untold(String database) {
+    return KEY_MAY_HAVE_RUN.toBuilder()
+        .setDetail(
+            MAY_HAVE_RUN.getDetail()
+                + " '"
+                + database
+                + "' cannot tell whether any key of this entity is new, since an earlier version or a repair has lately written there without keys."
+                + " That ends within twice idempotency_key_millis. Until then, use `update` or a patch without a key of your own.")
+        .build();
+  }
+
   private static Failure unasked(String why) {
     return Failures.busy(
         "Receipts of this entity were lost, so its databases must say whether the key is new. "
             + why);
   }
 
-  private AskedKey questionAbout(Call patch) {
-    return AskedKey.newBuilder().setEntity(patch.entity()).setKey(traceOf(patch)).build();
+  /** Whether the database has had the key, and whether a repair may have gone past it. */
+  private Stream<AskedKey> questionsAbout(Call patch) {
+    AskedKey.Builder asked = AskedKey.newBuilder().setEntity(patch.entity());
+    return Stream.of(
+        asked.setKey(traceOf(patch)).build(),
+        asked.setKey(traces.ofAnyKey(patch.entity())).setOnlyUnexpired(true).build());
   }
 
   private KeyTrace traceOf(Call patch) {
-    long hash =
-        Hashing.sha256()
-            .newHasher()
-            .putInt(patch.entity().length())
-            .putString(patch.entity(), UTF_8)
-            .putString(patch.request().getPatch().getIdempotencyKey(), UTF_8)
-            .hash()
-            .asLong();
-    long hours =
-        LongMath.divide(reign.settings().idempotencyKeyMillis(), HOUR_MILLIS, RoundingMode.CEILING);
-    return KeyTrace.newBuilder().setHash(hash).setHours((int) Math.min(hours, MAX_HOURS)).build();
+    return traces.of(patch.entity(), patch.request().getPatch().getIdempotencyKey());
   }
 }

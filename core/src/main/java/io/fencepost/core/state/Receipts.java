@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Storage.Table;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.ReceiptHorizon;
 import io.fencepost.protocol.ReceiptsImage;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class Receipts {
   static final String ALL_ENTITIES = "";
   static final byte BY_TOKEN = 1;
+
+  /** A database that is removed and taken back has a new id, and finds its losses under this. */
+  private static final int ANY_DATABASE = -1;
+
   private static final byte BY_WRITE_ID = 2;
   private static final byte BY_KEY = 3;
   private static final byte LOST = 4;
@@ -97,23 +102,30 @@ public final class Receipts {
    * Whether the database has had updates of the entity whose receipts are lost, and which a caller
    * may still repeat.
    */
-  public boolean mayBeLost(String entity, int database) {
+  public boolean mayBeLost(String entity, Database database) {
     return doubtedBelow > 0
-        && keptPeriods()
-            .anyMatch(
-                period ->
-                    storage.get(Table.RECEIPTS, lossKey(entity, database, period)) != null
-                        || storage.get(Table.RECEIPTS, lossKey(ALL_ENTITIES, database, period))
-                            != null);
+        && (hasLoss(entity, database.getId())
+            || (database.getTakenBack() && hasLoss(entity, ANY_DATABASE)));
+  }
+
+  private boolean hasLoss(String entity, int database) {
+    return keptPeriods()
+        .anyMatch(
+            period ->
+                storage.get(Table.RECEIPTS, lossKey(entity, database, period)) != null
+                    || storage.get(Table.RECEIPTS, lossKey(ALL_ENTITIES, database, period))
+                        != null);
   }
 
   /** The note lasts as long as the receipt of a key that is used now. */
   void noteLoss(String entity, int database, long throughToken) {
     doubtBelow(throughToken + 1);
-    storage.put(
-        Table.RECEIPTS,
-        lossKey(entity, database, horizon.getKeyPeriod()),
-        Longs.toByteArray(throughToken));
+    for (int id : new int[] {database, ANY_DATABASE}) {
+      storage.put(
+          Table.RECEIPTS,
+          lossKey(entity, id, horizon.getKeyPeriod()),
+          Longs.toByteArray(throughToken));
+    }
   }
 
   public boolean predatesOverride(WriteId id) {

@@ -77,6 +77,9 @@ public final class Resumptions {
     boolean isFirst = entry.token() == note.getToken();
     if (isFirst) {
       amended.setPrevious(note.getFollows());
+      if (note.hasTrace()) {
+        amended.setRepairTrace(note.getTrace());
+      }
     }
     boolean isAllowed = !note.getRowHash().isEmpty();
     if (isAllowed || note.getManner() == Manner.DECIDES) {

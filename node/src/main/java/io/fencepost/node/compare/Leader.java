@@ -2,7 +2,9 @@ package io.fencepost.node.compare;
 
 import io.fencepost.core.Shard;
 import io.fencepost.core.compare.Expectations;
+import io.fencepost.core.compare.Repair;
 import io.fencepost.core.compare.Unanswerable;
+import io.fencepost.core.request.KeyTraces;
 import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
@@ -19,6 +21,9 @@ public final class Leader {
   private final Executor shardThread;
   private final Function<Database, Target> targets;
 
+  /** As of the last question, which no repair can be planned without. */
+  private volatile Optional<KeyTraces> keyTraces = Optional.empty();
+
   public Leader(Shard shard, Executor shardThread, Function<Database, Target> targets) {
     this.shard = shard;
     this.shardThread = shardThread;
@@ -28,7 +33,10 @@ public final class Leader {
   /** The answer comes on the shard's thread, so whatever follows must move to another. */
   <T> CompletableFuture<T> ask(Function<Expectations, CompletableFuture<T>> question) {
     return CompletableFuture.supplyAsync(
-            () -> question.apply(shard.expectations().orElseThrow(Unanswerable::notLeader)),
+            () -> {
+              keyTraces = shard.keyTraces();
+              return question.apply(shard.expectations().orElseThrow(Unanswerable::notLeader));
+            },
             shardThread)
         .thenCompose(answer -> answer);
   }
@@ -45,6 +53,10 @@ public final class Leader {
             throw new Unanswerable(failure.get().getDetail());
           }
         });
+  }
+
+  Repair traced(Repair repair) {
+    return keyTraces.map(repair::traced).orElse(repair);
   }
 
   Target target(Database database) {

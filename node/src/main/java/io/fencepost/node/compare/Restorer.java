@@ -81,13 +81,13 @@ final class Restorer {
             worker);
   }
 
-  private static Optional<Repair> planned(
+  private Optional<Repair> planned(
       Pair pair, NextUpdate next, BiFunction<Pair, NextUpdate, Optional<Repair>> plan) {
     if (pair.isOutdatedBy(next)) {
       pair.standAs(Standing.LAGGING);
       return Optional.empty();
     }
-    return plan.apply(pair, next);
+    return plan.apply(pair, next).map(leader::traced);
   }
 
   private CompletableFuture<Map<Pair, NextUpdate>> nextUpdates(

@@ -6,6 +6,7 @@ import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.common.RequestHeaders;
+import io.fencepost.node.routing.MadeUpKeys;
 import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.Limits;

@@ -14,6 +14,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import io.fencepost.node.routing.MadeUpKeys;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.DatabaseDelivery;
 import io.fencepost.protocol.DeliveryReport;
@@ -41,7 +42,7 @@ public final class EntityResponses {
     if (response.hasFailure()) {
       Failure failure = response.getFailure();
       Problem problem =
-          failure.getCode() == Code.TOO_OLD && request.getPatch().hasWriteId()
+          failure.getCode() == Code.TOO_OLD && MadeUpKeys.canBeRenewed(request.getPatch())
               ? new Problem(HttpStatus.BAD_REQUEST, Code.TOO_OLD.name(), failure.getDetail())
               : Problem.of(failure);
       return problem.toResponse(time);

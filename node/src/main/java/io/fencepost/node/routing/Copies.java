@@ -103,6 +103,10 @@ final class Copies {
     return switch (failure.getCode()) {
       case NOT_LEADER, NO_QUORUM -> Optional.empty();
       case OUTCOME_UNKNOWN -> {
+        if (failure.getStaysUnknown() && callerCanRenew()) {
+          Failure tooOld = failure.toBuilder().setCode(Code.TOO_OLD).clearStaysUnknown().build();
+          yield Optional.of(response.toBuilder().setFailure(tooOld).build());
+        }
         lost();
         yield failure.getStaysUnknown() ? Optional.of(response) : Optional.empty();
       }
@@ -125,9 +129,13 @@ final class Copies {
             : "The write may or may not be saved. Send the same request again to find out.");
   }
 
+  /** Only the caller then knows whether it has sent an earlier copy. */
+  private boolean callerCanRenew() {
+    return MadeUpKeys.canBeRenewed(request.getPatch()) && !identityIsOurs && !unknown;
+  }
+
   private Optional<Response> tooOld(Response response) {
-    if (request.getPatch().hasWriteId() && !identityIsOurs && !unknown) {
-      // Only the caller knows whether it has sent an earlier copy.
+    if (callerCanRenew()) {
       return Optional.of(response);
     }
     if (identityIsOurs && !unknown) {

@@ -251,7 +251,7 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Record" } } }
     Text: { description: Plain text., content: { text/plain: { schema: { type: string } } } }
     Invalid:
-      description: Bad input. `TOO_OLD` is only for a dated `write-id:` key.
+      description: Bad input. `TOO_OLD` is only for a `write-id:` key.
       content: { application/problem+json: { schema: { allOf: [$ref: "#/components/schemas/Problem"], properties: { code: { enum: [INVALID, UNKNOWN_DATABASE, TOO_OLD] } } } } }
     Forbidden:
       description: A browser sent it from a page that is not this node's console, `Host` is not one of this node's names, or the node uses TLS and the role in the caller's certificate does not allow this request.

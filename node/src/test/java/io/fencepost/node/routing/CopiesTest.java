@@ -59,6 +59,24 @@ class CopiesTest {
   }
 
   @Test
+  void aDoubtedKeyIsTooOldOnlyIfALibraryMadeItUpAndNoCopyIsLost() {
+    Failure lasting =
+        ofThisCopy(Code.OUTCOME_UNKNOWN, "").toBuilder().setStaysUnknown(true).build();
+    String madeUp = "write-id::" + "0a".repeat(16);
+    Copies lost = copiesWithKey(madeUp);
+    lost.lost();
+
+    assertThat(answer(copiesWithKey(madeUp), lasting)).contains(Code.TOO_OLD);
+    assertThat(answer(copiesWithKey(madeUp), ofThisCopy(Code.OUTCOME_UNKNOWN, ""))).isEmpty();
+    assertThat(answer(lost, lasting)).contains(Code.OUTCOME_UNKNOWN);
+    assertThat(answer(copiesWithKey("dose-7731"), lasting)).contains(Code.OUTCOME_UNKNOWN);
+  }
+
+  private static Copies copiesWithKey(String key) {
+    return copiesOf(Request.newBuilder().setPatch(Patch.newBuilder().setIdempotencyKey(key)));
+  }
+
+  @Test
   void aCommitOlderThanItsReceiptIsUnknown() {
     assertThat(answer(commit, ofThisCopy(Code.TOO_OLD, ""))).contains(Code.OUTCOME_UNKNOWN);
   }

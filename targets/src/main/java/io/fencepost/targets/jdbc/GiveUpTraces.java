@@ -5,15 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.KeyTrace;
+import io.fencepost.protocol.RepairTrace;
 import io.fencepost.protocol.Write;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A fence forgets a give-up with the entity's next part, but a backup may still have that update in
  * its queue. So each give-up leaves a trace among the {@link KeySlots}.
+ *
+ * <p>So does each run of updates that a repair passes over. A run may be long, so it is cut into
+ * aligned blocks of tokens whose sizes are powers of two, and each block leaves one trace.
  */
 final class GiveUpTraces {
   /** They are few, and a backup may be old. */
@@ -21,15 +28,57 @@ final class GiveUpTraces {
 
   private GiveUpTraces() {}
 
-  static KeyTrace of(Write write) {
+  /** Those that the write leaves if it is applied. */
+  static Stream<KeyTrace> leftBy(Write write) {
+    List<KeyTrace> traces = new ArrayList<>();
+    if (LockedTokens.isGivenUp(write)) {
+      traces.add(of(write));
+    }
+    for (RepairTrace.Run run : write.getRepairTrace().getPassedOverList()) {
+      traces.add(ofAnyRun(write));
+      long from = run.getAfter() + 1;
+      while (from <= run.getThrough()) {
+        long size =
+            Math.min(Long.lowestOneBit(from), Long.highestOneBit(run.getThrough() - from + 1));
+        traces.add(ofBlock(write, from, size));
+        from += size;
+      }
+    }
+    return traces.stream();
+  }
+
+  private static KeyTrace of(Write write) {
+    return trace(write, write.getToken());
+  }
+
+  /** It spares all other entities the search for blocks. No update has the token 0. */
+  private static KeyTrace ofAnyRun(Write write) {
+    return trace(write, 0);
+  }
+
+  /** Each block has a number of its own, which no token has. */
+  private static KeyTrace ofBlock(Write write, long token, long size) {
+    return trace(write, -(2 * (token & -size) + size));
+  }
+
+  private static KeyTrace trace(Write write, long number) {
     long hash =
         Hashing.sha256()
             .newHasher()
-            .putLong(write.getToken())
+            .putLong(number)
             .putString(write.getEntity(), UTF_8)
             .hash()
             .asLong();
     return KeyTrace.newBuilder().setHash(hash).setHours(HOURS).build();
+  }
+
+  private static boolean isInABlock(Connection connection, KeySlots traces, Write write)
+      throws SQLException {
+    List<KeyTrace> blocks =
+        LongStream.iterate(1, size -> size <= write.getToken(), size -> 2 * size)
+            .mapToObj(size -> ofBlock(write, write.getToken(), size))
+            .toList();
+    return traces.hold(connection, blocks).noted().contains(true);
   }
 
   /** Amends the answers to repeats whose tokens came without their data. */
@@ -43,10 +92,17 @@ final class GiveUpTraces {
             .boxed()
             .toList();
     KeySlots.Held givenUp =
-        traces.hold(connection, repeats.stream().map(i -> of(writes.get(i))).toList());
+        traces.hold(
+            connection,
+            repeats.stream()
+                .map(writes::get)
+                .flatMap(it -> Stream.of(of(it), ofAnyRun(it)))
+                .toList());
     for (int i = 0; i < repeats.size(); i++) {
       int place = repeats.get(i);
-      if (givenUp.noted().get(i)) {
+      if (givenUp.noted().get(2 * i)
+          || (givenUp.noted().get(2 * i + 1)
+              && isInABlock(connection, traces, writes.get(place)))) {
         long before = writes.get(place).getPrevious();
         answers.set(place, answers.get(place).toBuilder().setDataToken(before).build());
       } else if (givenUp.isComplete() && followsAGiveUp(writes.get(place), answers.get(place))) {

@@ -77,8 +77,8 @@ final class KeySlots {
   void note(Connection connection, List<Write> applied) throws SQLException {
     List<KeyTrace> left =
         Stream.concat(
-                applied.stream().filter(Write::hasKey).map(Write::getKey),
-                applied.stream().filter(LockedTokens::isGivenUp).map(GiveUpTraces::of))
+                applied.stream().flatMap(KeyAges::tracesOf),
+                applied.stream().flatMap(GiveUpTraces::leftBy))
             .toList();
     for (int level = 0; exist && !left.isEmpty(); level++) {
       if (level == LEVELS) {
@@ -96,10 +96,12 @@ final class KeySlots {
         Sql.queryLater(connection, "SELECT " + words.hour(), List.of(), row -> row.getLong(1));
     Map<Integer, Long> slots = search(connection, keys);
     long now = hour.get().get(0);
-    return keys.stream()
+    return asked.stream()
         .map(
-            key ->
-                KeyAges.mayPredate(key, slots.getOrDefault(SINCE, now), now) || isAmong(slots, key))
+            it ->
+                KeyAges.mayPredate(it.getKey(), slots.getOrDefault(SINCE, now), now)
+                    || lastHoursOf(slots, it.getKey())
+                        .anyMatch(last -> KeyAges.counts(it, last, now)))
         .toList();
   }
 
@@ -184,7 +186,13 @@ final class KeySlots {
   }
 
   private static boolean isAmong(Map<Integer, Long> slots, KeyTrace key) {
-    return slotsOf(key).anyMatch(slot -> holds(slots, slot, key));
+    return lastHoursOf(slots, key).findAny().isPresent();
+  }
+
+  private static Stream<Long> lastHoursOf(Map<Integer, Long> slots, KeyTrace key) {
+    return slotsOf(key)
+        .filter(slot -> holds(slots, slot, key))
+        .map(slot -> slots.getOrDefault(slot, 0L) & ((1 << HOUR_BITS) - 1));
   }
 
   private static boolean holds(Map<Integer, Long> slots, int slot, KeyTrace key) {

@@ -10,6 +10,7 @@ import io.fencepost.protocol.RunningHash;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.WriteBatch;
 import io.fencepost.targets.FenceRule;
+import io.fencepost.targets.KeyAges;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -64,8 +65,8 @@ final class Group {
     if (answer.getVerdict() != Verdict.APPLIED) {
       return answer;
     }
-    if (write.hasKey()) {
-      keys.add(write.getKey());
+    if (write.hasKey() || write.hasRepairTrace()) {
+      KeyAges.tracesOf(write).forEach(keys::add);
     }
     if (write.getKind() == Write.Kind.TOKEN_ONLY && write.getEventsCount() == 0) {
       changed.put(write.getEntity(), row.withToken(write.getToken()));

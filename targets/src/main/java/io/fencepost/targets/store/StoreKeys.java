@@ -63,10 +63,12 @@ record StoreKeys(RocksDB rocks, ColumnFamilyHandle family) {
       byte[] since = rocks.get(family, PREFIX);
       KeysResponse.Builder answers = KeysResponse.newBuilder();
       for (AskedKey asked : keys) {
+        byte[] lastHour = rocks.get(family, placeOf(asked.getKey()));
         answers.addMayHaveHad(
             since == null
                 || KeyAges.mayPredate(asked.getKey(), Longs.fromByteArray(since), hour())
-                || rocks.get(family, placeOf(asked.getKey())) != null);
+                || (lastHour != null
+                    && KeyAges.counts(asked, Longs.fromByteArray(lastHour), hour())));
       }
       return answers.build();
     } catch (RocksDBException e) {

@@ -111,6 +111,38 @@ class KeySlotsTest extends OnEachServer implements KeepingKeys {
     assertThat(answer.hasDataToken()).isFalse();
   }
 
+  @Test
+  void anExpiredTraceStillCountsForAKeyButNotForARepair() throws SQLException {
+    Target target = used();
+    assertApplies(target, keyed(1));
+    server.executeAsAdmin(
+        "UPDATE %1$s SET %2$s = %2$s - 49 WHERE slot = %3$s"
+            .formatted(table, column, slots.get(0)));
+
+    assertThat(mayHaveHad(target, 1)).containsExactly(true);
+    assertThat(target.mayHaveHad(List.of(KeepingKeys.whileUnexpired(1))).join())
+        .containsExactly(false);
+  }
+
+  @Test
+  void justTheUpdatesThatARepairHasPassedOverAreToldToLackTheirData() {
+    Target target = used();
+    Write.Builder repair = write("a", 40, 1).toBuilder().setKind(Write.Kind.RESTORE);
+    repair.getRepairTraceBuilder().setAnyKey(trace(1));
+    repair.getRepairTraceBuilder().addPassedOverBuilder().setAfter(2).setThrough(21);
+    repair.getRepairTraceBuilder().addPassedOverBuilder().setAfter(31).setThrough(32);
+    assertApplies(target, repair.build());
+
+    for (long token = 2; token <= 40; token++) {
+      Write repeat = write("a", token, token - 1).toBuilder().setMayBeRepeat(true).build();
+      Answer answer = target.apply(List.of(repeat)).join().get(0);
+      assertThat(answer.getVerdict()).isEqualTo(Answer.Verdict.STALE);
+      assertThat(answer.getDataToken())
+          .as("The data token for %s", token)
+          .isEqualTo((2 < token && token <= 21) || token == 32 ? token - 1 : 40);
+    }
+  }
+
   private Target used() {
     Target target = connectAs(new Owner(7, 1));
     assertApplies(target, write("a", 1, 0));

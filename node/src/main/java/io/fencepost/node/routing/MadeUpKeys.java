@@ -1,4 +1,4 @@
-package io.fencepost.node.http;
+package io.fencepost.node.routing;
 
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.WriteId;
@@ -10,14 +10,16 @@ import java.util.regex.Pattern;
  * date, such a key is a write id, whose receipt lasts for minutes and not for days. It travels as
  * an Idempotency-Key, since a proxy might drop another header, and the patch would then run twice.
  */
-final class MadeUpKeys {
+public final class MadeUpKeys {
   private static final String UNDATED = "write-id::";
   private static final Pattern DATED =
       Pattern.compile("write-id:(\\d{1,16}):([0-9a-f]{16})([0-9a-f]{16})");
 
+  private static final Pattern WHOLE_UNDATED = Pattern.compile(UNDATED + "[0-9a-f]{32}");
+
   private MadeUpKeys() {}
 
-  static void identify(Patch.Builder patch, String key) {
+  public static void identify(Patch.Builder patch, String key) {
     Matcher dated = DATED.matcher(key);
     if (dated.matches()) {
       patch.setWriteId(
@@ -30,8 +32,13 @@ final class MadeUpKeys {
     }
   }
 
+  /** Whether its sender takes a new key after TOO_OLD, unless it has lost a copy. */
+  public static boolean canBeRenewed(Patch patch) {
+    return patch.hasWriteId() || WHOLE_UNDATED.matcher(patch.getIdempotencyKey()).matches();
+  }
+
   /** Its sender then needs the log's time, to date its next one. */
-  static boolean isOn(Patch patch) {
+  public static boolean isOn(Patch patch) {
     return patch.hasWriteId() || patch.getIdempotencyKey().startsWith(UNDATED);
   }
 }
