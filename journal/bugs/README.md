@@ -670,3 +670,5 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [AC2. Removing and adding a database forgot its lost receipts](AC2-second-add-forgets-lost-receipts.md)
 - [KY1. A library's own key was unknown for a day](KY1-made-up-key-is-unknown-after-a-take-over.md)
 - [KY2. A restored cluster called an update applied that `reconcile` had passed over](KY2-restore-calls-a-passed-over-update-applied.md)
+- [AD1. A plain trigger left an ordered database one update for each commit](AD1-plain-trigger-leaves-one-update-for-each-commit.md)
+- [A union with a list of values was refused on MariaDB](union-of-values-has-two-columns-of-one-name.md)

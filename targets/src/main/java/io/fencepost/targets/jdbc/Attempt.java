@@ -148,11 +148,8 @@ final class Attempt {
     if (siftsOut.isPresent()) {
       throw new Sieve.Sifted(succession.sift(siftsOut.get()));
     }
-    succession.run(manner == Manner.IN_ANY_ORDER);
     List<Write> passed = succession.passed();
-    if (mayWriteRowTwice(passed) && manner != Manner.AS_ONE) {
-      sideEffects.requireNoVersioning();
-    }
+    write(succession, rows);
     if (!passed.isEmpty()) {
       anticipateCommit(rows);
       lastCheck.ifPresent(check -> Sql.queue(connection, check));
@@ -177,10 +174,26 @@ final class Attempt {
     return answers;
   }
 
+  /** A table that keeps its history must not see two updates of one row in one transaction. */
+  private void write(Succession succession, RowChanges rows) throws SQLException {
+    Sql.Action writing = () -> succession.run(manner == Manner.IN_ANY_ORDER);
+    List<Write> passed = succession.passed();
+    if (!mayWriteRowTwice(passed) || manner == Manner.AS_ONE) {
+      writing.run();
+    } else if (rows.table().isPresent() && !hasEntityTwice(passed)) {
+      sideEffects.writeOnce(rows.table().get(), writing, rows::rowsWritten);
+    } else {
+      writing.run();
+      sideEffects.requireNoVersioning();
+    }
+  }
+
   private boolean mayWriteRowTwice(List<Write> passed) {
-    return manner == Manner.TIED
-        ? passed.size() > 1
-        : passed.stream().map(Write::getEntity).distinct().count() < passed.size();
+    return manner == Manner.TIED ? passed.size() > 1 : hasEntityTwice(passed);
+  }
+
+  private static boolean hasEntityTwice(List<Write> passed) {
+    return passed.stream().map(Write::getEntity).distinct().count() < passed.size();
   }
 
   /** The writes whose statements may have been sent. */

@@ -30,7 +30,10 @@ final class MariaDbValueLists {
       if (FUNCTION.matcher(outline).region(0, end).matches()) {
         continue;
       }
-      List<String> rows = new ArrayList<>(List.of(select(sql, list.end(), end)));
+      boolean isOperand = outline.charAt(list.start()) != '(';
+      List<String> rows = new ArrayList<>();
+      rows.add(
+          isOperand ? selectNamed(sql, outline, list.end(), end) : select(sql, list.end(), end));
       for (Matcher next = NEXT_ROW.matcher(outline); next.region(end, sql.length()).lookingAt(); ) {
         end = endOfRow(outline, next.end());
         rows.add(select(sql, next.end(), end));
@@ -45,6 +48,20 @@ final class MariaDbValueLists {
 
   private static String select(String sql, int start, int end) {
     return sql.substring(start, end).replaceFirst("(?s)^\\((.*)\\)$", "SELECT $1");
+  }
+
+  /** The server makes a table of an operand in brackets, so its columns need different names. */
+  private static String selectNamed(String sql, String outline, int start, int end) {
+    List<String> columns = new ArrayList<>();
+    for (int at = start + 1, from = at; at < end; at++) {
+      if (outline.charAt(at) == '(') {
+        at = Math.max(at, endOfRow(outline, at) - 1);
+      } else if (outline.charAt(at) == ',' || at == end - 1) {
+        columns.add(sql.substring(from, at) + " AS c" + columns.size());
+        from = at + 1;
+      }
+    }
+    return "SELECT " + String.join(",", columns);
   }
 
   /** A row that is never closed ends at once, and is left to the server. */

@@ -4,23 +4,31 @@ import com.google.common.primitives.Longs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.postgresql.util.ServerErrorMessage;
 
 /** Each transaction asks anew, so that a new trigger counts at once. Any account may ask. */
 final class PostgresSideEffects implements SideEffects {
-  /**
-   * The table and its partitions. Rules, cascades and the triggers that come after a row all run
-   * only once the statement has written every row. A key's mere check changes and records nothing.
-   * A trigger that names its own table may miss a row that has moved on, which no count would show.
-   */
-  private static final String TABLES_AND_WHETHER_ROW_BY_ROW =
+  /** The table and its partitions. */
+  private static final String FAMILY =
       """
       WITH RECURSIVE family(id) AS (
         SELECT to_regclass(?)::oid UNION SELECT inhrelid FROM pg_inherits, family WHERE inhparent = id)
+      """;
+
+  /**
+   * Rules, cascades and the triggers that come after a row all run only once the statement has
+   * written every row. A key's mere check changes and records nothing. A trigger that names its own
+   * table may miss a row that has moved on, which no count would show.
+   */
+  private static final String TABLES_AND_WHETHER_ROW_BY_ROW =
+      FAMILY
+          + """
       SELECT id, current_setting('track_counts')::bool AND (
         SELECT relkind IN ('r', 'p') AND NOT relhasrules AND (
           SELECT count(*) = 0 FROM pg_trigger WHERE tgrelid = id AND tgenabled <> 'D' AND (
@@ -30,11 +38,16 @@ final class PostgresSideEffects implements SideEffects {
         FROM pg_class WHERE oid = id)
       FROM family""";
 
+  private static final String WRITTEN =
+      "pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)";
+
   private static final String ROWS_WRITTEN =
-      """
-      SELECT sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
-        + pg_stat_get_xact_tuples_deleted(id))
-      FROM unnest(?::bigint[]::oid[]) AS id""";
+      "SELECT sum(%s) FROM unnest(?::bigint[]::oid[]) AS id".formatted(WRITTEN);
+
+  private static final String TABLES_AND_ROWS_WRITTEN =
+      FAMILY
+          + "SELECT id, sum(%s) OVER () FROM family WHERE current_setting('track_counts')::bool"
+              .formatted(WRITTEN);
 
   /** Listing the locks is dear, so it is done only if there is such a table. */
   private static final String AWAITS_COMMIT =
@@ -60,7 +73,7 @@ final class PostgresSideEffects implements SideEffects {
    */
   private static final String MET_VERSIONING =
       """
-      SELECT FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled <> 'D'
+      SELECT tgrelid FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled <> 'D'
         AND tgrelid = ANY (ARRAY(SELECT relation FROM pg_locks
           WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'))
         AND (SELECT probin ~ 'temporal_tables|periods' OR code ~* $$\\m(xmin\\M|txid_current|pg_current_xact_id)$$
@@ -69,7 +82,8 @@ final class PostgresSideEffects implements SideEffects {
             OR EXISTS (SELECT FROM pg_attribute a JOIN pg_type y ON y.oid = atttypid,
                 concat($$\\mold\\."?$$, regexp_replace(attname, $$\\W$$, '.', 'g'), $$\\M"?$$) AS stamp
               WHERE attrelid = tgrelid AND typcategory = 'D' AND atttypid <> 'date'::regtype
-                AND whole ~* (stamp || $$\\)*(%2$s|\\s*=)|(%2$s|new\\.[\\w")]+\\s*=\\s*)\\(*$$ || stamp COLLATE "C"))
+                AND regexp_replace(whole, $$(;|\\m(begin|then|else)\\M)\\s*new\\.[\\w"]+\\s*=$$, ';', 'gi')
+                  ~* (stamp || $$\\)*(%2$s|\\s*=)|(%2$s|new\\.[\\w")]+\\s*=\\s*)\\(*$$ || stamp COLLATE "C"))
           FROM pg_proc p, concat(prosrc, pg_get_triggerdef(t.oid)) AS whole, regexp_replace(whole,
             $$(old|new)\\.[\\w"]+(%2$s|\\s*=\\s*)(old|new)\\.$$, '', 'gi') AS code
           WHERE p.oid = tgfoid)"""
@@ -148,9 +162,35 @@ final class PostgresSideEffects implements SideEffects {
 
   @Override
   public void requireNoVersioning() {
+    requireNoVersioningBut(Set.of());
+  }
+
+  @Override
+  public void writeOnce(String table, Sql.Action writing, LongSupplier rowsWritten)
+      throws SQLException {
+    Step counting = Step.of(TABLES_AND_ROWS_WRITTEN, List.of(table));
+    Set<Long> writtenOnce = new HashSet<>();
+    Sql.queue(
+        connection,
+        counting.eachRow(row -> writtenByOthers = row.getLong(2) - rowsWritten.getAsLong()));
+    writing.run();
+    Step.RowVisitor compare =
+        row -> {
+          if (row.getLong(2) - rowsWritten.getAsLong() == writtenByOthers) {
+            writtenOnce.add(row.getLong(1));
+          }
+        };
+    Sql.queue(connection, counting.eachRow(compare));
+    requireNoVersioningBut(writtenOnce);
+  }
+
+  /** Those tables are looked at only once the earlier steps have been answered. */
+  private void requireNoVersioningBut(Set<Long> harmless) {
     Step.RowVisitor refuse =
-        any -> {
-          throw new Entangled(Entangled.By.VERSION);
+        row -> {
+          if (!harmless.contains(row.getLong(1))) {
+            throw new Entangled(Entangled.By.VERSION);
+          }
         };
     if (settings.canReadRoutines()) {
       Sql.queue(connection, Step.of(MET_VERSIONING).eachRow(refuse));

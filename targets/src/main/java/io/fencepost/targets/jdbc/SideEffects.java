@@ -34,6 +34,15 @@ interface SideEffects {
   /** Queues a check that two updates of one row may share this transaction. */
   default void requireNoVersioning() {}
 
+  /**
+   * Queues writes in which Fencepost writes no row of that table twice, and then that check. It
+   * passes over that table unless something else has written it too.
+   */
+  default void writeOnce(String table, Sql.Action writing, LongSupplier rowsWritten)
+      throws SQLException {
+    writing.run();
+  }
+
   /** Whether an update may have failed so over what an earlier one left in the transaction. */
   default boolean mayBeLeftover(SQLException failure) {
     return false;

@@ -147,6 +147,49 @@ class SharedTransactionTest extends OnEachServer {
         .containsExactly("none", "a", "b");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "IF row(NEW.*) IS DISTINCT FROM row(OLD.*) THEN NEW.since = now(); END IF",
+        "NEW.since = OLD.since",
+        "IF NEW.since <> OLD.since THEN RAISE 'fixed'; END IF"
+      })
+  void anOrderedTableWhoseRowsAreWrittenOnceSharesATransaction(String code) {
+    server.execute(
+        "CREATE TABLE t (id text PRIMARY KEY, v int UNIQUE, since timestamptz DEFAULT now())",
+        "CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$"
+            .formatted(code),
+        "CREATE TRIGGER tidy BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION tidy()");
+    Target target = connect(MAPPED);
+    offer(target, write("a", 1, 0), write("b", 2, 0));
+
+    offer(target, write("a", 3, 1), write("b", 4, 2));
+
+    assertThat(server.query("SELECT count(DISTINCT xmin::text) || ' ' || sum(v) FROM t"))
+        .containsExactly("1 7");
+  }
+
+  @Test
+  void aMappedRowThatTwoEntitiesEventsChangeKeepsEveryVersion() {
+    server.execute(
+        "CREATE TABLE t (id text PRIMARY KEY, v int, seen text, since timestamptz DEFAULT now())",
+        "INSERT INTO t VALUES ('desk', 0, 'none')",
+        "CREATE TABLE history (place serial, seen text)",
+        "CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF OLD.since < now() THEN NEW.since := now(); INSERT INTO history (seen) VALUES (OLD.seen); END IF; RETURN NEW; END $$",
+        "CREATE TRIGGER keep BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep()");
+    QueuedEvent visit =
+        QueuedEvent.newBuilder().setType("visit").setValue(ByteString.copyFromUtf8("{}")).build();
+
+    offer(
+        connect(
+            "{columns: {table: t, key_column: id, fields: {v: ''}}, events: {visit: 'UPDATE t SET seen = :entity WHERE v = 0'}}"),
+        write("a", 1, 0).toBuilder().addEvents(visit).build(),
+        write("b", 2, 0).toBuilder().addEvents(visit).build());
+
+    assertThat(server.query("SELECT seen FROM history ORDER BY place"))
+        .containsExactly("none", "a");
+  }
+
   private void assertEveryVersionIsKept(String when, String isEarlier) {
     server.execute(
         "CREATE TABLE t (id text PRIMARY KEY, v int, since timestamptz DEFAULT now())",

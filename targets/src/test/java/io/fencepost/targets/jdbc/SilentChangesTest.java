@@ -219,6 +219,7 @@ class SilentChangesTest {
           "WITH v (n, it) AS (VALUES (1, :value.a), (2, :value.b)) SELECT * FROM v",
           "SELECT * FROM (VALUES (1, (SELECT :value.a)), /* ) */ (2, :value.b) ORDER BY 1) AS v",
           "SELECT 1, '' FROM DUAL WHERE FALSE UNION ALL VALUES (1, :value.a), (2, :value.b)",
+          "SELECT 1, '' FROM DUAL WHERE FALSE UNION VALUES (GREATEST(1, LENGTH(:entity)), :value.a), (2, :value.b)",
           "VALUES (1, :value.a), (2, ''), (2, NULL) ON DUPLICATE KEY UPDATE it = COALESCE(VALUES(it), (:value.b))"
         })
     void aParameterInAListOfValuesArrivesWhole(String rows) {
@@ -284,6 +285,19 @@ class SilentChangesTest {
 
       assertThat(server.query("SELECT it FROM t"))
           .containsExactlyInAnyOrder("about 1.5", "[null]", "1[true]");
+    }
+
+    @Test
+    void aListOfValuesInAUnionMayHaveSeveralParametersInARow() {
+      server.execute("CREATE TABLE t (id text, it text)");
+
+      offer(
+          connect(
+              "{statements: {write: \"INSERT INTO t SELECT 'x', 'y' UNION VALUES (:entity, :value.a), (:entity, :value.b)\"}}"),
+          write("a", 1, 0, json("{'a':'120','b':'80'}")));
+
+      assertThat(server.query("SELECT CONCAT(id, it) FROM t"))
+          .containsExactlyInAnyOrder("xy", "a120", "a80");
     }
 
     @Test
