@@ -672,3 +672,4 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [KY2. A restored cluster called an update applied that `reconcile` had passed over](KY2-restore-calls-a-passed-over-update-applied.md)
 - [AD1. A plain trigger left an ordered database one update for each commit](AD1-plain-trigger-leaves-one-update-for-each-commit.md)
 - [A union with a list of values was refused on MariaDB](union-of-values-has-two-columns-of-one-name.md)
+- [AA5. Deletions filled the budget of keys](AA5-deletions-fill-the-budget-of-keys.md)

@@ -87,6 +87,19 @@ class DeletedPartTest {
     assertThat(visit("a")).isEqualTo(first);
   }
 
+  @Test
+  void aPartThatIsDeletedAgainAndAgainCountsOnceAgainstTheBudget() {
+    LoneShard small = new LoneShard(Map.of("receiptBudgetBytes", 5_000));
+    small.ask(patch("first", increment("pharmacy")));
+
+    for (int n = 0; n < 400; n++) {
+      long token = small.ask(lock(PATIENT)).getGranted().getToken();
+      assertThat(small.ask(commit(token, part("records", "null"))).hasSaved()).isTrue();
+    }
+
+    assertThat(small.ask(patch("second", increment("pharmacy"))).hasSaved()).isTrue();
+  }
+
   private Saved visit(String key) {
     return shard.ask(visiting(key)).getSaved();
   }

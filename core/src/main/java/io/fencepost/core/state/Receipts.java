@@ -189,8 +189,10 @@ public final class Receipts {
   void noteDeletion(String entity, int database, long token) {
     if (ofKeys.total() > 0 || withParts.total() > 0) {
       byte[] key = deletionKey(entity, database, horizon.getKeyPeriod());
+      if (storage.get(Table.RECEIPTS, key) == null) {
+        ofKeys.add(horizon.getKeyPeriod(), key.length + Long.BYTES);
+      }
       storage.put(Table.RECEIPTS, key, Longs.toByteArray(token));
-      ofKeys.add(horizon.getKeyPeriod(), key.length + Long.BYTES);
     }
   }
 
