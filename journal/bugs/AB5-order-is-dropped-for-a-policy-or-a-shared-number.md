@@ -10,7 +10,7 @@
 
 **What failed.** Comparing only the spellings would miss two prefixes of one length. Doubting every cut would order a plain pair of `write` and `delete` statements.
 
-**What is left.** Two kinds of entity still pass for one if a single statement or trigger cuts both to the same number, or if they meet only by a foreign key. An `INOUT` argument that is passed by name, or to a function of MariaDB, is not followed.
+**What is left.** That is [AB11](AB11-one-statement-cuts-two-keys-to-one-row.md).
 
 **Cost.** Two events of one kind of entity that cut its key and change one table now order their database. A routine is read once for each event that calls it.
 

@@ -673,3 +673,5 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [AD1. A plain trigger left an ordered database one update for each commit](AD1-plain-trigger-leaves-one-update-for-each-commit.md)
 - [A union with a list of values was refused on MariaDB](union-of-values-has-two-columns-of-one-name.md)
 - [AA5. Deletions filled the budget of keys](AA5-deletions-fill-the-budget-of-keys.md)
+- [AB10. A key that was passed by name dropped the order](AB10-key-that-is-passed-by-name-drops-the-order.md)
+- [AB11. One statement cuts two keys to one row (open)](AB11-one-statement-cuts-two-keys-to-one-row.md)

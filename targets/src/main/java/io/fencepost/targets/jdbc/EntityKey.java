@@ -40,8 +40,9 @@ final class EntityKey {
       Pattern.compile(
           "(?i)\\b(?:SUBSTR(?:ING)?|REPLACE)\\s*+\\((?!\\s*+:value)[^;]*?(?:,|\\bFROM\\b)([^)]*+)\\)");
 
+  /** An argument that is passed by name is not followed, and so may come back changed. */
   private static final String ASSIGNED =
-      "(?i)\\bINTO (?:STRICT )?(?:[^ ,;(]++ ?, ?)*%1$s|%1$s ?:=|(?:;|\\b(?:DECLARE|FOR|FOREACH)) ?%1$s|(?:,|\\b(?:SET|BEGIN|THEN|ELSE|LOOP|DIAGNOSTICS)) ?%1$s ?=";
+      "(?i)\\bINTO (?:STRICT )?(?:[^ ,;(]++ ?, ?)*%1$s|%1$s ?:=|\\bCALL [^;]*(?:=>|:=) ?%1$s|(?:;|\\b(?:DECLARE|FOR|FOREACH)) ?%1$s|(?:,|\\b(?:SET|BEGIN|THEN|ELSE|LOOP|DIAGNOSTICS)) ?%1$s ?=";
 
   private static final Pattern RETURNS_OTHER_ROW =
       Pattern.compile(

@@ -122,6 +122,13 @@ class OrderNeededTest extends OnEachServer {
                 procedure("p", "CALL q(who, 1); DELETE FROM t WHERE id = who")),
             new Schema(
                 CALL,
+                procedure("q", "SELECT 1 INTO who").replace("(who", "(INOUT who"),
+                procedure(
+                    "p",
+                    server.either("CALL q(who => who, there => 1)", "CALL q(who, 1)")
+                        + "; DELETE FROM t WHERE id = who")),
+            new Schema(
+                CALL,
                 procedure(
                     "p",
                     server.either("DECLARE who text := 1; BEGIN", "BEGIN DECLARE who text;")
