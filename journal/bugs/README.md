@@ -675,3 +675,5 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [AA5. Deletions filled the budget of keys](AA5-deletions-fill-the-budget-of-keys.md)
 - [AB10. A key that was passed by name dropped the order](AB10-key-that-is-passed-by-name-drops-the-order.md)
 - [AB11. One statement cuts two keys to one row (open)](AB11-one-statement-cuts-two-keys-to-one-row.md)
+- [AE1. A whole second got six zeros on MariaDB](AE1-whole-second-gets-six-zeros.md)
+- [AE2. Plain schemas were ordered](AE2-plain-audit-trigger-orders-its-database.md)

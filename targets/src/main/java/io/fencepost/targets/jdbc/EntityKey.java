@@ -93,7 +93,11 @@ final class EntityKey {
   /** The arguments by which that SQL may take the prefix off the key. */
   Set<String> cutsIn(String sql) {
     return CUT_OF_KEY.matcher(marked(SqlWords.of(sql))).find()
-        ? CUT.matcher(sql).results().map(it -> it.group(1).replaceAll("\\s", "")).collect(toSet())
+        ? CUT.matcher(sql)
+            .results()
+            .filter(it -> marked(SqlWords.of(it.group())).contains(KEY))
+            .map(it -> it.group(1).replaceAll("\\s", ""))
+            .collect(toSet())
         : Set.of();
   }
 

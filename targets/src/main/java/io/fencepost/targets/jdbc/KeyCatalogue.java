@@ -67,10 +67,15 @@ interface KeyCatalogue {
 
   /**
    * @param body empty if the account may not read it, or if it is not SQL
+   * @param mayAlterRow not if it is known to be a trigger whose result the server ignores
    */
-  record Routine(Name name, List<String> parameters, String body) {
+  record Routine(Name name, List<String> parameters, String body, boolean mayAlterRow) {
     /** How a row policy's name begins. A query sets that off too. */
     static final String POLICY = "the policy ";
+
+    Routine(Name name, List<String> parameters, String body) {
+      this(name, parameters, body, true);
+    }
 
     boolean isPolicy() {
       return name.name().startsWith(POLICY);

@@ -25,6 +25,11 @@ final class MariaDbLiterals {
       Pattern.compile(
           "(?iU)(?<!(?:\\.|\\bCALL)\\s{0,99})(?<![\\w$])(JSON_\\w++|TIMESTAMP|TIME)\\s*+\\(");
 
+  /** A mere bracket, or that of a function which passes a time on. */
+  private static final Pattern KEEPER =
+      Pattern.compile(
+          "(?i)(?:(?<![\\w$]\\s{0,99})|(?<=\\b(?:CONVERT_TZ|COALESCE|IFNULL|NULLIF|IF|FROM_UNIXTIME|TIME|TIMESTAMP|CONCAT|REPLACE|TRIM)\\s{0,99}))\\((?!\\s*+SELECT\\b)");
+
   private static final Pattern DATE_WITH_DOTS = Pattern.compile("^\\s*+\\d++\\.\\d++\\.\\d++");
   private static final Pattern FRACTION = Pattern.compile("\\.(\\d++)");
 
@@ -59,7 +64,12 @@ final class MariaDbLiterals {
           .forEach(i -> edits.put(offsets[i], new Edit(offsets[i] + 1, "(? IS TRUE)")));
     }
     for (Call call : ofTimes) {
-      int places = within(call, arguments).map(i -> placesOf(arguments.get(i))).max().orElse(0);
+      int places =
+          within(call, arguments)
+              .filter(i -> keepsFraction(call, offsets[i]))
+              .map(i -> placesOf(arguments.get(i)))
+              .max()
+              .orElse(0);
       if (places > 0) {
         boolean isAlone = outline.substring(call.open + 1, call.close).strip().equals("?");
         String type = call.name.equals("TIME") ? "TIME" : "DATETIME";
@@ -101,6 +111,29 @@ final class MariaDbLiterals {
   private IntStream within(Call call, List<JsonNode> arguments) {
     return IntStream.range(0, Math.min(offsets.length, arguments.size()))
         .filter(i -> call.holds(offsets[i]));
+  }
+
+  /** Any other function or query between them gives its result places of its own. */
+  private boolean keepsFraction(Call call, int offset) {
+    for (int at = offset, depth = 0; at > call.open; at--) {
+      char next = outline.charAt(at);
+      if (next == ')') {
+        depth++;
+      } else if (next == '(' && depth > 0) {
+        depth--;
+      } else if (next == '(' && !opensKeeper(at)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean opensKeeper(int bracket) {
+    return KEEPER
+        .matcher(outline)
+        .useTransparentBounds(true)
+        .region(bracket, outline.length())
+        .lookingAt();
   }
 
   private static int placesOf(JsonNode argument) {

@@ -54,16 +54,17 @@ final class PostgresKeys implements KeyCatalogue {
           OR probin ~ '(^|/)(uuid-ossp|pgcrypto|moddatetime|insert_username)$' THEN 'NULL'
         ELSE '' END""";
 
-  /** A partition has triggers of its own. */
+  /** A partition has triggers of its own. Only one before or instead of a write can alter it. */
   private static final String PROGRAMS =
       """
-      %s SELECT proname::text, %s FROM tree JOIN pg_trigger ON tgrelid = member AND NOT tgisinternal
+      %s SELECT proname::text, %s, tgtype & 66 <> 0
+        FROM tree JOIN pg_trigger ON tgrelid = member AND NOT tgisinternal
         JOIN pg_proc p ON p.oid = tgfoid
-      UNION SELECT 'the rule ' || rulename, '' FROM tree JOIN pg_rewrite ON ev_class = member AND ev_type <> '1'
+      UNION SELECT 'the rule ' || rulename, '', true FROM tree JOIN pg_rewrite ON ev_class = member AND ev_type <> '1'
       UNION SELECT '%3$s' || polname,
-          concat('SELECT ', pg_get_expr(polqual, member), ', ', pg_get_expr(polwithcheck, member))
+          concat('SELECT ', pg_get_expr(polqual, member), ', ', pg_get_expr(polwithcheck, member)), false
         FROM tree JOIN pg_policy ON polrelid = member JOIN pg_class c ON c.oid = member AND relrowsecurity
-      UNION SELECT proname::text, %2$s FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
+      UNION SELECT proname::text, %2$s, true FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
         WHERE refclassid = 'pg_proc'::regclass AND (classid, objid) IN (
           SELECT d.tableoid, d.oid FROM tree JOIN pg_attrdef d ON adrelid = member
           UNION SELECT k.tableoid, k.oid FROM tree JOIN pg_constraint k ON conrelid = member)
@@ -202,7 +203,8 @@ final class PostgresKeys implements KeyCatalogue {
                   new Routine(
                       new Name(found.name.schema(), row.getString(1)),
                       List.of(),
-                      row.getString(2)));
+                      row.getString(2),
+                      row.getBoolean(3)));
       List<Key> keys = keysOf(connection, found);
       tables.add(new Table(found.name, found.columns, keys, programs.get(), found.view, outlines));
     }

@@ -152,7 +152,9 @@ final class SqlSketch {
       Set<String> columns = columnsIn(OF_NEW, text);
       columns.removeIf(it -> !EntityKey.isAssigned("NEW." + SqlWords.escaped(it), text));
       Optional<Set<String>> altered =
-          EntityKey.replacesRow(text) ? Optional.empty() : Optional.of(columns);
+          standard == Standard.PROVEN && EntityKey.replacesRow(text)
+              ? Optional.empty()
+              : Optional.of(columns);
       Set<String> kept = new HashSet<>(entityColumns);
       if (standard == Standard.PROVEN) {
         kept.removeAll(altered.orElse(entityColumns));

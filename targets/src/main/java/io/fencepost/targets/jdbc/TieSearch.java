@@ -396,7 +396,7 @@ final class TieSearch {
     }
     Set<String> kept = new HashSet<>(written.entityColumns());
     for (Routine program : table.programs()) {
-      Written altered = written.alteredBy(program.body(), standard);
+      Written altered = written.alteredBy(program.mayAlterRow() ? program.body() : "", standard);
       use.writes.add(altered);
       kept.retainAll(altered.entityColumns());
     }

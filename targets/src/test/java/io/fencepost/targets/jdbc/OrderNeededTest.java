@@ -327,6 +327,8 @@ class OrderNeededTest extends OnEachServer {
         Stream.of(
             new Schema(events(note, note.replace("9", "8"))),
             new Schema(
+                own("UPDATE t SET bed = LENGTH(SUBSTR(id, 2)) WHERE id = SUBSTR(:entity, 9)")),
+            new Schema(
                 MAPPED.replace("}}}", "}}, events: {e: '" + note + "'}}"),
                 "ALTER TABLE log ADD FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE"),
             new Schema(
@@ -376,6 +378,19 @@ class OrderNeededTest extends OnEachServer {
                 procedure(
                     "p",
                     "DELETE FROM log WHERE id = who; INSERT INTO log (id, bed) VALUES (who, there)"))));
+  }
+
+  @Test
+  void whatATriggerReturnsAfterTheRowAltersNothing() {
+    String audit = trigger("t", "INSERT INTO log (id) VALUES (NEW.id)");
+    assertOrdered(
+        false,
+        Stream.of(
+            new Schema(
+                MAPPED,
+                audit
+                    .replace("$$ BEGIN", "$$ DECLARE r record := NEW; BEGIN")
+                    .replace("RETURN NULL", "RETURN r"))));
   }
 
   @Test

@@ -242,6 +242,9 @@ class SilentChangesTest {
           "TIMESTAMP(:value.at)",
           "time /* ( */ ( :value.at )",
           "TIMESTAMP(:value.at, '1:00:00')",
+          "TIMESTAMP(DATE(:value.at))",
+          "TIME(DATE_FORMAT(:value.at, '%H:%i'))",
+          "TIME((SELECT CAST('10:00' AS TIME) FROM DUAL WHERE :value.at > ''))",
           "MICROSECOND(TIME(TIMESTAMP(COALESCE(:value.at, '2020-01-01'))))",
           "JSON_ARRAY(TIME(:value.at), :value.flag, TIMESTAMP(:value.at))"
         })
